@@ -1,0 +1,30 @@
+package io.foldlake.cluster;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.SortedMap;
+
+/**
+ * An immutable, possibly stale description of the cluster. It decides who does work, never what is
+ * safe.
+ *
+ * @param nodes by node id
+ * @param suspectedNodeIds nodes whose heartbeats the coordinator leader misses
+ * @param tables by table id
+ */
+public record ClusterView(
+    SortedMap<String, NodeInfo> nodes,
+    NavigableSet<String> suspectedNodeIds,
+    PlacementMap placement,
+    SortedMap<String, TableAssignment> tables) {
+  public boolean isAlive(String nodeId) {
+    return nodes.containsKey(nodeId) && !suspectedNodeIds.contains(nodeId);
+  }
+
+  /** Returns the nodes with {@code role} that are not suspected, in id order. */
+  public List<NodeInfo> listLiveNodes(NodeRole role) {
+    return nodes.values().stream()
+        .filter(node -> node.roles().contains(role) && isAlive(node.nodeId()))
+        .toList();
+  }
+}

@@ -1,0 +1,30 @@
+package io.foldlake.common;
+
+import org.jspecify.annotations.Nullable;
+
+/** An error with a stable code. The message has the form {@code CODE: detail}. */
+public class FoldlakeException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final ErrorCode code;
+  private final String detail;
+
+  public FoldlakeException(ErrorCode code, String detail) {
+    this(code, detail, null);
+  }
+
+  public FoldlakeException(ErrorCode code, String detail, @Nullable Throwable cause) {
+    super(code + ": " + detail, cause);
+    this.code = code;
+    this.detail = detail;
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  /** Returns the message without the code. */
+  public String getDetail() {
+    return detail;
+  }
+}

@@ -1,0 +1,96 @@
+package io.foldlake.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The linearizable operations of the coordinator group. Methods block, follow leader changes for a
+ * few seconds, and then throw TEMPORARILY_REFUSED if the operation certainly had no effect,
+ * otherwise COMMIT_UNKNOWN. A delayed or repeated message never applies an operation twice. An
+ * unknown table is TABLE_NOT_FOUND.
+ *
+ * <p>Conditional updates return the table's state after the attempt, whether or not the condition
+ * held.
+ */
+public interface Coordinator {
+  /** Creates a table with a random id of 16 hexadecimal digits. Throws TABLE_EXISTS. */
+  TableState createTable(String tableName, byte[] definition);
+
+  /** Drops the table and adds its id to the dropped table ids. */
+  void dropTable(String tableId);
+
+  /** Returns the ids of dropped tables whose objects may still exist. */
+  List<String> listDroppedTableIds();
+
+  void forgetDroppedTable(String tableId);
+
+  List<TableState> listTables();
+
+  /**
+   * Reads the table. Concurrent calls on one node share a round trip that began after all of them.
+   */
+  TableState getTable(String tableId);
+
+  TableState getTableByName(String tableName);
+
+  /**
+   * Raises the term by one and records the committer, if the term is {@code expectedTerm}. Returns
+   * the new state only to the one call that raised it.
+   */
+  Optional<TableState> raiseTerm(String tableId, long expectedTerm, String committerNodeId);
+
+  /**
+   * Sets the head if {@code term} is current, the head is {@code snapshotId - 1} and {@code
+   * minimumEpoch >= orphanFloor}.
+   */
+  TableState updateHead(
+      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch);
+
+  /**
+   * Raises the floors towards the given values if {@code term} is current. The head and unexpired
+   * pins limit the snapshot floor. The snapshot floor and the consumers at or after {@code
+   * minimumConsumerSnapshotId} that have not yet expired limit the changelog floor.
+   */
+  TableState raiseFloors(
+      String tableId,
+      long term,
+      long snapshotFloor,
+      long changelogFloor,
+      long minimumConsumerSnapshotId);
+
+  /**
+   * If {@code term} is current, raises the orphan floor to {@code min(orphanFloor,
+   * collectionEpoch)} and then the collection epoch by one.
+   */
+  TableState advanceCollectionEpoch(String tableId, long term, long orphanFloor);
+
+  /** Throws SNAPSHOT_EXPIRED below the changelog floor and SNAPSHOT_NOT_FOUND after the head. */
+  void setConsumer(String tableId, String consumerName, long snapshotId);
+
+  void deleteConsumer(String tableId, String consumerName);
+
+  /**
+   * Creates, moves or renews a lease on a snapshot and all later ones. Throws SNAPSHOT_EXPIRED
+   * below the snapshot floor.
+   */
+  void setPin(String tableId, String pinId, long snapshotId, Duration leaseDuration);
+
+  void deletePin(String tableId, String pinId);
+
+  /**
+   * Keeps one snapshot. Throws SNAPSHOT_EXPIRED, SNAPSHOT_NOT_FOUND, or INVALID_ARGUMENT if the tag
+   * names another snapshot.
+   */
+  void createTag(String tableId, String tagName, long snapshotId);
+
+  void deleteTag(String tableId, String tagName);
+
+  ClusterStatus getClusterStatus();
+
+  /** Starts or cancels moving data and work off a node. */
+  void setNodeDraining(String nodeId, boolean isDraining);
+
+  /** Forgets a node that is drained or permanently lost, and removes it from the Raft group. */
+  void removeNode(String nodeId);
+}

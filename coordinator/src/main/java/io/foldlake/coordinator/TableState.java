@@ -1,0 +1,37 @@
+package io.foldlake.coordinator;
+
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's record of one table.
+ *
+ * @param definition the table's definition at creation, opaque to the coordinator
+ * @param headManifest the manifest of snapshot {@code headSnapshotId}; null for snapshot 0
+ * @param snapshotFloor the earliest readable snapshot, tags aside
+ * @param changelogFloor changes after this snapshot are readable; at most {@code snapshotFloor}
+ * @param collectionEpoch the epoch that new objects carry in their names
+ * @param orphanFloor head updates that add an object of an earlier epoch are refused
+ * @param tags snapshot ids by tag name
+ */
+public record TableState(
+    String tableId,
+    String tableName,
+    byte[] definition,
+    long createdAtMillis,
+    @Nullable String committerNodeId,
+    long term,
+    long headSnapshotId,
+    @Nullable String headManifest,
+    long snapshotFloor,
+    long changelogFloor,
+    long collectionEpoch,
+    long orphanFloor,
+    SortedMap<String, ConsumerPosition> consumers,
+    SortedMap<String, Long> tags) {
+  /**
+   * A consumer has read up to {@code snapshotId}. It is expired when that is below the changelog
+   * floor.
+   */
+  public record ConsumerPosition(long snapshotId, long updatedAtMillis) {}
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.foldlake</groupId>
+    <artifactId>foldlake-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>foldlake-format</artifactId>
+  <description>Types, column batches, key encoding and the data file codec</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,16 @@
+package io.foldlake.format;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * UTF-8 strings, binary values, and decimals of over 18 digits as 16 bytes of big-endian two's
+ * complement. Row {@code i} is {@code data[offsets[i], offsets[i + 1])}, and {@code offsets[0]} is
+ * 0. A null is empty.
+ */
+public record BytesColumn(int rowCount, int[] offsets, byte[] data, long @Nullable [] validity)
+    implements Column {
+  @Override
+  public long getSizeBytes() {
+    return (long) rowCount * Integer.BYTES + offsets[rowCount];
+  }
+}

@@ -1,0 +1,39 @@
+package io.foldlake.format;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A logical type. {@code precision} and {@code scale} describe a decimal; for a timestamp, {@code
+ * scale} is the number of fractional second digits (0, 3, 6 or 9) and {@code timeZone} is optional.
+ */
+public record ColumnType(Kind kind, int precision, int scale, @Nullable String timeZone) {
+  public static final int MAX_LONG_DECIMAL_PRECISION = 18;
+
+  /** The type without its parameters. */
+  public enum Kind {
+    BOOLEAN,
+    INT8,
+    INT16,
+    INT32,
+    INT64,
+    FLOAT,
+    DOUBLE,
+    DECIMAL,
+    STRING,
+    BINARY,
+    DATE,
+    TIMESTAMP
+  }
+
+  /** Returns the type of a kind that has no parameters. */
+  public static ColumnType of(Kind kind) {
+    return new ColumnType(kind, 0, 0, null);
+  }
+
+  /** Returns whether values are held in a {@link LongColumn}, and not a {@link BytesColumn}. */
+  public boolean isStoredAsLong() {
+    return kind != Kind.STRING
+        && kind != Kind.BINARY
+        && (kind != Kind.DECIMAL || precision <= MAX_LONG_DECIMAL_PRECISION);
+  }
+}

@@ -1,0 +1,4 @@
+package io.foldlake.rpc;
+
+/** A request or response without content. */
+public record Empty() {}

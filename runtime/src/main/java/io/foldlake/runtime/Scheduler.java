@@ -1,0 +1,57 @@
+package io.foldlake.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The clock, threads and randomness of one node. A simulation replaces it to run the same code on
+ * one thread.
+ *
+ * <p>Code written against it may block in {@link #sleep}, {@link #await}, {@link Futures#join} and
+ * in the untimed methods of {@code java.util.concurrent} locks and semaphores, but never while it
+ * holds a {@code synchronized} monitor. It starts no thread, reads no system clock and uses no
+ * timed JDK wait. Where iteration order affects behavior, it avoids {@code Set.of}, {@code Map.of},
+ * their {@code copyOf} forms and identity hash codes.
+ */
+public interface Scheduler {
+  /** Returns a monotonic time. */
+  long getNanoTime();
+
+  /** Returns the wall-clock time, which can jump in both directions. */
+  long getCurrentTimeMillis();
+
+  /** Returns a random value, suitable as a unique id. */
+  long generateRandomLong();
+
+  /** Starts a task that may block. A failure of the task is logged. */
+  void execute(Runnable task);
+
+  /**
+   * Starts a task that may block, after {@code delay}. Running the returned action cancels the
+   * start.
+   */
+  Runnable schedule(Duration delay, Runnable task);
+
+  /**
+   * Starts a task that may block, at a lower CPU priority than {@link #execute}. The caller bounds
+   * their number.
+   */
+  void executeInBackground(Runnable task);
+
+  /**
+   * Blocks the calling task for {@code duration}. Throws CancellationException when the node stops.
+   */
+  void sleep(Duration duration);
+
+  /**
+   * Blocks until {@code future} is done, in any way, or {@code timeout} passes. Returns whether it
+   * is done.
+   */
+  boolean await(CompletableFuture<?> future, Duration timeout);
+
+  /** Starts a task that may block and returns its result. */
+  default <T> CompletableFuture<T> submit(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, this::execute);
+  }
+}

@@ -1,0 +1,30 @@
+package io.foldlake.server.api;
+
+import io.foldlake.format.ChangeBatch;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One commit that is being received. Not thread-safe. Closing it before {@link #submitCommit}
+ * discards the rows.
+ */
+public interface CommitBuilder extends AutoCloseable {
+  long MAX_COMMIT_BYTES = 2L << 30;
+
+  /** Adds validated rows. Can block to spill. Throws LIMIT_EXCEEDED or BACKPRESSURE. */
+  void appendChanges(ChangeBatch changes);
+
+  /**
+   * Submits the commit without blocking. The future fails with a {@code FoldlakeException}; its
+   * stages must not block.
+   */
+  CompletableFuture<CommitResult> submitCommit();
+
+  /**
+   * Begins the same writer's next sequence, after {@link #submitCommit}. It is published only if
+   * this commit is.
+   */
+  CommitBuilder beginNextCommit();
+
+  @Override
+  void close();
+}

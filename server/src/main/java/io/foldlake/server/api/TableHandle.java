@@ -1,0 +1,72 @@
+package io.foldlake.server.api;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.format.RangeReader;
+import io.foldlake.format.RowBatch;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Access to one table id from any node. Thread-safe. Methods block unless they return a future, and
+ * throw {@code FoldlakeException}. A read of deleted files throws SNAPSHOT_EXPIRED when the
+ * position is below its floor.
+ */
+public interface TableHandle {
+  String getTableId();
+
+  String getTableName();
+
+  TableDefinition getDefinition();
+
+  /** The coordinator's state and the latest snapshot, from one linearizable read. */
+  record TableHead(TableState state, Snapshot snapshot) {}
+
+  TableHead readHead();
+
+  /** Begins a commit; {@code sequence} is ignored without a writer id. Does not block. */
+  CommitBuilder beginCommit(@Nullable String writerId, long sequence);
+
+  /** Opens a retained snapshot, or the latest for null. */
+  SnapshotReader openSnapshot(@Nullable Long snapshotId);
+
+  /** The result of a lookup and the snapshot that it read. */
+  record LookupResponse(long snapshotId, TableEngine.LookupResult result) {}
+
+  /**
+   * Looks up keys, given as the key columns in key order, in a retained snapshot or the latest for
+   * null.
+   */
+  CompletableFuture<LookupResponse> lookUpRows(@Nullable Long snapshotId, RowBatch keyRows);
+
+  /**
+   * Completes with the latest known snapshot id once that is after {@code snapshotId}, or fails
+   * with TABLE_NOT_FOUND. Can be cancelled.
+   */
+  CompletableFuture<Long> awaitSnapshotAfter(long snapshotId);
+
+  /**
+   * Returns the changelog files of a snapshot that {@link #readHead} or {@link #awaitSnapshotAfter}
+   * has reached.
+   */
+  List<ChangelogFile> getChangelogFiles(long snapshotId);
+
+  /** Returns a reader of a changelog file of that snapshot. */
+  RangeReader openChangelogFile(long snapshotId, ChangelogFile file);
+
+  /** Returns the timestamp of a snapshot that is not below the changelog floor. */
+  long getTimestampMillis(long snapshotId);
+
+  /** Returns the node id of each bucket's owner, as a locality hint; empty when unknown. */
+  List<String> getBucketOwners();
+
+  /** Merges what each bucket holds at the time of the call into one run. */
+  void compactTable();
+
+  /** Raises the floors as far as the options allow, and deletes expired objects and orphans. */
+  void expireSnapshots();
+}

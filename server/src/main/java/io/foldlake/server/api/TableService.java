@@ -1,0 +1,26 @@
+package io.foldlake.server.api;
+
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.table.metadata.TableDefinition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables of the cluster, as a gateway uses them. Thread-safe; methods block and throw {@code
+ * FoldlakeException}.
+ */
+public interface TableService {
+  /** Creates a table and returns its handle. */
+  TableHandle createTable(String tableName, TableDefinition definition);
+
+  /**
+   * Returns the table that has this name now. With {@code tableId}, a table with another id is
+   * TABLE_NOT_FOUND.
+   */
+  TableHandle openTable(String tableName, @Nullable String tableId);
+
+  /**
+   * Returns the coordinator, for listing and dropping tables, consumers, tags and cluster
+   * administration.
+   */
+  Coordinator getCoordinator();
+}

@@ -1,0 +1,59 @@
+package io.foldlake.storage;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Immutable, uniquely named objects. Methods block. A name is {@code
+ * namespace/placementKey/suffix}, of letters, digits, {@code -}, {@code _} and inner {@code .}; the
+ * placement key is a decimal integer. Objects with the same namespace and placement key are stored
+ * on the same nodes.
+ */
+public interface ObjectStore {
+  int MAX_OBJECT_BYTES = 512 << 20;
+
+  /**
+   * Stores the concatenation of {@code content} durably. The buffers' positions are unchanged, and
+   * the caller never modifies them afterwards. Throws BACKPRESSURE when disks are full and
+   * TEMPORARILY_REFUSED for other failures, after which the object may exist.
+   */
+  void put(String name, List<ByteBuffer> content);
+
+  /**
+   * Returns checksum-verified bytes in a heap buffer, whose array offset can be nonzero. Throws
+   * DATA_UNAVAILABLE.
+   */
+  ByteBuffer readRange(String name, long offset, int length);
+
+  /** Returns a whole object, as {@link #readRange} does. */
+  ByteBuffer readObject(String name);
+
+  /**
+   * Deletes the reachable copies. A copy on an unreachable node can reappear in a later listing.
+   */
+  void delete(Collection<String> names);
+
+  /** Returns the sorted names in {@code namespace} that reachable nodes hold. */
+  List<String> list(String namespace);
+
+  /**
+   * Returns a placement key whose replicas include this node, if there is one, and else any key.
+   */
+  default int chooseLocalPlacementKey(String namespace) {
+    return 0;
+  }
+
+  /**
+   * Returns the ids of the nodes that should hold the objects of a placement key, as a locality
+   * hint.
+   */
+  default List<String> getReplicaNodeIds(String namespace, int placementKey) {
+    return List.of();
+  }
+
+  /** Returns false when free space is down to the reserve that compaction needs. Does not block. */
+  default boolean hasSpaceForCommits() {
+    return true;
+  }
+}

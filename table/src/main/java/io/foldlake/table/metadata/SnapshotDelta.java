@@ -1,0 +1,15 @@
+package io.foldlake.table.metadata;
+
+import java.util.List;
+
+/**
+ * What one snapshot adds to its predecessor.
+ *
+ * @param timestampMillis at least that of the predecessor
+ * @param writerCommits in commit order
+ */
+public record SnapshotDelta(
+    long timestampMillis,
+    List<BucketDelta> buckets,
+    List<ChangelogFile> changelogFiles,
+    List<WriterCommit> writerCommits) {}
