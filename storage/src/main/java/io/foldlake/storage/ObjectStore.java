@@ -1,5 +1,7 @@
 package io.foldlake.storage;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -55,5 +57,17 @@ public interface ObjectStore {
   /** Returns false when free space is down to the reserve that compaction needs. Does not block. */
   default boolean hasSpaceForCommits() {
     return true;
+  }
+
+  /** Returns the size of {@code content}. Throws LIMIT_EXCEEDED above {@link #MAX_OBJECT_BYTES}. */
+  static int computeSizeBytes(String name, List<ByteBuffer> content) {
+    long sizeBytes = content.stream().mapToLong(ByteBuffer::remaining).sum();
+    if (sizeBytes > MAX_OBJECT_BYTES) {
+      throw new FoldlakeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Object %s has sizeBytes=%d, above the limit of %d"
+              .formatted(name, sizeBytes, MAX_OBJECT_BYTES));
+    }
+    return (int) sizeBytes;
   }
 }

@@ -1,0 +1,59 @@
+package io.foldlake.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * The files below one root directory. A simulation replaces it to inject faults.
+ *
+ * <p>Paths are relative to the root and separated by {@code /}; the root itself is the empty
+ * string. Methods block and are thread-safe. A power loss can drop or tear any content written
+ * since the last {@link OutputFile#sync}, and undo any creation, rename or deletion since the last
+ * {@link #syncDirectory} of its directory. A missing file is a {@link
+ * java.nio.file.NoSuchFileException}.
+ */
+public interface Disk {
+  /** Creates a directory and its missing parents durably. */
+  void createDirectories(String directory) throws IOException;
+
+  /** Creates an empty file, or truncates an existing one. */
+  OutputFile createFile(String path) throws IOException;
+
+  InputFile openFile(String path) throws IOException;
+
+  /** Renames a file atomically, replacing {@code targetPath} if it exists. */
+  void rename(String sourcePath, String targetPath) throws IOException;
+
+  void syncDirectory(String directory) throws IOException;
+
+  /** Deletes a file or an empty directory, and returns whether it existed. */
+  boolean delete(String path) throws IOException;
+
+  /** Returns the sorted entry names of a directory; a missing directory has none. */
+  List<String> list(String directory) throws IOException;
+
+  long getFileSizeBytes(String path) throws IOException;
+
+  long getFreeBytes() throws IOException;
+
+  long getCapacityBytes() throws IOException;
+
+  /** A file that one task writes sequentially. Closing it does not sync it. */
+  interface OutputFile extends Closeable {
+    /** Appends all remaining bytes of {@code source} and advances its position. */
+    void write(ByteBuffer source) throws IOException;
+
+    void sync() throws IOException;
+  }
+
+  /** A file that concurrent tasks read. It stays readable after its deletion, until closed. */
+  interface InputFile extends Closeable {
+    /**
+     * Reads from {@code offset} until {@code target} is full or the file ends, advances the
+     * position of {@code target}, and returns the number of bytes read.
+     */
+    int read(ByteBuffer target, long offset) throws IOException;
+  }
+}

@@ -1,0 +1,154 @@
+package io.foldlake.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A {@link Disk} on the local file system. */
+public final class LocalDisk implements Disk {
+  /** The JDK copies a heap buffer through a cached direct buffer of the size of the transfer. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private final Path root;
+  private final FileStore fileStore;
+
+  /** Opens {@code root}, creating it if it is missing. */
+  public LocalDisk(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+    try {
+      createDirectoriesDurably(this.root);
+      fileStore = Files.getFileStore(this.root);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot open data directory " + root, e);
+    }
+  }
+
+  @Override
+  public void createDirectories(String directory) throws IOException {
+    createDirectoriesDurably(root.resolve(directory));
+  }
+
+  @Override
+  public OutputFile createFile(String path) throws IOException {
+    return new ChannelFile(
+        FileChannel.open(
+            root.resolve(path),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public InputFile openFile(String path) throws IOException {
+    return new ChannelFile(FileChannel.open(root.resolve(path)));
+  }
+
+  @Override
+  public void rename(String sourcePath, String targetPath) throws IOException {
+    Files.move(root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    syncPath(root.resolve(directory));
+  }
+
+  @Override
+  public boolean delete(String path) throws IOException {
+    return Files.deleteIfExists(root.resolve(path));
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(root.resolve(directory))) {
+      entries.forEach(entry -> names.add(entry.getFileName().toString()));
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+    Collections.sort(names);
+    return names;
+  }
+
+  @Override
+  public long getFileSizeBytes(String path) throws IOException {
+    return Files.size(root.resolve(path));
+  }
+
+  @Override
+  public long getFreeBytes() throws IOException {
+    return fileStore.getUsableSpace();
+  }
+
+  @Override
+  public long getCapacityBytes() throws IOException {
+    return fileStore.getTotalSpace();
+  }
+
+  private static void createDirectoriesDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent == null) {
+      return;
+    }
+    if (!Files.isDirectory(parent)) {
+      createDirectoriesDurably(parent);
+    }
+    Files.createDirectories(directory);
+    // Also for an existing directory: its creator can have failed before this sync.
+    syncPath(parent);
+  }
+
+  private static void syncPath(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  private record ChannelFile(FileChannel channel) implements InputFile, OutputFile {
+    @Override
+    public void write(ByteBuffer source) throws IOException {
+      while (source.hasRemaining()) {
+        source.position(source.position() + channel.write(sliceTransfer(source)));
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public int read(ByteBuffer target, long offset) throws IOException {
+      int totalBytes = 0;
+      while (target.hasRemaining()) {
+        int readBytes = channel.read(sliceTransfer(target), offset + totalBytes);
+        if (readBytes < 0) {
+          break;
+        }
+        target.position(target.position() + readBytes);
+        totalBytes += readBytes;
+      }
+      return totalBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+  }
+}
