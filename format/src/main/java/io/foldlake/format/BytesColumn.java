@@ -1,5 +1,6 @@
 package io.foldlake.format;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,5 +13,21 @@ public record BytesColumn(int rowCount, int[] offsets, byte[] data, long @Nullab
   @Override
   public long getSizeBytes() {
     return (long) rowCount * Integer.BYTES + offsets[rowCount];
+  }
+
+  /** Returns a copy of a value. */
+  public byte[] getBytes(int row) {
+    return Arrays.copyOfRange(data, offsets[row], offsets[row + 1]);
+  }
+
+  /** Compares two values as unsigned bytes. */
+  public int compareValue(int row, BytesColumn other, int otherRow) {
+    return Arrays.compareUnsigned(
+        data,
+        offsets[row],
+        offsets[row + 1],
+        other.data,
+        other.offsets[otherRow],
+        other.offsets[otherRow + 1]);
   }
 }

@@ -1,7 +1,9 @@
 package io.foldlake.format;
 
 /**
- * One conjunct of a filter, with SQL semantics: a null matches only {@code IS_NULL}.
+ * One conjunct of a filter, with SQL semantics: a null matches only {@code IS_NULL}. Floating-point
+ * values compare as in IEEE 754: -0.0 equals 0.0, and NaN matches no comparison but {@code
+ * NOT_EQUAL}.
  *
  * @param operands non-null values in the column's representation: none for the null tests, any
  *     number for {@code IN}, else one
@@ -25,6 +27,14 @@ public record ColumnFilter(ColumnDefinition column, Operator operator, Column op
    * their number.
    */
   public int filterRows(Column values, int[] rowIndexes, int rowCount) {
-    throw new UnsupportedOperationException();
+    return FilterKernels.filterRows(this, values, rowIndexes, rowCount);
+  }
+
+  /**
+   * Returns whether a non-null value between rows {@code lowerRow} and {@code upperRow} of {@code
+   * bounds}, inclusive, can match. For floating-point types the bounds need not cover NaN.
+   */
+  public boolean canMatchRange(Column bounds, int lowerRow, int upperRow) {
+    return FilterKernels.canMatchRange(this, bounds, lowerRow, upperRow);
   }
 }

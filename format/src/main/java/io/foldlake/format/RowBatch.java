@@ -19,7 +19,11 @@ public record RowBatch(int rowCount, List<Column> columns) {
 
   /** Returns the rows {@code rowIndexes[from, to)}. */
   public RowBatch selectRows(int[] rowIndexes, int from, int to) {
-    throw new UnsupportedOperationException();
+    Column[] selected = new Column[columns.size()];
+    for (int index = 0; index < selected.length; index++) {
+      selected[index] = Columns.selectRows(columns.get(index), rowIndexes, from, to);
+    }
+    return new RowBatch(to - from, List.of(selected));
   }
 
   /**
@@ -28,23 +32,60 @@ public record RowBatch(int rowCount, List<Column> columns) {
    */
   public static RowBatch gatherRows(
       List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
-    throw new UnsupportedOperationException();
+    Column[] gathered = new Column[sources.getFirst().columns.size()];
+    for (int index = 0; index < gathered.length; index++) {
+      gathered[index] =
+          Columns.gatherRows(getColumns(sources, index), sourceIndexes, rowIndexes, rowCount);
+    }
+    return new RowBatch(rowCount, List.of(gathered));
   }
 
   /** Returns the rows of one or more batches, in order. */
   public static RowBatch concatenateBatches(List<RowBatch> batches) {
-    throw new UnsupportedOperationException();
+    if (batches.size() == 1) {
+      return batches.getFirst();
+    }
+    int rowCount = 0;
+    for (RowBatch batch : batches) {
+      rowCount = Math.addExact(rowCount, batch.rowCount);
+    }
+    Column[] concatenated = new Column[batches.getFirst().columns.size()];
+    for (int index = 0; index < concatenated.length; index++) {
+      concatenated[index] = Columns.concatenateColumns(getColumns(batches, index));
+    }
+    return new RowBatch(rowCount, List.of(concatenated));
   }
 
   /** Returns the transient encoding for messages and spill files. */
   @com.fasterxml.jackson.annotation.JsonValue
   public ByteBuffer encodeBatch() {
-    throw new UnsupportedOperationException();
+    return RowBatchCodec.encodeBatch(this);
   }
 
   @com.fasterxml.jackson.annotation.JsonCreator(
       mode = com.fasterxml.jackson.annotation.JsonCreator.Mode.DELEGATING)
   public static RowBatch decodeBatch(ByteBuffer bytes) {
-    throw new UnsupportedOperationException();
+    return RowBatchCodec.decodeBatch(bytes);
+  }
+
+  /** Returns the rows {@code [from, to)}. */
+  public RowBatch sliceRows(int from, int to) {
+    if (from == 0 && to == rowCount) {
+      return this;
+    }
+    Column[] sliced = new Column[columns.size()];
+    for (int index = 0; index < sliced.length; index++) {
+      sliced[index] = Columns.sliceRows(columns.get(index), from, to);
+    }
+    return new RowBatch(to - from, List.of(sliced));
+  }
+
+  /** Returns column {@code columnIndex} of each batch. */
+  public static Column[] getColumns(List<RowBatch> batches, int columnIndex) {
+    Column[] columns = new Column[batches.size()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = batches.get(index).columns.get(columnIndex);
+    }
+    return columns;
   }
 }

@@ -1,0 +1,233 @@
+package io.foldlake.format;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Loops that copy the rows of columns. */
+public final class Columns {
+  private Columns() {}
+
+  /** Returns a column of {@code rowCount} nulls. */
+  public static Column createNulls(ColumnType type, int rowCount) {
+    long[] validity = Bitmaps.allocateBits(rowCount);
+    return type.isStoredAsLong()
+        ? new LongColumn(rowCount, new long[rowCount], validity)
+        : new BytesColumn(rowCount, new int[rowCount + 1], new byte[0], validity);
+  }
+
+  /** Returns the rows {@code rowIndexes[from, to)}. */
+  public static Column selectRows(Column column, int[] rowIndexes, int from, int to) {
+    int rowCount = to - from;
+    long[] sourceValidity = column.validity();
+    long[] validity = null;
+    if (sourceValidity != null) {
+      validity = Bitmaps.allocateBits(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        validity[row >>> 6] |= Bitmaps.getBit(sourceValidity, rowIndexes[from + row]) << row;
+      }
+      validity = Bitmaps.normalizeValidity(validity, rowCount);
+    }
+    return switch (column) {
+      case LongColumn longs ->
+          new LongColumn(rowCount, selectValues(longs.values(), rowIndexes, from, to), validity);
+      case BytesColumn bytes -> selectBytes(bytes, rowIndexes, from, rowCount, validity);
+    };
+  }
+
+  static long[] selectValues(long[] source, int[] rowIndexes, int from, int to) {
+    long[] values = new long[to - from];
+    for (int row = 0; row < values.length; row++) {
+      values[row] = source[rowIndexes[from + row]];
+    }
+    return values;
+  }
+
+  private static BytesColumn selectBytes(
+      BytesColumn column, int[] rowIndexes, int from, int rowCount, long @Nullable [] validity) {
+    int[] sourceOffsets = column.offsets();
+    int[] offsets = new int[rowCount + 1];
+    long sizeBytes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int sourceRow = rowIndexes[from + row];
+      sizeBytes += sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
+      offsets[row + 1] = (int) sizeBytes;
+    }
+    byte[] source = column.data();
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    for (int row = 0; row < rowCount; row++) {
+      Bytes.copyValue(
+          source,
+          sourceOffsets[rowIndexes[from + row]],
+          data,
+          offsets[row],
+          offsets[row + 1] - offsets[row]);
+    }
+    return new BytesColumn(rowCount, offsets, data, validity);
+  }
+
+  /** Returns the rows {@code [from, to)}. */
+  public static Column sliceRows(Column column, int from, int to) {
+    Objects.checkFromToIndex(from, to, column.rowCount());
+    int rowCount = to - from;
+    long[] validity = null;
+    if (column.validity() != null) {
+      validity = Bitmaps.allocateBits(rowCount);
+      Bitmaps.copyBits(column.validity(), from, validity, 0, rowCount);
+      validity = Bitmaps.normalizeValidity(validity, rowCount);
+    }
+    if (column instanceof LongColumn longs) {
+      return new LongColumn(rowCount, Arrays.copyOfRange(longs.values(), from, to), validity);
+    }
+    BytesColumn bytes = (BytesColumn) column;
+    int[] sourceOffsets = bytes.offsets();
+    int start = sourceOffsets[from];
+    int[] offsets = new int[rowCount + 1];
+    for (int row = 0; row <= rowCount; row++) {
+      offsets[row] = sourceOffsets[from + row] - start;
+    }
+    return new BytesColumn(
+        rowCount, offsets, Arrays.copyOfRange(bytes.data(), start, sourceOffsets[to]), validity);
+  }
+
+  /**
+   * Returns a column whose row {@code i} is row {@code rowIndexes[i]} of {@code
+   * sources[sourceIndexes[i]]}.
+   */
+  public static Column gatherRows(
+      Column[] sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
+    if (sources.length == 1) {
+      return selectRows(sources[0], rowIndexes, 0, rowCount);
+    }
+    long[] validity = null;
+    if (hasNulls(sources)) {
+      long[][] sourceValidities = new long[sources.length][];
+      for (int index = 0; index < sources.length; index++) {
+        sourceValidities[index] = sources[index].validity();
+      }
+      validity = Bitmaps.allocateBits(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        validity[row >>> 6] |=
+            Bitmaps.getBit(sourceValidities[sourceIndexes[row]], rowIndexes[row]) << row;
+      }
+      validity = Bitmaps.normalizeValidity(validity, rowCount);
+    }
+    return sources[0] instanceof LongColumn
+        ? gatherLongs(sources, sourceIndexes, rowIndexes, rowCount, validity)
+        : gatherBytes(sources, sourceIndexes, rowIndexes, rowCount, validity);
+  }
+
+  private static LongColumn gatherLongs(
+      Column[] sources,
+      int[] sourceIndexes,
+      int[] rowIndexes,
+      int rowCount,
+      long @Nullable [] validity) {
+    long[][] sourceValues = new long[sources.length][];
+    for (int index = 0; index < sources.length; index++) {
+      sourceValues[index] = ((LongColumn) sources[index]).values();
+    }
+    long[] values = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = sourceValues[sourceIndexes[row]][rowIndexes[row]];
+    }
+    return new LongColumn(rowCount, values, validity);
+  }
+
+  private static BytesColumn gatherBytes(
+      Column[] sources,
+      int[] sourceIndexes,
+      int[] rowIndexes,
+      int rowCount,
+      long @Nullable [] validity) {
+    int[][] sourceOffsets = new int[sources.length][];
+    byte[][] sourceData = new byte[sources.length][];
+    for (int index = 0; index < sources.length; index++) {
+      sourceOffsets[index] = ((BytesColumn) sources[index]).offsets();
+      sourceData[index] = ((BytesColumn) sources[index]).data();
+    }
+    int[] offsets = new int[rowCount + 1];
+    long sizeBytes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int[] source = sourceOffsets[sourceIndexes[row]];
+      sizeBytes += source[rowIndexes[row] + 1] - source[rowIndexes[row]];
+      offsets[row + 1] = (int) sizeBytes;
+    }
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    for (int row = 0; row < rowCount; row++) {
+      int source = sourceIndexes[row];
+      Bytes.copyValue(
+          sourceData[source],
+          sourceOffsets[source][rowIndexes[row]],
+          data,
+          offsets[row],
+          offsets[row + 1] - offsets[row]);
+    }
+    return new BytesColumn(rowCount, offsets, data, validity);
+  }
+
+  /** Returns the rows of one or more columns, in order. */
+  public static Column concatenateColumns(Column[] sources) {
+    if (sources.length == 1) {
+      return sources[0];
+    }
+    int rowCount = 0;
+    long sizeBytes = 0;
+    for (Column source : sources) {
+      rowCount += source.rowCount();
+      sizeBytes += source instanceof BytesColumn bytes ? bytes.offsets()[bytes.rowCount()] : 0;
+    }
+    long[] validity = concatenateValidity(sources, rowCount);
+    if (sources[0] instanceof LongColumn) {
+      long[] values = new long[rowCount];
+      concatenateValues(sources, values);
+      return new LongColumn(rowCount, values, validity);
+    }
+    int[] offsets = new int[rowCount + 1];
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    int firstRow = 0;
+    for (Column source : sources) {
+      BytesColumn bytes = (BytesColumn) source;
+      int[] sourceOffsets = bytes.offsets();
+      int start = offsets[firstRow];
+      for (int row = 1; row <= bytes.rowCount(); row++) {
+        offsets[firstRow + row] = start + sourceOffsets[row];
+      }
+      System.arraycopy(bytes.data(), 0, data, start, sourceOffsets[bytes.rowCount()]);
+      firstRow += bytes.rowCount();
+    }
+    return new BytesColumn(rowCount, offsets, data, validity);
+  }
+
+  /** Copies the values of {@link LongColumn}s, in order, into {@code values}. */
+  public static void concatenateValues(Column[] sources, long[] values) {
+    int firstRow = 0;
+    for (Column source : sources) {
+      System.arraycopy(((LongColumn) source).values(), 0, values, firstRow, source.rowCount());
+      firstRow += source.rowCount();
+    }
+  }
+
+  /** Returns the validity of the {@code rowCount} rows of all {@code sources}. */
+  public static long @Nullable [] concatenateValidity(Column[] sources, int rowCount) {
+    if (!hasNulls(sources)) {
+      return null;
+    }
+    long[] validity = Bitmaps.allocateBits(rowCount);
+    int firstRow = 0;
+    for (Column source : sources) {
+      Bitmaps.copyBits(source.validity(), 0, validity, firstRow, source.rowCount());
+      firstRow += source.rowCount();
+    }
+    return Bitmaps.normalizeValidity(validity, rowCount);
+  }
+
+  private static boolean hasNulls(Column[] sources) {
+    for (Column source : sources) {
+      if (source.validity() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
