@@ -1,21 +1,35 @@
 package io.foldlake.runtime;
 
-import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes records as CBOR maps of their components. Other methods of a record are not encoded. */
 public final class RecordCodec {
-  private static final ObjectMapper MAPPER =
-      CBORMapper.builder()
-          .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
-          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-          .build();
+  private static final ObjectMapper MAPPER = createMapperBuilder().build();
 
   private RecordCodec() {}
+
+  /** Returns the configuration of this encoding, for codecs that extend it. */
+  public static CBORMapper.Builder createMapperBuilder() {
+    return CBORMapper.builder()
+        .accessorNaming(
+            new DefaultAccessorNamingStrategy.Provider() {
+              @Override
+              public AccessorNamingStrategy forRecord(MapperConfig<?> config, AnnotatedClass type) {
+                return new ComponentNaming(config, type);
+              }
+            })
+        .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
+  }
 
   public static byte[] encodeRecord(Object value) {
     try {
@@ -30,6 +44,23 @@ public final class RecordCodec {
       return MAPPER.readValue(bytes, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Recognizes component accessors only. Jackson's default adds every getX and isX method. */
+  private static final class ComponentNaming extends DefaultAccessorNamingStrategy.RecordNaming {
+    ComponentNaming(MapperConfig<?> config, AnnotatedClass type) {
+      super(config, type);
+    }
+
+    @Override
+    public @Nullable String findNameForRegularGetter(AnnotatedMethod method, String name) {
+      return _fieldNames.contains(name) ? name : null;
+    }
+
+    @Override
+    public @Nullable String findNameForIsGetter(AnnotatedMethod method, String name) {
+      return null;
     }
   }
 }

@@ -1,18 +1,112 @@
 package io.foldlake.table.metadata;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
 
-/** The schema, bucket count and options of a table. */
+/**
+ * The schema, bucket count and options of a table. An invalid one is refused with INVALID_ARGUMENT
+ * or LIMIT_EXCEEDED.
+ */
 public record TableDefinition(TableSchema schema, int bucketCount, TableOptions options) {
   public static final int DEFAULT_BUCKET_COUNT = 16;
   public static final int MAX_BUCKET_COUNT = 4096;
+  public static final int MAX_COLUMN_COUNT = 1024;
+  public static final int MAX_COLUMN_NAME_LENGTH = 255;
+
+  private static final byte FORMAT_VERSION = 1;
+
+  /** The stored form, whose options keep their public names so that new ones get their defaults. */
+  private record StoredDefinition(
+      TableSchema schema, int bucketCount, SortedMap<String, String> options) {}
+
+  public TableDefinition {
+    if (bucketCount < 1 || bucketCount > MAX_BUCKET_COUNT) {
+      throw createInvalidArgument(
+          "bucket_count=%d is not from 1 to %d".formatted(bucketCount, MAX_BUCKET_COUNT));
+    }
+    validateColumns(schema.columns());
+    validatePrimaryKey(schema);
+  }
+
+  private static void validateColumns(List<ColumnDefinition> columns) {
+    if (columns.size() > MAX_COLUMN_COUNT) {
+      throw new FoldlakeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "column_count=%d exceeds limit=%d".formatted(columns.size(), MAX_COLUMN_COUNT));
+    }
+    Set<String> names = new HashSet<>();
+    Set<Integer> fieldIds = new HashSet<>();
+    for (ColumnDefinition column : columns) {
+      String name = column.name();
+      if (name.isEmpty() || name.length() > MAX_COLUMN_NAME_LENGTH) {
+        throw createInvalidArgument(
+            "the name of field_id=%d has length=%d; expected 1 to %d"
+                .formatted(column.fieldId(), name.length(), MAX_COLUMN_NAME_LENGTH));
+      }
+      if (name.startsWith("_")) {
+        throw createInvalidArgument(
+            "column=%s is reserved, since it starts with _".formatted(name));
+      }
+      if (!names.add(name)) {
+        throw createInvalidArgument("column=%s is defined twice".formatted(name));
+      }
+      if (column.fieldId() < 1 || !fieldIds.add(column.fieldId())) {
+        throw createInvalidArgument(
+            "field_id=%d of column=%s is not positive and unique"
+                .formatted(column.fieldId(), name));
+      }
+    }
+  }
+
+  private static void validatePrimaryKey(TableSchema schema) {
+    if (schema.keyIndexes().isEmpty()) {
+      throw createInvalidArgument("primary_key is empty");
+    }
+    Set<String> names = new HashSet<>();
+    for (ColumnDefinition column : schema.getKeyColumns()) {
+      ColumnType.Kind kind = column.type().kind();
+      if (kind == ColumnType.Kind.FLOAT || kind == ColumnType.Kind.DOUBLE) {
+        throw createInvalidArgument(
+            "primary_key column=%s has the floating-point type=%s".formatted(column.name(), kind));
+      }
+      if (!names.add(column.name())) {
+        throw createInvalidArgument("primary_key names column=%s twice".formatted(column.name()));
+      }
+    }
+  }
+
+  private static FoldlakeException createInvalidArgument(String detail) {
+    return new FoldlakeException(ErrorCode.INVALID_ARGUMENT, detail);
+  }
 
   /** Returns the versioned encoding that the coordinator stores. */
   public byte[] encodeDefinition() {
-    throw new UnsupportedOperationException();
+    byte[] body =
+        RecordCodec.encodeRecord(
+            new StoredDefinition(schema, bucketCount, options.formatOptions()));
+    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
   }
 
   public static TableDefinition decodeDefinition(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    if (bytes[0] != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "table definition has format version=%d; supported version=%d"
+              .formatted(bytes[0], FORMAT_VERSION));
+    }
+    var stored =
+        RecordCodec.decodeRecord(
+            Arrays.copyOfRange(bytes, 1, bytes.length), StoredDefinition.class);
+    return new TableDefinition(
+        stored.schema(), stored.bucketCount(), TableOptions.parseOptions(stored.options()));
   }
 }

@@ -1,0 +1,132 @@
+package io.foldlake.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling end of a socket.
+ *
+ * <p>After a partition or a power loss, TCP retransmits at intervals that grow to minutes. So a
+ * connection that receives nothing for a second, not even the answer to a ping, is retired: new
+ * calls open another one. Its own calls continue, since the peer may only be slow. Silence is
+ * counted in timer ticks, so that a pause of this process does not count.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class ClientConnection extends Connection {
+  private static final long TICK_MILLIS = 250;
+  private static final int KEEP_ALIVE_TICKS = 8;
+  private static final int RETIRE_TICKS = 4;
+  private static final int CLOSE_TICKS = 80;
+
+  private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
+  private boolean isTickScheduled;
+  private boolean isRetired;
+
+  /** Whether a message was enqueued after the last byte was received. */
+  private boolean isAnswerExpected;
+
+  /** The ticks since the last byte was received or {@link #isAnswerExpected} became true. */
+  private int silentTickCount;
+
+  private @Nullable Throwable closeCause;
+
+  ClientConnection(Channel channel, SendQuota quota, TransportCounters counters) {
+    super(channel, quota, counters);
+    channel.closeFuture().addListener(_ -> failPendingCalls());
+  }
+
+  boolean acceptsCalls() {
+    return !isRetired && channel.isOpen();
+  }
+
+  void startCall(PendingCall<?> call, OutboundMessage request) {
+    if (!enqueueMessage(request)) {
+      call.failCall(quota.describeRefusal(request), null);
+      return;
+    }
+    callsById.put(request.callId, call);
+    call.result()
+        .exceptionally(_ -> {
+          NettyTransport.executeIfRunning(
+              channel.eventLoop(),
+              () -> {
+                callsById.remove(request.callId);
+                cancelMessage(request);
+              });
+          return null;
+        });
+    expectAnswer();
+    scheduleTick();
+    if (!channel.isOpen()) {
+      failPendingCalls();
+    }
+  }
+
+  private void expectAnswer() {
+    if (!isAnswerExpected) {
+      isAnswerExpected = true;
+      silentTickCount = 0;
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && channel.isOpen()) {
+      isTickScheduled = true;
+      channel.eventLoop().schedule(this::checkLiveness, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkLiveness() {
+    isTickScheduled = false;
+    silentTickCount++;
+    if (!isAnswerExpected && silentTickCount >= KEEP_ALIVE_TICKS) {
+      expectAnswer();
+    } else if (isAnswerExpected && silentTickCount == RETIRE_TICKS / 2) {
+      enqueueMessage(new OutboundMessage(OutboundMessage.Kind.PING, 0, List.of()));
+    }
+    isRetired |= isAnswerExpected && silentTickCount >= RETIRE_TICKS;
+    if (silentTickCount >= CLOSE_TICKS) {
+      closeAfterFailure(
+          new IOException("received nothing for duration_ms=" + CLOSE_TICKS * TICK_MILLIS));
+    } else if (isRetired && callsById.isEmpty()) {
+      channel.close();
+    } else if (isAnswerExpected || !callsById.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
+    isAnswerExpected = false;
+    silentTickCount = 0;
+    super.channelRead(context, data);
+  }
+
+  @Override
+  void handleMessage(FrameHeader header, byte[] message) {
+    PendingCall<?> call = callsById.remove(header.callId());
+    if (call != null) {
+      call.completeWithAnswer(header.kind(), message);
+    }
+  }
+
+  @Override
+  void closeAfterFailure(Throwable failure) {
+    closeCause = failure;
+    super.closeAfterFailure(failure);
+  }
+
+  private void failPendingCalls() {
+    List<PendingCall<?>> calls = List.copyOf(callsById.values());
+    callsById.clear();
+    String reason =
+        closeCause == null ? "the connection was refused or closed" : closeCause.toString();
+    calls.forEach(call -> call.failCall(reason, closeCause));
+  }
+}

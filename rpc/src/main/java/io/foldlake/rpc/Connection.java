@@ -1,0 +1,185 @@
+package io.foldlake.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of a socket. The lanes take turns of at most {@link #TURN_BYTES}, so a small message
+ * waits for two turns and the socket buffer, never for a whole large message.
+ *
+ * <p>Confined to the channel's I/O thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+abstract class Connection extends ChannelInboundHandlerAdapter {
+  static final int TURN_BYTES = 256 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  final Channel channel;
+  final SendQuota quota;
+  private final TransportCounters counters;
+  private final FrameReader reader = new FrameReader(this::handleMessage);
+  private final List<SequencedSet<OutboundMessage>> lanes = new ArrayList<>();
+  private boolean isWriteScheduled;
+
+  Connection(Channel channel, SendQuota quota, TransportCounters counters) {
+    this.channel = channel;
+    this.quota = quota;
+    this.counters = counters;
+    for (int lane = 0; lane < OutboundMessage.LANE_COUNT; lane++) {
+      lanes.add(new LinkedHashSet<>());
+    }
+  }
+
+  abstract void handleMessage(FrameHeader header, byte[] message);
+
+  /** Builds the pipeline. It holds a plain byte stream, so a TLS handler can precede it. */
+  final void installHandlers(Duration idleTimeout) {
+    channel
+        .pipeline()
+        .addLast(new IdleStateHandler(idleTimeout.toMillis(), 0, 0, TimeUnit.MILLISECONDS), this);
+    channel.closeFuture().addListener(_ -> discardQueuedMessages());
+  }
+
+  /** Returns false if the quota refuses the message. A closed connection discards it. */
+  final boolean enqueueMessage(OutboundMessage message) {
+    if (!channel.isOpen()) {
+      return true;
+    }
+    if (!quota.tryAcquire(message)) {
+      return false;
+    }
+    lanes.get(message.lane).add(message);
+    scheduleWrite();
+    return true;
+  }
+
+  /** Removes a message from its queue, unless a part of it was sent. */
+  final void cancelMessage(OutboundMessage message) {
+    if (message.getRemainingBytes() == message.sizeBytes
+        && lanes.get(message.lane).remove(message)) {
+      quota.release(message);
+    }
+  }
+
+  private void discardQueuedMessages() {
+    for (SequencedSet<OutboundMessage> lane : lanes) {
+      lane.forEach(quota::release);
+      lane.clear();
+    }
+  }
+
+  private void scheduleWrite() {
+    if (!isWriteScheduled) {
+      isWriteScheduled = true;
+      channel.eventLoop().execute(this::writeTurns);
+    }
+  }
+
+  private void writeTurns() {
+    boolean hasMore = false;
+    if (channel.isActive() && channel.isWritable()) {
+      try {
+        for (SequencedSet<OutboundMessage> lane : lanes) {
+          if (!lane.isEmpty()) {
+            writeTurn(lane);
+            hasMore |= !lane.isEmpty();
+          }
+        }
+        channel.flush();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        closeAfterFailure(e);
+      }
+    }
+    isWriteScheduled = hasMore;
+    if (hasMore) {
+      // Unlike execute, schedule lets the event loop read its sockets before the task runs.
+      channel.eventLoop().schedule(this::writeTurns, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void writeTurn(SequencedSet<OutboundMessage> lane) {
+    int turnBytes = 0;
+    for (Iterator<OutboundMessage> queued = lane.iterator();
+        queued.hasNext() && turnBytes < TURN_BYTES; ) {
+      turnBytes += FrameHeader.SIZE_BYTES + queued.next().getRemainingBytes();
+    }
+    turnBytes = Math.min(turnBytes, TURN_BYTES);
+    ByteBuf output = channel.alloc().directBuffer(turnBytes, turnBytes);
+    while (!lane.isEmpty()) {
+      OutboundMessage message = lane.getFirst();
+      // An empty first frame would start a message that cancelMessage still regards as unsent.
+      if (output.writableBytes()
+          < FrameHeader.SIZE_BYTES + Math.min(1, message.getRemainingBytes())) {
+        break;
+      }
+      message.writeFrame(
+          output,
+          Math.min(message.getRemainingBytes(), output.writableBytes() - FrameHeader.SIZE_BYTES));
+      if (message.getRemainingBytes() == 0) {
+        quota.release(lane.removeFirst());
+      }
+    }
+    counters.sentBytes.add(output.readableBytes());
+    channel.write(output, channel.voidPromise());
+  }
+
+  @Override
+  public final void channelActive(ChannelHandlerContext context) {
+    scheduleWrite();
+  }
+
+  @Override
+  public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      scheduleWrite();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
+    ByteBuf input = (ByteBuf) data;
+    try {
+      counters.receivedBytes.add(input.readableBytes());
+      if (channel.isOpen()) {
+        reader.readFrames(input);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    closeAfterFailure(failure);
+  }
+
+  void closeAfterFailure(Throwable failure) {
+    if (!(failure instanceof IOException)) {
+      LOG.warn(
+          "Closing the connection with peer={}: {}", channel.remoteAddress(), failure.toString());
+    }
+    channel.close();
+  }
+}

@@ -1,0 +1,65 @@
+package io.foldlake.rpc;
+
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+
+/** The header of a frame, which carries a part of a message. See docs/formats/transport.md. */
+record FrameHeader(
+    OutboundMessage.Kind kind,
+    int lane,
+    long callId,
+    int messageBytes,
+    int payloadBytes,
+    int payloadChecksum) {
+  static final int SIZE_BYTES = 28;
+
+  private static final int CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
+  private static final byte MAGIC = (byte) 0xF1;
+  private static final byte VERSION = 1;
+  private static final List<OutboundMessage.Kind> KINDS = List.of(OutboundMessage.Kind.values());
+
+  /** Writes the header at index 0 of {@code output}, whose position is 0. */
+  void encodeTo(ByteBuffer output) {
+    output.put(MAGIC).put(VERSION).put((byte) KINDS.indexOf(kind)).put((byte) lane).putLong(callId);
+    output.putInt(messageBytes).putInt(payloadBytes).putInt(payloadChecksum);
+    output.putInt(computeChecksum(output.slice(0, CHECKSUM_OFFSET)));
+  }
+
+  static FrameHeader decodeHeader(byte[] bytes) {
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    byte magic = input.get();
+    byte version = input.get();
+    if (magic != MAGIC || version != VERSION) {
+      throw new CorruptedFrameException(
+          "unsupported frame: magic=0x%02x version=%d; expected magic=0x%02x version=%d"
+              .formatted(magic, version, MAGIC, VERSION));
+    }
+    if (input.getInt(CHECKSUM_OFFSET) != computeChecksum(input.slice(0, CHECKSUM_OFFSET))) {
+      throw new CorruptedFrameException("frame header checksum mismatch");
+    }
+    var header =
+        new FrameHeader(
+            KINDS.get(input.get()),
+            Objects.checkIndex(input.get(), OutboundMessage.LANE_COUNT),
+            input.getLong(),
+            input.getInt(),
+            input.getInt(),
+            input.getInt());
+    if (header.payloadBytes < 0
+        || header.payloadBytes > header.messageBytes
+        || header.messageBytes > MessageCodec.MAX_MESSAGE_BYTES) {
+      throw new CorruptedFrameException("invalid lengths in " + header);
+    }
+    return header;
+  }
+
+  /** Consumes {@code bytes} and returns their CRC-32C. */
+  static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

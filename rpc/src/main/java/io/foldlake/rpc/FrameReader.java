@@ -1,0 +1,65 @@
+package io.foldlake.rpc;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reassembles messages, copying each byte once: from the socket buffer to its message's array. */
+final class FrameReader {
+  private final BiConsumer<FrameHeader, byte[]> messageConsumer;
+  private final ByteBuffer headerBuffer = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);
+  private final @Nullable ByteBuffer[] messagesByLane = new ByteBuffer[OutboundMessage.LANE_COUNT];
+  private @Nullable FrameHeader header;
+
+  FrameReader(BiConsumer<FrameHeader, byte[]> messageConsumer) {
+    this.messageConsumer = messageConsumer;
+  }
+
+  /** Consumes all of {@code input}. Throws if it is not a sequence of valid frames. */
+  void readFrames(ByteBuf input) {
+    while (input.isReadable()) {
+      if (header == null) {
+        if (!fillBuffer(headerBuffer, input)) {
+          return;
+        }
+        header = FrameHeader.decodeHeader(headerBuffer.clear().array());
+        startFrame(header);
+      }
+      FrameHeader frame = header;
+      ByteBuffer message = requireNonNull(messagesByLane[frame.lane()]);
+      if (!fillBuffer(message, input)) {
+        return;
+      }
+      ByteBuffer payload =
+          message.slice(message.position() - frame.payloadBytes(), frame.payloadBytes());
+      if (FrameHeader.computeChecksum(payload) != frame.payloadChecksum()) {
+        throw new CorruptedFrameException("payload checksum mismatch in " + frame);
+      }
+      header = null;
+      if (message.position() == message.capacity()) {
+        messagesByLane[frame.lane()] = null;
+        messageConsumer.accept(frame, message.array());
+      }
+    }
+  }
+
+  private void startFrame(FrameHeader frame) {
+    ByteBuffer message = messagesByLane[frame.lane()];
+    if (message == null) {
+      message = ByteBuffer.allocate(frame.messageBytes());
+      messagesByLane[frame.lane()] = message;
+    }
+    message.limit(message.position() + frame.payloadBytes());
+  }
+
+  /** Returns whether {@code target} is full. */
+  private static boolean fillBuffer(ByteBuffer target, ByteBuf input) {
+    int length = Math.min(target.remaining(), input.readableBytes());
+    input.readBytes(target.array(), target.position(), length);
+    return !target.position(target.position() + length).hasRemaining();
+  }
+}

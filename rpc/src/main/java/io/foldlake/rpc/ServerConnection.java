@@ -1,0 +1,48 @@
+package io.foldlake.rpc;
+
+import io.foldlake.rpc.OutboundMessage.Kind;
+import io.foldlake.runtime.Futures;
+import io.netty.channel.Channel;
+import java.util.List;
+
+/** The answering end of a socket. */
+final class ServerConnection extends Connection {
+  private final HandlerRegistry handlers;
+
+  ServerConnection(
+      Channel channel, SendQuota quota, TransportCounters counters, HandlerRegistry handlers) {
+    super(channel, quota, counters);
+    this.handlers = handlers;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void handleMessage(FrameHeader header, byte[] message) {
+    long callId = header.callId();
+    if (header.kind() == Kind.PING) {
+      enqueueMessage(new OutboundMessage(Kind.PONG, callId, List.of()));
+      return;
+    }
+    handlers
+        .invokeHandler(
+            MessageCodec.decodeMethodName(message),
+            type -> MessageCodec.decodeMessage(message, type))
+        .thenApply(response ->
+            new OutboundMessage(Kind.RESPONSE, callId, MessageCodec.encodeMessage("", response)))
+        .exceptionally(
+            failure -> encodeFailure(callId, Failure.fromThrowable(Futures.unwrapFailure(failure))))
+        .thenAccept(answer ->
+            NettyTransport.executeIfRunning(channel.eventLoop(), () -> sendAnswer(answer)));
+  }
+
+  private void sendAnswer(OutboundMessage answer) {
+    if (!enqueueMessage(answer)) {
+      enqueueMessage(
+          encodeFailure(answer.callId, new Failure(null, quota.describeRefusal(answer))));
+    }
+  }
+
+  private static OutboundMessage encodeFailure(long callId, Failure failure) {
+    return new OutboundMessage(Kind.FAILURE, callId, MessageCodec.encodeMessage("", failure));
+  }
+}
