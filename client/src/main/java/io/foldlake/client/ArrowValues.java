@@ -1,0 +1,202 @@
+package io.foldlake.client;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.SmallIntVector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.TinyIntVector;
+import org.apache.arrow.vector.VarBinaryVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between single Arrow values and Java objects, for code that is not performance-critical.
+ *
+ * <p>Values are read as boxed primitives, {@code BigDecimal}, {@code String}, {@code byte[]},
+ * {@code LocalDate}, {@code LocalDateTime} (timestamp without a time zone) and {@code Instant}
+ * (with one). They are written from those types or from their text form (ISO 8601, base64), and a
+ * value that does not fit its column exactly is refused.
+ */
+public final class ArrowValues {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  private ArrowValues() {}
+
+  /**
+   * Returns a batch of rows, each given as values in the order of the schema. The caller closes it.
+   */
+  public static VectorSchemaRoot createBatch(
+      Schema schema,
+      List<? extends List<? extends @Nullable Object>> rows,
+      BufferAllocator allocator) {
+    VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator);
+    try {
+      batch.getFieldVectors().forEach(vector -> vector.setInitialCapacity(rows.size()));
+      int rowIndex = 0;
+      for (List<? extends @Nullable Object> row : rows) {
+        if (row.size() != schema.getFields().size()) {
+          throw new FoldlakeException(
+              ErrorCode.INVALID_ARGUMENT,
+              "values=%s do not match columns=%s"
+                  .formatted(row, schema.getFields().stream().map(Field::getName).toList()));
+        }
+        for (int column = 0; column < row.size(); column++) {
+          writeValue(batch.getVector(column), rowIndex, row.get(column));
+        }
+        rowIndex++;
+      }
+      batch.setRowCount(rowIndex);
+      return batch;
+    } catch (RuntimeException e) {
+      batch.close();
+      throw e;
+    }
+  }
+
+  /** Returns the values of a row by column name, in column order. */
+  public static Map<String, @Nullable Object> readRow(VectorSchemaRoot rows, int rowIndex) {
+    Map<String, @Nullable Object> row = new LinkedHashMap<>();
+    for (FieldVector vector : rows.getFieldVectors()) {
+      row.put(vector.getName(), readValue(vector, rowIndex));
+    }
+    return row;
+  }
+
+  public static @Nullable Object readValue(FieldVector vector, int rowIndex) {
+    if (vector.isNull(rowIndex)) {
+      return null;
+    }
+    if (vector instanceof VarCharVector strings) {
+      return new String(strings.get(rowIndex), StandardCharsets.UTF_8);
+    }
+    if (vector instanceof DateDayVector dates) {
+      return LocalDate.ofEpochDay(dates.get(rowIndex));
+    }
+    if (vector instanceof TimeStampVector timestamps) {
+      ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
+      long unitsPerSecond = getUnitsPerSecond(type);
+      long value = timestamps.get(rowIndex);
+      Instant instant =
+          Instant.ofEpochSecond(
+              Math.floorDiv(value, unitsPerSecond),
+              Math.floorMod(value, unitsPerSecond) * (NANOS_PER_SECOND / unitsPerSecond));
+      return hasTimeZone(type) ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
+    }
+    return vector.getObject(rowIndex);
+  }
+
+  public static void writeValue(FieldVector vector, int rowIndex, @Nullable Object value) {
+    try {
+      if (value == null) {
+        vector.setNull(rowIndex);
+      } else if (vector instanceof VarBinaryVector binaries) {
+        binaries.setSafe(
+            rowIndex,
+            value instanceof byte[] bytes ? bytes : Base64.getDecoder().decode(value.toString()));
+      } else if (vector instanceof Float4Vector floats) {
+        floats.setSafe(
+            rowIndex, value instanceof Float number ? number : Float.parseFloat(value.toString()));
+      } else if (vector instanceof Float8Vector doubles) {
+        doubles.setSafe(
+            rowIndex,
+            value instanceof Number number
+                ? number.doubleValue()
+                : Double.parseDouble(value.toString()));
+      } else if (value instanceof byte[]) {
+        throw new IllegalArgumentException("the column is not binary");
+      } else {
+        writeText(vector, rowIndex, value.toString());
+      }
+    } catch (IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException
+        | UnsupportedOperationException e) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT,
+          "value=%s is not valid for column=%s of type=%s"
+              .formatted(value, vector.getName(), vector.getField().getType()),
+          e);
+    }
+  }
+
+  private static void writeText(FieldVector vector, int rowIndex, String text) {
+    if (vector instanceof VarCharVector strings) {
+      strings.setSafe(rowIndex, text.getBytes(StandardCharsets.UTF_8));
+    } else if (vector instanceof BigIntVector longs) {
+      longs.setSafe(rowIndex, Long.parseLong(text));
+    } else if (vector instanceof IntVector integers) {
+      integers.setSafe(rowIndex, Integer.parseInt(text));
+    } else if (vector instanceof SmallIntVector shorts) {
+      shorts.setSafe(rowIndex, Short.parseShort(text));
+    } else if (vector instanceof TinyIntVector bytes) {
+      bytes.setSafe(rowIndex, Byte.parseByte(text));
+    } else if (vector instanceof BitVector booleans
+        && (text.equals("true") || text.equals("false"))) {
+      booleans.setSafe(rowIndex, text.equals("true") ? 1 : 0);
+    } else if (vector instanceof DecimalVector decimals) {
+      decimals.setSafe(rowIndex, parseDecimal(text, decimals.getScale()));
+    } else if (vector instanceof DateDayVector dates) {
+      dates.setSafe(rowIndex, Math.toIntExact(LocalDate.parse(text).toEpochDay()));
+    } else if (vector instanceof TimeStampVector timestamps) {
+      ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
+      Instant instant =
+          hasTimeZone(type)
+              ? OffsetDateTime.parse(text).toInstant()
+              : LocalDateTime.parse(text).toInstant(ZoneOffset.UTC);
+      BigDecimal seconds =
+          BigDecimal.valueOf(instant.getEpochSecond())
+              .add(BigDecimal.valueOf(instant.getNano(), 9));
+      timestamps.setSafe(
+          rowIndex, seconds.multiply(BigDecimal.valueOf(getUnitsPerSecond(type))).longValueExact());
+    } else {
+      throw new IllegalArgumentException("no conversion from text");
+    }
+  }
+
+  private static BigDecimal parseDecimal(String text, int scale) {
+    BigDecimal value = new BigDecimal(text).stripTrailingZeros();
+    // Rescaling an extreme exponent would take unbounded time.
+    if (Math.abs((long) value.scale() - scale) > 38 && value.signum() != 0) {
+      throw new ArithmeticException("exponent out of range");
+    }
+    return value.setScale(scale, java.math.RoundingMode.UNNECESSARY);
+  }
+
+  private static boolean hasTimeZone(ArrowType.Timestamp type) {
+    return type.getTimezone() != null && !type.getTimezone().isEmpty();
+  }
+
+  private static long getUnitsPerSecond(ArrowType.Timestamp type) {
+    return switch (type.getUnit()) {
+      case SECOND -> 1;
+      case MILLISECOND -> 1_000;
+      case MICROSECOND -> 1_000_000;
+      case NANOSECOND -> NANOS_PER_SECOND;
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package io.foldlake.client;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.grpc.Status;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a call ended.
+ *
+ * @param error the server's typed error, or null when the call failed without a code
+ */
+record CallFailure(@Nullable FoldlakeException error, String description) {
+  private static final Pattern CODED_MESSAGE = Pattern.compile("([A-Z_]+): (.*)", Pattern.DOTALL);
+
+  static CallFailure parseStatus(String endpoint, Status status) {
+    String message = Objects.requireNonNullElse(status.getDescription(), "");
+    Matcher matcher = CODED_MESSAGE.matcher(message);
+    if (matcher.matches()) {
+      for (ErrorCode code : ErrorCode.values()) {
+        if (code.name().equals(matcher.group(1))) {
+          return new CallFailure(new FoldlakeException(code, matcher.group(2)), message);
+        }
+      }
+    }
+    if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED
+        && message.contains("exceeds maximum size")) {
+      return new CallFailure(new FoldlakeException(ErrorCode.LIMIT_EXCEEDED, message), message);
+    }
+    Throwable cause = status.getCause();
+    return new CallFailure(
+        null,
+        "endpoint=%s status=%s %s"
+            .formatted(endpoint, status.getCode(), cause == null ? message : cause.getMessage()));
+  }
+
+  /**
+   * Returns whether another attempt can succeed. Another gateway can reach a replica that this one
+   * cannot.
+   */
+  boolean isRetryable() {
+    return error == null
+        || error.getCode().isRetryable()
+        || error.getCode() == ErrorCode.DATA_UNAVAILABLE;
+  }
+
+  /** Returns whether a request that was sent can still take effect. */
+  boolean isOutcomeUnknown() {
+    return error == null || error.getCode() == ErrorCode.COMMIT_UNKNOWN;
+  }
+
+  /** Returns the exception for a request that had no effect. */
+  FoldlakeException createException() {
+    return error == null
+        ? new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED, "no gateway answered; last failure: " + description)
+        : new FoldlakeException(error.getCode(), error.getDetail());
+  }
+}

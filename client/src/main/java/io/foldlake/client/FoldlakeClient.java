@@ -1,0 +1,147 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point of the Java client: a connection to a cluster through any of its gateways.
+ *
+ * <p>Thread-safe; one instance serves a process. Calls are retried through other gateways until
+ * {@link ClientOptions#retryTimeout}, and fail with {@link FoldlakeException}. An interrupted call
+ * throws {@link CancellationException}.
+ */
+public final class FoldlakeClient implements AutoCloseable {
+  private static final long DISCOVERY_TIMEOUT_MILLIS = 2000;
+
+  private final GatewayPool pool;
+  private @Nullable BufferAllocator allocator;
+
+  private FoldlakeClient(ClientOptions options) {
+    pool = new GatewayPool(options);
+    if (options.isDiscoveryEnabled()) {
+      // Streams stay with their first gateway, so they are spread evenly only if the others are
+      // known by then.
+      pool.discoverGateways()
+          .completeOnTimeout(null, DISCOVERY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
+  /** Connects with the default options. An unreachable cluster is reported by the first call. */
+  public static FoldlakeClient connectTo(String... endpoints) {
+    return connectTo(ClientOptions.forEndpoints(List.of(endpoints)));
+  }
+
+  public static FoldlakeClient connectTo(ClientOptions options) {
+    return new FoldlakeClient(options);
+  }
+
+  /**
+   * Returns the allocator of the batches that the client returns. Callers can use it for their own.
+   */
+  public synchronized BufferAllocator getAllocator() {
+    if (allocator == null) {
+      allocator = new RootAllocator();
+    }
+    return allocator;
+  }
+
+  /** Creates a table with the default bucket count and options. */
+  public Table createTable(String name, Schema schema, List<String> primaryKey) {
+    return createTable(name, schema, primaryKey, null, Map.of());
+  }
+
+  public Table createTable(
+      String name,
+      Schema schema,
+      List<String> primaryKey,
+      @Nullable Integer bucketCount,
+      Map<String, String> options) {
+    byte[] command =
+        Json.encodeObject(
+            "op",
+            "create_table",
+            "table",
+            name,
+            "primary_key",
+            primaryKey,
+            "bucket_count",
+            bucketCount,
+            "options",
+            options);
+    UnaryCall.executeCall(
+        pool,
+        FlightMethod.DO_PUT,
+        MessageEncoder.encodeSchema(command, schema),
+        ErrorCode.TABLE_EXISTS);
+    return openTable(name);
+  }
+
+  public Table openTable(String name) {
+    return new Table(
+        this,
+        Json.convertValue(
+            runAction("describe_table", Json.encodeObject("table", name)), TableDescription.class));
+  }
+
+  public List<TableSummary> listTables() {
+    return Json.convertList(
+        runAction("list_tables", Json.encodeObject()).required("tables"), TableSummary.class);
+  }
+
+  public ClusterDescription describeCluster() {
+    return Json.convertValue(
+        runAction("describe_cluster", Json.encodeObject()), ClusterDescription.class);
+  }
+
+  /** Returns the statistics of every reachable node. */
+  public List<NodeStatistics> describeNodes() {
+    return Json.convertList(
+        runAction("describe_node", Json.encodeObject("all", true)).required("nodes"),
+        NodeStatistics.class);
+  }
+
+  /** Starts moving the data and the work of a node to the others. */
+  public void drainNode(String nodeId) {
+    runAction("drain_node", Json.encodeObject("node", nodeId));
+  }
+
+  public void cancelDrain(String nodeId) {
+    runAction("drain_node", Json.encodeObject("node", nodeId, "cancel", true));
+  }
+
+  /** Removes a drained or lost node from the cluster. */
+  public void removeNode(String nodeId) {
+    runAction("remove_node", Json.encodeObject("node", nodeId));
+  }
+
+  /**
+   * Ends every call. Close writers, readers, sessions and batches first: unreleased Arrow memory is
+   * an error.
+   */
+  @Override
+  public synchronized void close() {
+    pool.close();
+    if (allocator != null) {
+      allocator.close();
+      allocator = null;
+    }
+  }
+
+  GatewayPool getPool() {
+    return pool;
+  }
+
+  JsonNode runAction(String type, byte[] body) {
+    return Gateway.parseActionResult(
+        UnaryCall.executeCall(
+            pool, FlightMethod.DO_ACTION, Gateway.encodeAction(type, body), null));
+  }
+}

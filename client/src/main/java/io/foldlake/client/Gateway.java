@@ -1,0 +1,204 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.grpc.CallOptions;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.netty.NettyChannelBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.arrow.flight.impl.Flight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection to one gateway and its failure detector.
+ *
+ * <p>A call that waits in silence causes a health check on the same connection. A gateway that
+ * answers it keeps its calls, however long they take. One that sends nothing at all until the check
+ * times out loses its connection, which fails every call. A failure only costs a retry, so a false
+ * suspicion is safe.
+ */
+final class Gateway {
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Applies when there is no other gateway to move to; it only replaces a dead connection. */
+  private static final long LAST_GATEWAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+
+  private final String endpoint;
+  private final URI address;
+  private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
+  private @Nullable ManagedChannel channel;
+  private @Nullable GatewayCall healthCheck;
+  private long healthCheckNanos = System.nanoTime();
+  private boolean isClosed;
+  private volatile long lastResponseNanos = System.nanoTime();
+  private volatile boolean isSuspected;
+  private volatile boolean isIsolated;
+
+  Gateway(String endpoint) {
+    this.address = parseEndpoint(endpoint);
+    this.endpoint = "grpc://" + address.getHost() + ":" + address.getPort();
+  }
+
+  private static URI parseEndpoint(String endpoint) {
+    try {
+      URI address = URI.create(endpoint.contains("://") ? endpoint : "grpc://" + endpoint);
+      if (List.of("grpc", "grpc+tcp").contains(String.valueOf(address.getScheme()))
+          && address.getHost() != null
+          && address.getPort() > 0
+          && address.getPort() <= 65535) {
+        return address;
+      }
+    } catch (IllegalArgumentException e) {
+      throw createEndpointError(endpoint, e);
+    }
+    throw createEndpointError(endpoint, null);
+  }
+
+  private static FoldlakeException createEndpointError(String endpoint, @Nullable Throwable cause) {
+    return new FoldlakeException(
+        ErrorCode.INVALID_ARGUMENT,
+        "endpoint=" + endpoint + " is not of the form grpc://host:port",
+        cause);
+  }
+
+  static byte[] encodeAction(String type, byte[] body) {
+    return Flight.Action.newBuilder()
+        .setType(type)
+        .setBody(ByteString.copyFrom(body))
+        .build()
+        .toByteArray();
+  }
+
+  static JsonNode parseActionResult(byte[] result) {
+    try {
+      return Json.parseValue(Flight.Result.parseFrom(result).getBody().toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String getEndpoint() {
+    return endpoint;
+  }
+
+  boolean isSuspected() {
+    return isSuspected || isIsolated;
+  }
+
+  synchronized GatewayCall startCall(FlightMethod method, GatewayCall.Listener listener) {
+    if (isClosed) {
+      throw new IllegalStateException("The client is closed");
+    }
+    if (channel == null) {
+      channel =
+          NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+              .usePlaintext()
+              .disableRetry()
+              .maxInboundMessageSize(Integer.MAX_VALUE)
+              .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+              .build();
+    } else if (isSuspected) {
+      channel.resetConnectBackoff();
+    }
+    GatewayCall call =
+        new GatewayCall(
+            this, channel.newCall(method.getDescriptor(), CallOptions.DEFAULT), listener);
+    calls.add(call);
+    call.startCall();
+    return call;
+  }
+
+  void recordResponse() {
+    lastResponseNanos = System.nanoTime();
+  }
+
+  void removeCall(GatewayCall call, Status status) {
+    calls.remove(call);
+    if (status.isOk()) {
+      isSuspected = false;
+    } else if (status.getCode() == Status.Code.UNAVAILABLE
+        && CallFailure.parseStatus(endpoint, status).error() == null) {
+      isSuspected = true;
+    }
+  }
+
+  /**
+   * Runs one step of the failure detector; {@code hasAlternative} tells whether another gateway is
+   * usable.
+   */
+  synchronized void checkHealth(boolean hasAlternative) {
+    if (isClosed) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    long checkAgeNanos = nowNanos - healthCheckNanos;
+    if (healthCheck != null) {
+      long timeoutNanos = hasAlternative ? TIMEOUT_NANOS : LAST_GATEWAY_TIMEOUT_NANOS;
+      if (Math.min(checkAgeNanos, nowNanos - lastResponseNanos) > timeoutNanos) {
+        closeConnection("the gateway did not answer a health check");
+      }
+    } else if (isIsolated && hasAlternative && !calls.isEmpty()) {
+      closeConnection("the gateway cannot reach the coordinator");
+    } else if (checkAgeNanos > SILENCE_NANOS
+        && ((isSuspected() && checkAgeNanos > RECHECK_NANOS)
+            || calls.stream().anyMatch(call -> call.getSilenceNanos(nowNanos) > SILENCE_NANOS))) {
+      healthCheckNanos = nowNanos;
+      GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener());
+      healthCheck = call;
+      call.requestMessages(1);
+      call.sendMessage(encodeAction("check_health", Json.encodeObject()));
+      call.finishSending();
+    }
+  }
+
+  private void closeConnection(String reason) {
+    isSuspected = true;
+    healthCheck = null;
+    calls.forEach(call -> call.cancelCall(reason));
+    if (channel != null) {
+      channel.shutdownNow();
+      channel = null;
+    }
+  }
+
+  /**
+   * Drops the connection. A caller that selected this gateway just before can still open another.
+   */
+  synchronized void retireGateway() {
+    closeConnection("the gateway left the cluster");
+  }
+
+  synchronized void closeGateway() {
+    isClosed = true;
+    closeConnection("the client was closed");
+  }
+
+  private final class HealthListener implements GatewayCall.Listener {
+    @Override
+    public void handleMessage(GatewayCall call, byte[] message) {
+      isIsolated = !parseActionResult(message).path("connected").asBoolean(true);
+    }
+
+    @Override
+    public void handleClose(GatewayCall call, @Nullable CallFailure failure) {
+      synchronized (Gateway.this) {
+        if (call.equals(healthCheck)) {
+          healthCheck = null;
+        }
+      }
+    }
+  }
+}

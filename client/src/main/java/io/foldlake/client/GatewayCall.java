@@ -1,0 +1,104 @@
+package io.foldlake.client;
+
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import org.jspecify.annotations.Nullable;
+
+/** One gRPC call, which its {@link Gateway} cancels if the gateway stops answering. Thread-safe. */
+final class GatewayCall extends ClientCall.Listener<byte[]> {
+  /** Receives the events of a call, one at a time, on a gRPC thread. */
+  interface Listener {
+    void handleMessage(GatewayCall call, byte[] message);
+
+    /** The call became writable. */
+    default void handleReady(GatewayCall call) {}
+
+    /** The last event; {@code failure} is null for a normal end. */
+    void handleClose(GatewayCall call, @Nullable CallFailure failure);
+  }
+
+  private final Gateway gateway;
+  private final ClientCall<byte[], byte[]> call;
+  private final Listener listener;
+  private boolean isCancelled;
+  private volatile boolean wasConnected;
+  private volatile boolean isWaiting = true;
+  private volatile long lastActivityNanos = System.nanoTime();
+
+  GatewayCall(Gateway gateway, ClientCall<byte[], byte[]> call, Listener listener) {
+    this.gateway = gateway;
+    this.call = call;
+    this.listener = listener;
+  }
+
+  synchronized void startCall() {
+    call.start(this, new Metadata());
+  }
+
+  Gateway getGateway() {
+    return gateway;
+  }
+
+  boolean isWritable() {
+    return call.isReady();
+  }
+
+  /** Returns false if the call never had a connection, so that no server saw it. */
+  boolean wasConnected() {
+    return wasConnected;
+  }
+
+  void requestMessages(int messageCount) {
+    call.request(messageCount);
+  }
+
+  synchronized void sendMessage(byte[] message) {
+    if (!isCancelled) {
+      call.sendMessage(message);
+    }
+  }
+
+  synchronized void finishSending() {
+    if (!isCancelled) {
+      call.halfClose();
+    }
+  }
+
+  synchronized void cancelCall(String reason) {
+    isCancelled = true;
+    call.cancel(reason, null);
+  }
+
+  /** Sets whether a reply is expected. Only calls that wait cause health checks. */
+  void setWaiting(boolean isNowWaiting) {
+    if (isNowWaiting && !isWaiting) {
+      lastActivityNanos = System.nanoTime();
+    }
+    isWaiting = isNowWaiting;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return isWaiting ? nowNanos - lastActivityNanos : 0;
+  }
+
+  @Override
+  public void onMessage(byte[] message) {
+    lastActivityNanos = System.nanoTime();
+    gateway.recordResponse();
+    listener.handleMessage(this, message);
+  }
+
+  @Override
+  public void onReady() {
+    wasConnected = true;
+    listener.handleReady(this);
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    gateway.removeCall(this, status);
+    listener.handleClose(
+        this, status.isOk() ? null : CallFailure.parseStatus(gateway.getEndpoint(), status));
+  }
+}

@@ -1,0 +1,153 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The known gateways of a cluster: selects one for each attempt, and runs their failure detectors.
+ * Thread-safe.
+ */
+final class GatewayPool implements AutoCloseable {
+  private static final long CHECK_INTERVAL_MILLIS = 50;
+
+  /** Bounds the connections of one client, and so of a large cluster. */
+  private static final int MAX_DISCOVERED_COUNT = 16;
+
+  private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final ClientOptions options;
+  private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
+  private final int configuredCount;
+  private final AtomicInteger nextIndex =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
+  private final ScheduledExecutorService timer;
+  private volatile long nextDiscoveryNanos = System.nanoTime();
+
+  GatewayPool(ClientOptions options) {
+    this.options = options;
+    options.endpoints().forEach(endpoint -> addGateway(new Gateway(endpoint)));
+    configuredCount = gateways.size();
+    timer =
+        Executors.newSingleThreadScheduledExecutor(task -> {
+          Thread thread = new Thread(task, "foldlake-client-timer");
+          thread.setDaemon(true);
+          return thread;
+        });
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::checkGateways,
+            CHECK_INTERVAL_MILLIS,
+            CHECK_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  RetryPolicy createRetryPolicy() {
+    return new RetryPolicy(options.retryTimeout());
+  }
+
+  /** Runs a task that does not block after a delay, even if the client is closed by then. */
+  void scheduleTask(Runnable task, long delayMillis) {
+    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(task);
+  }
+
+  /**
+   * Returns the next gateway in round-robin order, avoiding suspected ones and {@code previous} if
+   * it can.
+   */
+  Gateway selectGateway(@Nullable Gateway previous) {
+    List<Gateway> candidates = new ArrayList<>(gateways);
+    if (candidates.stream().anyMatch(gateway -> !gateway.isSuspected())) {
+      candidates.removeIf(Gateway::isSuspected);
+    }
+    if (candidates.size() > 1) {
+      candidates.remove(previous);
+    }
+    return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
+  }
+
+  private void checkGateways() {
+    long usableCount = gateways.stream().filter(gateway -> !gateway.isSuspected()).count();
+    for (Gateway gateway : gateways) {
+      gateway.checkHealth(usableCount > (gateway.isSuspected() ? 0 : 1));
+    }
+    if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
+      var unused = discoverGateways();
+    }
+  }
+
+  /** Asks one gateway for the others. The future completes when it has answered or failed. */
+  synchronized CompletableFuture<Void> discoverGateways() {
+    nextDiscoveryNanos = System.nanoTime() + DISCOVERY_INTERVAL_NANOS;
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    GatewayCall call =
+        selectGateway(null)
+            .startCall(
+                FlightMethod.DO_ACTION,
+                new GatewayCall.Listener() {
+                  @Override
+                  public void handleMessage(GatewayCall call, byte[] message) {
+                    updateGateways(Gateway.parseActionResult(message).path("nodes"));
+                  }
+
+                  @Override
+                  public void handleClose(GatewayCall call, @Nullable CallFailure failure) {
+                    if (failure != null && failure.isRetryable()) {
+                      nextDiscoveryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500);
+                    }
+                    completion.complete(null);
+                  }
+                });
+    call.requestMessages(1);
+    call.sendMessage(Gateway.encodeAction("describe_cluster", Json.encodeObject()));
+    call.finishSending();
+    return completion;
+  }
+
+  private synchronized void updateGateways(JsonNode nodes) {
+    List<String> aliveEndpoints = new ArrayList<>();
+    for (JsonNode node : nodes) {
+      boolean isGateway = false;
+      for (JsonNode role : node.path("roles")) {
+        isGateway |= role.asText().equalsIgnoreCase("gateway");
+      }
+      if (isGateway && node.path("alive").asBoolean()) {
+        aliveEndpoints.add(node.path("endpoint").asText());
+      }
+    }
+    for (Gateway gateway : List.copyOf(gateways).subList(configuredCount, gateways.size())) {
+      if (gateway.isSuspected() && !aliveEndpoints.contains(gateway.getEndpoint())) {
+        gateways.remove(gateway);
+        gateway.retireGateway();
+      }
+    }
+    Collections.shuffle(aliveEndpoints);
+    for (String endpoint : aliveEndpoints) {
+      if (!timer.isShutdown() && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
+        addGateway(new Gateway(endpoint));
+      }
+    }
+  }
+
+  private void addGateway(Gateway added) {
+    if (gateways.stream().noneMatch(gateway -> gateway.getEndpoint().equals(added.getEndpoint()))) {
+      gateways.add(added);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    timer.shutdownNow();
+    gateways.forEach(Gateway::closeGateway);
+  }
+}

@@ -1,0 +1,135 @@
+package io.foldlake.client;
+
+import io.foldlake.common.FoldlakeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.util.VectorSchemaRootAppender;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up rows by primary key on one long-lived exchange, with up to 64 requests in flight. Unless
+ * the session reads a fixed snapshot, a lookup sees every commit acknowledged before it began.
+ *
+ * <p>Thread-safe. Callbacks of the futures must not wait for the session.
+ */
+public final class LookupSession implements AutoCloseable {
+  private final Table table;
+  private final @Nullable Long snapshotId;
+  private final BatchDecoder decoder;
+  private final RequestPipeline<LookupResult> pipeline;
+
+  LookupSession(Table table, @Nullable Long snapshotId) {
+    this.table = table;
+    this.snapshotId = snapshotId;
+    this.decoder = new BatchDecoder(table.getAllocator());
+    this.pipeline =
+        new RequestPipeline<>(table.getPool(), FlightMethod.DO_EXCHANGE, new LookupProtocol(), 0);
+  }
+
+  /**
+   * Looks up one key, given as values in key order, and returns the row as {@link ArrowValues}
+   * reads it.
+   */
+  public Optional<Map<String, @Nullable Object>> lookUpRow(Object... keyValues) {
+    try (VectorSchemaRoot keys =
+            ArrowValues.createBatch(
+                table.getKeySchema(), List.of(Arrays.asList(keyValues)), table.getAllocator());
+        LookupResult result = lookUpRows(keys)) {
+      if (result.rows().getRowCount() == 0) {
+        return Optional.empty();
+      }
+      Map<String, @Nullable Object> row = ArrowValues.readRow(result.rows(), 0);
+      row.remove("_request_index");
+      return Optional.of(row);
+    }
+  }
+
+  /** Looks up a batch of the key columns in one snapshot. */
+  public LookupResult lookUpRows(VectorSchemaRoot keys) {
+    CompletableFuture<LookupResult> future = lookUpRowsAsync(keys);
+    try {
+      return UnaryCall.awaitResult(future);
+    } catch (CancellationException e) {
+      var unused = future.thenAccept(LookupResult::close);
+      throw e;
+    }
+  }
+
+  /**
+   * Starts a lookup. The keys are copied before the method returns. Blocks while 64 lookups are in
+   * flight.
+   */
+  public CompletableFuture<LookupResult> lookUpRowsAsync(VectorSchemaRoot keys) {
+    TableWriter.checkRows(keys);
+    return pipeline.submitRequest(
+        keys.getSchema(), List.of(MessageEncoder.encodeBatch(keys)), false);
+  }
+
+  /** Waits for the lookups in flight and ends the exchange. */
+  @Override
+  public void close() {
+    pipeline.closePipeline();
+    decoder.close();
+  }
+
+  private final class LookupProtocol implements RequestPipeline.Protocol<LookupResult> {
+    private final List<FlightMessage> replyBatches = new ArrayList<>();
+    private Schema replySchema = new Schema(List.of());
+
+    @Override
+    public byte[] encodeCommand(long sequence) {
+      replyBatches.clear();
+      return table.encodeRequest("op", "lookup", "snapshot_id", snapshotId);
+    }
+
+    @Override
+    public @Nullable LookupResult decodeReply(long sequence, byte[] bytes) {
+      FlightMessage message = FlightMessage.parseMessage(bytes);
+      replySchema = Objects.requireNonNullElse(message.getSchema(), replySchema);
+      if (message.getRowCount() > 0) {
+        replyBatches.add(message);
+      }
+      if (!message.metadata().has("snapshot_id")) {
+        return null;
+      }
+      VectorSchemaRoot rows = VectorSchemaRoot.create(replySchema, table.getAllocator());
+      if (replyBatches.size() == 1) {
+        decoder.loadBatch(replyBatches.get(0), rows);
+      } else if (replyBatches.size() > 1) {
+        rows.allocateNew();
+        try (VectorSchemaRoot part = VectorSchemaRoot.create(replySchema, table.getAllocator())) {
+          for (FlightMessage batch : replyBatches) {
+            decoder.loadBatch(batch, part);
+            VectorSchemaRootAppender.append(rows, part);
+          }
+        }
+      }
+      replyBatches.clear();
+      return new LookupResult(message.metadata().get("snapshot_id").asLong(), rows);
+    }
+
+    @Override
+    public FoldlakeException createError(
+        long sequence, long failedSequence, CallFailure failure, boolean isOutcomeUnknown) {
+      return failure.createException();
+    }
+
+    @Override
+    public void discardResult(LookupResult result) {
+      result.close();
+    }
+
+    @Override
+    public boolean isFailureFinal() {
+      return false;
+    }
+  }
+}

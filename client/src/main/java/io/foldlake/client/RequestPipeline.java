@@ -1,0 +1,300 @@
+package io.foldlake.client;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ordered requests on one long-lived stream, answered in order. After a failure it sends every
+ * unanswered request again on a new stream, through another gateway if there is one.
+ *
+ * <p>Thread-safe. Futures are completed without the lock, on gRPC threads.
+ */
+final class RequestPipeline<R> implements GatewayCall.Listener {
+  /** The protocol's limit, and the number of commits that a server remembers for each writer. */
+  private static final int MAX_REQUEST_COUNT = 64;
+
+  /** A larger request is admitted when it is the only one. */
+  private static final long MAX_REQUEST_BYTES = 64 << 20;
+
+  /** What differs between commits and lookups. Called with the pipeline's lock held. */
+  interface Protocol<R> {
+    /** Returns the command of a stream that begins with the request numbered {@code sequence}. */
+    byte[] encodeCommand(long sequence);
+
+    /**
+     * Consumes a message, and returns the result of the oldest request if the message completes it.
+     */
+    @Nullable R decodeReply(long sequence, byte[] message);
+
+    /** Returns the error of a request that the pipeline gives up. */
+    FoldlakeException createError(
+        long sequence, long failedSequence, CallFailure failure, boolean isOutcomeUnknown);
+
+    /** Releases a result that no caller will receive. */
+    default void discardResult(R result) {}
+
+    /** Returns whether a failed request also fails every future one. */
+    boolean isFailureFinal();
+  }
+
+  private static final class Request<R> {
+    final List<byte[]> messages;
+    final long byteCount;
+    final boolean isSynchronous;
+    final CompletableFuture<R> future = new CompletableFuture<>();
+    int sentMessageCount;
+    boolean isOutcomeUnknown;
+
+    Request(List<byte[]> messages, boolean isSynchronous) {
+      this.messages = messages;
+      this.byteCount = messages.stream().mapToLong(message -> message.length).sum();
+      this.isSynchronous = isSynchronous;
+    }
+  }
+
+  private final GatewayPool pool;
+  private final FlightMethod method;
+  private final Protocol<R> protocol;
+  private final RetryPolicy retryPolicy;
+  private final ArrayDeque<Request<R>> unanswered = new ArrayDeque<>();
+
+  /** The suffix of {@code unanswered} that the current call has not sent completely. */
+  private final ArrayDeque<Request<R>> unsent = new ArrayDeque<>();
+
+  private long unansweredBytes;
+
+  /** The sequence of the oldest unanswered request. */
+  private long firstSequence;
+
+  private Schema schema = new Schema(List.of());
+  private @Nullable GatewayCall call;
+  private @Nullable Gateway previousGateway;
+  private @Nullable FoldlakeException finalError;
+  private boolean isRetryScheduled;
+  private boolean isClosed;
+
+  RequestPipeline(GatewayPool pool, FlightMethod method, Protocol<R> protocol, long firstSequence) {
+    this.pool = pool;
+    this.method = method;
+    this.protocol = protocol;
+    this.retryPolicy = pool.createRetryPolicy();
+    this.firstSequence = firstSequence;
+  }
+
+  /**
+   * Queues a request. Blocks while the pipeline is full, or holds requests of another schema.
+   *
+   * @param isSynchronous whether the caller waits for the outcome, so that a refusal cannot be
+   *     overlooked
+   */
+  synchronized CompletableFuture<R> submitRequest(
+      Schema requestSchema, List<byte[]> messages, boolean isSynchronous) {
+    Request<R> request = new Request<>(messages, isSynchronous);
+    while (!unanswered.isEmpty()
+        && (unanswered.size() >= MAX_REQUEST_COUNT
+            || unansweredBytes + request.byteCount > MAX_REQUEST_BYTES
+            || !schema.equals(requestSchema))) {
+      awaitChange();
+    }
+    if (isClosed) {
+      throw new IllegalStateException("The writer or lookup session is closed");
+    }
+    if (finalError != null) {
+      return CompletableFuture.failedFuture(
+          new FoldlakeException(
+              ErrorCode.SEQUENCE_GAP,
+              "this commit was not sent, because an earlier commit of the writer failed: "
+                  + finalError.getMessage(),
+              finalError));
+    }
+    if (!schema.equals(requestSchema)) {
+      endCall();
+      schema = requestSchema;
+    }
+    if (call == null && !isRetryScheduled) {
+      openCall();
+    }
+    unanswered.add(request);
+    unsent.add(request);
+    unansweredBytes += request.byteCount;
+    sendRequests();
+    return request.future;
+  }
+
+  /**
+   * Waits until the requests submitted so far have an outcome, and returns the error that stopped
+   * the pipeline.
+   */
+  @Nullable FoldlakeException awaitRequests() {
+    Request<R> last;
+    synchronized (this) {
+      last = unanswered.peekLast();
+    }
+    if (last != null) {
+      UnaryCall.awaitResult(last.future.handle((result, error) -> true));
+    }
+    synchronized (this) {
+      while (last != null && unanswered.contains(last)) {
+        awaitChange();
+      }
+      return finalError;
+    }
+  }
+
+  /** Waits for the outstanding requests, then ends the stream. */
+  synchronized void closePipeline() {
+    isClosed = true;
+    while (!unanswered.isEmpty()) {
+      awaitChange();
+    }
+    endCall();
+  }
+
+  private void awaitChange() {
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      throw RetryPolicy.convertInterruption(e);
+    }
+  }
+
+  private void endCall() {
+    if (call != null) {
+      call.finishSending();
+      call = null;
+    }
+  }
+
+  private void openCall() {
+    call = pool.selectGateway(previousGateway).startCall(method, this);
+    previousGateway = null;
+    call.requestMessages(Integer.MAX_VALUE);
+    call.sendMessage(MessageEncoder.encodeSchema(protocol.encodeCommand(firstSequence), schema));
+  }
+
+  /**
+   * A call is writable only once it has a connection, so a refused connection leaves no unknown
+   * outcome.
+   */
+  private void sendRequests() {
+    if (call == null) {
+      return;
+    }
+    call.setWaiting(!unanswered.isEmpty());
+    while (!unsent.isEmpty() && call.isWritable()) {
+      Request<R> request = unsent.getFirst();
+      call.sendMessage(request.messages.get(request.sentMessageCount++));
+      if (request.sentMessageCount == request.messages.size()) {
+        unsent.removeFirst();
+      }
+    }
+  }
+
+  @Override
+  public synchronized void handleReady(GatewayCall source) {
+    if (source.equals(call)) {
+      sendRequests();
+    }
+  }
+
+  @Override
+  public void handleMessage(GatewayCall source, byte[] message) {
+    Request<R> request;
+    R result;
+    synchronized (this) {
+      result = source.equals(call) ? protocol.decodeReply(firstSequence, message) : null;
+      if (result == null) {
+        return;
+      }
+      request = unanswered.removeFirst();
+      unansweredBytes -= request.byteCount;
+      firstSequence++;
+      retryPolicy.recordProgress();
+      source.setWaiting(!unanswered.isEmpty());
+      notifyAll();
+    }
+    if (!request.future.complete(result)) {
+      protocol.discardResult(result);
+    }
+  }
+
+  @Override
+  public void handleClose(GatewayCall source, @Nullable CallFailure closeFailure) {
+    CallFailure failure =
+        closeFailure != null ? closeFailure : new CallFailure(null, "the gateway ended the stream");
+    List<Runnable> completions;
+    synchronized (this) {
+      if (!source.equals(call)) {
+        return;
+      }
+      call = null;
+      previousGateway = source.getGateway();
+      unsent.clear();
+      for (Request<R> request : unanswered) {
+        request.isOutcomeUnknown |=
+            failure.isOutcomeUnknown() && request.sentMessageCount == request.messages.size();
+        request.sentMessageCount = 0;
+        unsent.add(request);
+      }
+      if (unanswered.isEmpty()) {
+        return;
+      }
+      if (retryPolicy.recordFailure(failure)) {
+        isRetryScheduled = true;
+        pool.scheduleTask(this::retryRequests, retryPolicy.getDelayMillis());
+        return;
+      }
+      completions = failRequests(failure);
+    }
+    completions.forEach(Runnable::run);
+  }
+
+  private void retryRequests() {
+    List<Runnable> completions = List.of();
+    synchronized (this) {
+      isRetryScheduled = false;
+      try {
+        if (!unanswered.isEmpty()) {
+          openCall();
+          sendRequests();
+        }
+      } catch (IllegalStateException e) {
+        completions = failRequests(new CallFailure(null, "the client was closed"));
+      }
+    }
+    completions.forEach(Runnable::run);
+  }
+
+  /** Removes the failed requests, and returns the actions that complete their futures. */
+  private List<Runnable> failRequests(CallFailure failure) {
+    List<Runnable> completions = new ArrayList<>();
+    // A refused lookup does not affect the lookups behind it.
+    int failedCount = protocol.isFailureFinal() || failure.isRetryable() ? unanswered.size() : 1;
+    for (int index = 0; index < failedCount; index++) {
+      Request<R> request = unanswered.removeFirst();
+      unsent.removeFirst();
+      unansweredBytes -= request.byteCount;
+      FoldlakeException error =
+          protocol.createError(
+              firstSequence + index, firstSequence, failure, request.isOutcomeUnknown);
+      boolean canContinue = request.isSynchronous && failedCount == 1 && !request.isOutcomeUnknown;
+      if (index == 0 && protocol.isFailureFinal() && !canContinue) {
+        finalError = error;
+      }
+      completions.add(() -> request.future.completeExceptionally(error));
+    }
+    retryPolicy.recordProgress();
+    if (!unanswered.isEmpty()) {
+      isRetryScheduled = true;
+      pool.scheduleTask(this::retryRequests, 0);
+    }
+    notifyAll();
+    return completions;
+  }
+}

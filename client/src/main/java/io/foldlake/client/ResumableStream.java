@@ -1,0 +1,245 @@
+package io.foldlake.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorLoader;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A DoGet that survives the failure of its gateway. The stream is divided into sections (snapshots,
+ * or buckets) whose row order is the same on every gateway. A new attempt starts at the incomplete
+ * section and skips the rows of it that were delivered.
+ *
+ * <p>One thread reads; any thread can call {@link #cancelStream}.
+ */
+final class ResumableStream implements AutoCloseable {
+  private static final int PREFETCH_MESSAGE_COUNT = 4;
+
+  /** A message, or the end of the call if {@code message} is null. */
+  private record Event(byte @Nullable [] message, @Nullable CallFailure failure) {}
+
+  private final GatewayPool pool;
+  private final BufferAllocator allocator;
+  private final Supplier<byte[]> ticketSupplier;
+  private final BatchDecoder decoder;
+  private final RetryPolicy retryPolicy;
+
+  /** Bounded by the number of requested messages. */
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  private volatile @Nullable GatewayCall call;
+  private volatile boolean isCancelled;
+  private @Nullable VectorSchemaRoot rows;
+  private @Nullable CallFailure finalFailure;
+
+  /** When the server accepted the current attempt. */
+  private @Nullable Long acceptedNanos;
+
+  private long deliveredRowCount;
+  private long skipRowCount;
+  private boolean isFinished;
+
+  /** The {@code ticketSupplier} returns the ticket that begins at the incomplete section. */
+  ResumableStream(Table table, Supplier<byte[]> ticketSupplier) {
+    this.pool = table.getPool();
+    this.allocator = table.getAllocator();
+    this.ticketSupplier = ticketSupplier;
+    this.decoder = new BatchDecoder(allocator);
+    this.retryPolicy = pool.createRetryPolicy();
+  }
+
+  void startAttempt() {
+    GatewayCall previous = call;
+    skipRowCount = deliveredRowCount;
+    GatewayCall attempt =
+        pool.selectGateway(previous == null ? null : previous.getGateway())
+            .startCall(
+                FlightMethod.DO_GET,
+                new GatewayCall.Listener() {
+                  @Override
+                  public void handleMessage(GatewayCall source, byte[] message) {
+                    source.setWaiting(false);
+                    events.add(new Event(message, null));
+                  }
+
+                  @Override
+                  public void handleClose(GatewayCall source, @Nullable CallFailure failure) {
+                    events.add(new Event(null, failure));
+                  }
+                });
+    call = attempt;
+    attempt.requestMessages(PREFETCH_MESSAGE_COUNT);
+    attempt.sendMessage(
+        Flight.Ticket.newBuilder()
+            .setTicket(ByteString.copyFrom(ticketSupplier.get()))
+            .build()
+            .toByteArray());
+    attempt.finishSending();
+    if (isCancelled) {
+      cancelStream();
+    }
+  }
+
+  /** Waits until the server has accepted the request. */
+  Schema awaitSchema() {
+    while (rows == null) {
+      if (isFinished) {
+        throw new IllegalStateException("The stream ended without a schema");
+      }
+      var unused = receiveMessage(Long.MAX_VALUE);
+    }
+    return rows.getSchema();
+  }
+
+  /**
+   * Loads the next batch into {@link #getRows} and returns its metadata. Returns null at the
+   * timeout, and at the end of the stream.
+   */
+  @Nullable JsonNode loadBatch(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    long remainingNanos = timeoutNanos;
+    do {
+      FlightMessage message = receiveMessage(remainingNanos);
+      if (message != null) {
+        int rowCount = message.getRowCount();
+        int skippedCount = (int) Math.min(skipRowCount, rowCount);
+        skipRowCount -= skippedCount;
+        if (skippedCount < rowCount || !message.metadata().isEmpty()) {
+          retryPolicy.recordProgress();
+          deliveredRowCount += rowCount - skippedCount;
+          decoder.loadBatch(message, getRows());
+          if (skippedCount > 0) {
+            dropLeadingRows(skippedCount);
+          }
+          return message.metadata();
+        }
+      }
+      remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+    } while (!isFinished && remainingNanos > 0);
+    return null;
+  }
+
+  /** Records that the current section ended with the last loaded batch. */
+  void completeSection() {
+    if (skipRowCount > 0) {
+      throw new IllegalStateException(
+          "A repeated read lacks row_count=" + skipRowCount + " rows of the first read");
+    }
+    deliveredRowCount = 0;
+  }
+
+  VectorSchemaRoot getRows() {
+    return requireNonNull(rows);
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  private void dropLeadingRows(int droppedCount) {
+    VectorSchemaRoot all = getRows();
+    VectorSchemaRoot remainder = VectorSchemaRoot.create(all.getSchema(), allocator);
+    int remainingCount = all.getRowCount() - droppedCount;
+    for (int column = 0; column < all.getFieldVectors().size(); column++) {
+      for (int row = 0; row < remainingCount; row++) {
+        remainder.getVector(column).copyFromSafe(droppedCount + row, row, all.getVector(column));
+      }
+    }
+    remainder.setRowCount(remainingCount);
+    try (remainder;
+        var batch = new VectorUnloader(remainder).getRecordBatch()) {
+      new VectorLoader(all).load(batch);
+    }
+  }
+
+  /** Handles one event, and returns it if it carries rows or metadata. */
+  private @Nullable FlightMessage receiveMessage(long timeoutNanos) {
+    if (finalFailure != null) {
+      throw finalFailure.createException();
+    }
+    if (isFinished) {
+      return null;
+    }
+    GatewayCall attempt = requireNonNull(call);
+    Event event = events.poll();
+    if (event == null) {
+      attempt.setWaiting(true);
+      try {
+        event = events.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+      } catch (InterruptedException e) {
+        throw RetryPolicy.convertInterruption(e);
+      }
+    }
+    if (isCancelled) {
+      throw new CancellationException("The stream was cancelled");
+    }
+    if (event == null) {
+      return null;
+    }
+    if (event.message() != null) {
+      attempt.requestMessages(1);
+      FlightMessage message = FlightMessage.parseMessage(event.message());
+      Schema schema = message.getSchema();
+      if (schema == null) {
+        return message;
+      }
+      if (rows == null) {
+        rows = VectorSchemaRoot.create(schema, allocator);
+      }
+      acceptedNanos = System.nanoTime();
+    } else if (event.failure() == null) {
+      completeSection();
+      isFinished = true;
+    } else {
+      retryAttempt(event.failure());
+    }
+    return null;
+  }
+
+  private void retryAttempt(CallFailure failure) {
+    // A stream of an idle table delivers nothing, but one that stayed open was not a failed
+    // attempt.
+    if (failure.error() == null
+        && acceptedNanos != null
+        && System.nanoTime() - acceptedNanos > TimeUnit.SECONDS.toNanos(1)) {
+      retryPolicy.recordProgress();
+    }
+    acceptedNanos = null;
+    finalFailure = failure;
+    retryPolicy.awaitRetry(failure);
+    startAttempt();
+    finalFailure = null;
+  }
+
+  /** Makes the reading thread throw {@link CancellationException}. */
+  void cancelStream() {
+    isCancelled = true;
+    GatewayCall attempt = call;
+    if (attempt != null) {
+      attempt.cancelCall("the reader was closed");
+    }
+    events.add(new Event(null, null));
+  }
+
+  @Override
+  public void close() {
+    cancelStream();
+    isFinished = true;
+    decoder.close();
+    if (rows != null) {
+      rows.close();
+    }
+  }
+}

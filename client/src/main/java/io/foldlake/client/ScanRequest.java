@@ -1,0 +1,49 @@
+package io.foldlake.client;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scan reads. A null component selects the latest snapshot, every column or every bucket.
+ *
+ * @param filters conditions joined by AND
+ * @param parallelism the number of bucket splits that are read concurrently
+ */
+public record ScanRequest(
+    @Nullable Long snapshotId,
+    @Nullable List<String> columns,
+    List<Filter> filters,
+    @Nullable List<Integer> buckets,
+    int parallelism) {
+  /** Every row and column of the latest snapshot. */
+  public static final ScanRequest ALL_ROWS = new ScanRequest(null, null, List.of(), null, 4);
+
+  public ScanRequest {
+    if (parallelism < 1) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT, "parallelism=" + parallelism + " must be at least 1");
+    }
+  }
+
+  public ScanRequest withSnapshotId(@Nullable Long snapshotId) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+  }
+
+  public ScanRequest withColumns(@Nullable List<String> columns) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+  }
+
+  public ScanRequest withFilters(List<Filter> filters) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+  }
+
+  public ScanRequest withBuckets(@Nullable List<Integer> buckets) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+  }
+
+  public ScanRequest withParallelism(int parallelism) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+  }
+}

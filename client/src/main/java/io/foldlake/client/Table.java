@@ -1,0 +1,187 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table, identified by its id: once it is dropped, every call fails with TABLE_NOT_FOUND, even
+ * if its name is used again. Thread-safe; needs no closing.
+ */
+public final class Table {
+  private final FoldlakeClient client;
+  private final TableDescription definition;
+  private volatile @Nullable Schema schema;
+
+  Table(FoldlakeClient client, TableDescription definition) {
+    this.client = client;
+    this.definition = definition;
+  }
+
+  public String getName() {
+    return definition.table();
+  }
+
+  public String getTableId() {
+    return definition.tableId();
+  }
+
+  public List<String> getPrimaryKey() {
+    return definition.primaryKey();
+  }
+
+  public int getBucketCount() {
+    return definition.bucketCount();
+  }
+
+  public Schema getSchema() {
+    Schema cached = schema;
+    if (cached == null) {
+      byte[] request = MessageEncoder.encodeDescriptor(encodeRequest()).toByteArray();
+      try {
+        Flight.SchemaResult result =
+            Flight.SchemaResult.parseFrom(
+                UnaryCall.executeCall(getPool(), FlightMethod.GET_SCHEMA, request, null));
+        cached =
+            MessageSerializer.deserializeSchema(
+                new ReadChannel(Channels.newChannel(result.getSchema().newInput())));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      schema = cached;
+    }
+    return cached;
+  }
+
+  /** Returns the key columns in key order, which is the schema of a lookup. */
+  public Schema getKeySchema() {
+    return new Schema(getPrimaryKey().stream().map(getSchema()::findField).toList());
+  }
+
+  /** Returns the current state, which includes every commit acknowledged before the call. */
+  public TableDescription describeTable() {
+    return Json.convertValue(runAction("describe_table"), TableDescription.class);
+  }
+
+  /** Opens a writer with a new random writer id. */
+  public TableWriter openWriter() {
+    return openWriter(UUID.randomUUID().toString(), 1);
+  }
+
+  /** Opens a writer that continues after the last published commit of {@code writerId}. */
+  public TableWriter openWriter(String writerId) {
+    return openWriter(writerId, getWriterSequence(writerId) + 1);
+  }
+
+  /**
+   * Opens a writer whose first commit has {@code firstSequence}. An application that replays its
+   * last commits (at most 64) after a crash gets their original results, marked as duplicates.
+   */
+  public TableWriter openWriter(String writerId, long firstSequence) {
+    return new TableWriter(this, writerId, firstSequence);
+  }
+
+  /** Returns the sequence of a writer's last published commit, or 0. */
+  public long getWriterSequence(String writerId) {
+    return runAction("describe_writer", "writer_id", writerId).required("sequence").asLong();
+  }
+
+  public TableScanner openScanner(ScanRequest request) {
+    return new TableScanner(this, request);
+  }
+
+  /** Opens a session whose lookups read the latest snapshot. */
+  public LookupSession openLookupSession() {
+    return new LookupSession(this, null);
+  }
+
+  public LookupSession openLookupSession(long snapshotId) {
+    return new LookupSession(this, snapshotId);
+  }
+
+  /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
+  public ChangelogReader openChangelogReader(ChangelogRequest request) {
+    return new ChangelogReader(this, request);
+  }
+
+  /** Stores the position of a consumer. The table keeps the changelog after it. */
+  public void setConsumer(String consumer, long snapshotId) {
+    runAction("set_consumer", "consumer", consumer, "snapshot_id", snapshotId);
+  }
+
+  public Optional<ConsumerDescription> findConsumer(String consumer) {
+    return listConsumers().stream()
+        .filter(description -> description.consumer().equals(consumer))
+        .findFirst();
+  }
+
+  public List<ConsumerDescription> listConsumers() {
+    return Json.convertList(
+        runAction("list_consumers").required("consumers"), ConsumerDescription.class);
+  }
+
+  public void deleteConsumer(String consumer) {
+    runAction("delete_consumer", "consumer", consumer);
+  }
+
+  /** Merges each bucket into one sorted run, and returns when that is done. */
+  public void compactTable() {
+    runAction("run_maintenance", "task", "compact");
+  }
+
+  /** Deletes what retention and consumers no longer need, and returns when that is done. */
+  public void expireSnapshots() {
+    runAction("run_maintenance", "task", "expire");
+  }
+
+  /**
+   * Has a server check the files of a snapshot. Null selects the latest snapshot, or every bucket.
+   */
+  public VerificationResult verifyTable(
+      @Nullable Long snapshotId, @Nullable List<Integer> buckets) {
+    return Json.convertValue(
+        runAction("verify_table", "snapshot_id", snapshotId, "buckets", buckets),
+        VerificationResult.class);
+  }
+
+  public void dropTable() {
+    UnaryCall.executeCall(
+        getPool(),
+        FlightMethod.DO_ACTION,
+        Gateway.encodeAction("drop_table", encodeRequest()),
+        ErrorCode.TABLE_NOT_FOUND);
+  }
+
+  GatewayPool getPool() {
+    return client.getPool();
+  }
+
+  BufferAllocator getAllocator() {
+    return client.getAllocator();
+  }
+
+  /** Returns the JSON object of the table's name and id, and of alternating names and values. */
+  byte[] encodeRequest(@Nullable Object... namesAndValues) {
+    List<@Nullable Object> fields = new ArrayList<>(Arrays.asList(namesAndValues));
+    Collections.addAll(fields, "table", getName(), "table_id", getTableId());
+    return Json.encodeObject(fields.toArray());
+  }
+
+  private JsonNode runAction(String type, @Nullable Object... namesAndValues) {
+    return client.runAction(type, encodeRequest(namesAndValues));
+  }
+}

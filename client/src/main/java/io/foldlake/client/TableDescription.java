@@ -1,0 +1,37 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition and the current state of a table.
+ *
+ * @param earliestSnapshotId the oldest snapshot that can be scanned
+ * @param earliestAfterSnapshotId the oldest position from which the changelog can be read
+ * @param maxSortedRunCount the sorted runs of the bucket that has the most
+ * @param storedRowCount the rows in data files, deleted ones included
+ */
+public record TableDescription(
+    String table,
+    String tableId,
+    long snapshotId,
+    long earliestSnapshotId,
+    long earliestAfterSnapshotId,
+    int maxSortedRunCount,
+    long sortedRunCount,
+    long rowCount,
+    long storedRowCount,
+    long dataBytes,
+    int bucketCount,
+    List<String> primaryKey,
+    List<ColumnDescription> columns,
+    Map<String, String> options,
+    @Nullable String committer,
+    List<String> bucketOwners) {
+
+  /** One column of a table. */
+  public record ColumnDescription(
+      String name, String type, @JsonProperty("nullable") boolean isNullable, int fieldId) {}
+}

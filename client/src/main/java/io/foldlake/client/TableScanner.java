@@ -1,0 +1,194 @@
+package io.foldlake.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one snapshot as bucket splits, which different gateways serve concurrently. Every row is
+ * delivered once, in no particular order, also when a gateway fails. Not thread-safe.
+ */
+public final class TableScanner implements AutoCloseable {
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 5;
+
+  private final Table table;
+  private final ScanRequest request;
+  private final List<Split> splits = new ArrayList<>();
+  private @Nullable Long snapshotId;
+  private int nextSplitIndex;
+
+  TableScanner(Table table, ScanRequest request) {
+    this.table = table;
+    this.request = request;
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        openSplits();
+        return;
+      } catch (RuntimeException e) {
+        close();
+        splits.clear();
+        // With a short retention, the latest snapshot can expire between the first split and the
+        // others.
+        boolean isRace =
+            request.snapshotId() == null
+                && e instanceof FoldlakeException error
+                && error.getCode() == ErrorCode.SNAPSHOT_EXPIRED;
+        if (!isRace || attemptCount == MAX_OPEN_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void openSplits() {
+    snapshotId = request.snapshotId();
+    List<Integer> buckets =
+        request.buckets() != null
+            ? request.buckets().stream().distinct().sorted().toList()
+            : IntStream.range(0, table.getBucketCount()).boxed().toList();
+    int splitCount = Math.max(1, Math.min(request.parallelism(), buckets.size()));
+    for (int index = 0; index < splitCount; index++) {
+      Split split =
+          new Split(
+              buckets.subList(
+                  index * buckets.size() / splitCount, (index + 1) * buckets.size() / splitCount));
+      splits.add(split);
+      split.stream.startAttempt();
+      if (snapshotId == null) {
+        snapshotId =
+            Long.parseLong(
+                requireNonNull(split.stream.awaitSchema().getCustomMetadata().get("snapshot_id")));
+      }
+    }
+    for (Split split : splits) {
+      var unused = split.stream.awaitSchema();
+    }
+  }
+
+  public long getSnapshotId() {
+    return requireNonNull(snapshotId);
+  }
+
+  public Schema getSchema() {
+    return splits.get(0).stream.awaitSchema();
+  }
+
+  /**
+   * Returns the next batch, which is valid until the next call, or null at the end. Decodes on the
+   * calling thread.
+   */
+  public @Nullable VectorSchemaRoot readBatch() {
+    for (int index = 0; index < splits.size(); index++) {
+      nextSplitIndex = (nextSplitIndex + 1) % splits.size();
+      VectorSchemaRoot rows = splits.get(nextSplitIndex).readBatch();
+      if (rows != null) {
+        return rows;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Reads the remaining rows with one thread for each split. The handler is called concurrently,
+   * and a batch is valid until its call returns. The first exception stops every split and is
+   * rethrown.
+   */
+  public void readBatchesInParallel(Consumer<VectorSchemaRoot> handler) {
+    AtomicReference<@Nullable Throwable> firstError = new AtomicReference<>();
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (Split split : splits) {
+      tasks.add(
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  for (VectorSchemaRoot rows = split.readBatch();
+                      rows != null;
+                      rows = split.readBatch()) {
+                    handler.accept(rows);
+                  }
+                } catch (RuntimeException | Error e) {
+                  firstError.compareAndSet(null, e);
+                  cancelSplits();
+                }
+              },
+              task -> new Thread(task, "foldlake-scan").start()));
+    }
+    CompletableFuture<Void> completion =
+        CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+    try {
+      var unused = UnaryCall.awaitResult(completion.thenApply(ignored -> true));
+    } catch (CancellationException e) {
+      cancelSplits();
+      completion.join();
+      throw e;
+    }
+    if (firstError.get() instanceof RuntimeException exception) {
+      throw exception;
+    }
+    if (firstError.get() instanceof Error error) {
+      throw error;
+    }
+  }
+
+  private void cancelSplits() {
+    splits.forEach(split -> split.stream.cancelStream());
+  }
+
+  @Override
+  public void close() {
+    splits.forEach(split -> split.stream.close());
+  }
+
+  private final class Split {
+    final List<Integer> remainingBuckets;
+    final ResumableStream stream;
+
+    Split(List<Integer> buckets) {
+      remainingBuckets = new ArrayList<>(buckets);
+      stream = new ResumableStream(table, this::encodeTicket);
+    }
+
+    private byte[] encodeTicket() {
+      return table.encodeRequest(
+          "op",
+          "scan",
+          "snapshot_id",
+          snapshotId,
+          "columns",
+          request.columns(),
+          "filter",
+          request.filters().stream().map(Filter::encodeFilter).toList(),
+          "buckets",
+          remainingBuckets);
+    }
+
+    @Nullable VectorSchemaRoot readBatch() {
+      while (!remainingBuckets.isEmpty()) {
+        JsonNode metadata = stream.loadBatch(Long.MAX_VALUE);
+        if (metadata == null) {
+          return null;
+        }
+        if (metadata.has("end_of_bucket")) {
+          stream.completeSection();
+          remainingBuckets.remove(Integer.valueOf(metadata.get("end_of_bucket").asInt()));
+        }
+        if (stream.getRows().getRowCount() > 0) {
+          return stream.getRows();
+        }
+      }
+      return null;
+    }
+  }
+}

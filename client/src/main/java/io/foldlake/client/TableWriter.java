@@ -1,0 +1,179 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/**
+ * Commits rows to a table in order, each commit exactly once, through any gateway.
+ *
+ * <p>Rows are matched to columns by name. The optional string column {@code _op} is {@code U}
+ * (upsert) or {@code D} (delete). They are copied before a method returns, so the caller can reuse
+ * its vectors.
+ *
+ * <p>A commit that fails with COMMIT_UNKNOWN may or may not take effect; any other code means that
+ * it has none. A failure also fails every later commit of this instance, except a refusal thrown by
+ * {@link #commitRows} when nothing else was in flight.
+ *
+ * <p>Thread-safe. Callbacks of the futures must not wait for the writer.
+ */
+public final class TableWriter implements AutoCloseable {
+  private static final byte[] COMMIT_MARKER = Json.encodeObject("commit", true);
+
+  private final Table table;
+  private final String writerId;
+  private final RequestPipeline<CommitResult> pipeline;
+
+  TableWriter(Table table, String writerId, long firstSequence) {
+    this.table = table;
+    this.writerId = writerId;
+    this.pipeline =
+        new RequestPipeline<>(
+            table.getPool(), FlightMethod.DO_PUT, new CommitProtocol(), firstSequence);
+  }
+
+  public String getWriterId() {
+    return writerId;
+  }
+
+  /** Commits the rows atomically and waits until they are published. */
+  public CommitResult commitRows(VectorSchemaRoot rows) {
+    return UnaryCall.awaitResult(submitCommit(List.of(rows), true));
+  }
+
+  /** Starts an atomic commit. Blocks while 64 commits or 64 MiB are in flight. */
+  public CompletableFuture<CommitResult> commitRowsAsync(VectorSchemaRoot rows) {
+    return submitCommit(List.of(rows), false);
+  }
+
+  /**
+   * Starts one atomic commit of one or more batches of the same schema. The iterator can reuse one
+   * root.
+   */
+  public CompletableFuture<CommitResult> commitBatchesAsync(Iterable<VectorSchemaRoot> batches) {
+    return submitCommit(batches, false);
+  }
+
+  /** Waits for the commits started so far, and throws the error of the first that failed. */
+  public void awaitCommits() {
+    FoldlakeException error = pipeline.awaitRequests();
+    if (error != null) {
+      throw new FoldlakeException(error.getCode(), error.getDetail(), error);
+    }
+  }
+
+  /** Waits for the commits in flight, throws like {@link #awaitCommits}, and ends the stream. */
+  @Override
+  public void close() {
+    try {
+      awaitCommits();
+    } finally {
+      pipeline.closePipeline();
+    }
+  }
+
+  private CompletableFuture<CommitResult> submitCommit(
+      Iterable<VectorSchemaRoot> batches, boolean isSynchronous) {
+    List<byte[]> messages = new ArrayList<>();
+    Schema schema = null;
+    for (VectorSchemaRoot rows : batches) {
+      if (schema != null && !schema.equals(rows.getSchema())) {
+        throw new FoldlakeException(
+            ErrorCode.INVALID_ARGUMENT,
+            "the batches of one commit differ: schema="
+                + schema
+                + " and schema="
+                + rows.getSchema());
+      }
+      schema = rows.getSchema();
+      checkRows(rows);
+      MessageEncoder.encodeSplitBatch(rows, messages);
+    }
+    if (schema == null) {
+      throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "batches=[] must not be empty");
+    }
+    int lastIndex = messages.size() - 1;
+    messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), COMMIT_MARKER));
+    return pipeline.submitRequest(schema, messages, isSynchronous);
+  }
+
+  static void checkRows(VectorSchemaRoot rows) {
+    for (FieldVector vector : rows.getFieldVectors()) {
+      if (vector.getField().getDictionary() != null) {
+        throw new FoldlakeException(
+            ErrorCode.INVALID_ARGUMENT,
+            "column=" + vector.getName() + " is dictionary-encoded; decode it first");
+      }
+      if (vector.getValueCount() != rows.getRowCount()) {
+        throw new FoldlakeException(
+            ErrorCode.INVALID_ARGUMENT,
+            "column=%s has value_count=%d, but the batch has row_count=%d; call setRowCount"
+                .formatted(vector.getName(), vector.getValueCount(), rows.getRowCount()));
+      }
+    }
+  }
+
+  private final class CommitProtocol implements RequestPipeline.Protocol<CommitResult> {
+    @Override
+    public byte[] encodeCommand(long sequence) {
+      return table.encodeRequest(
+          "op", "commit_stream", "writer_id", writerId, "sequence", sequence);
+    }
+
+    @Override
+    public CommitResult decodeReply(long sequence, byte[] message) {
+      JsonNode reply;
+      try {
+        reply = Json.parseValue(Flight.PutResult.parseFrom(message).getAppMetadata().toByteArray());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      if (reply.path("sequence").asLong() != sequence) {
+        throw new IllegalStateException(
+            "Expected the reply to sequence=" + sequence + ", got reply=" + reply);
+      }
+      return new CommitResult(
+          sequence,
+          reply.required("snapshot_id").asLong(),
+          reply.required("commit_index").asInt(),
+          reply.path("duplicate").asBoolean());
+    }
+
+    @Override
+    public FoldlakeException createError(
+        long sequence, long failedSequence, CallFailure failure, boolean isOutcomeUnknown) {
+      String subject =
+          "table=%s writer_id=%s sequence=%d".formatted(table.getName(), writerId, sequence);
+      if (isOutcomeUnknown) {
+        return new FoldlakeException(
+            ErrorCode.COMMIT_UNKNOWN,
+            subject + " may or may not be published; last failure: " + failure.description(),
+            failure.error());
+      }
+      if (sequence == failedSequence) {
+        return failure.createException();
+      }
+      return new FoldlakeException(
+          ErrorCode.SEQUENCE_GAP,
+          subject
+              + " was not published, because sequence="
+              + failedSequence
+              + " failed: "
+              + failure.description());
+    }
+
+    @Override
+    public boolean isFailureFinal() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.foldlake.client;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one request message and returns the first reply message, with retries through other
+ * gateways.
+ */
+final class UnaryCall implements GatewayCall.Listener {
+  private final CompletableFuture<Optional<CallFailure>> completion = new CompletableFuture<>();
+  private volatile byte[] reply = {};
+
+  /**
+   * Runs a request.
+   *
+   * @param repetitionCode the error that a repetition of this request gets once it has taken
+   *     effect, or null if a repetition is harmless. After an attempt with an unknown outcome, that
+   *     error or the end of the retries is reported as COMMIT_UNKNOWN.
+   */
+  static byte[] executeCall(
+      GatewayPool pool, FlightMethod method, byte[] request, @Nullable ErrorCode repetitionCode) {
+    RetryPolicy retryPolicy = pool.createRetryPolicy();
+    Gateway gateway = null;
+    boolean isOutcomeUnknown = false;
+    while (true) {
+      gateway = pool.selectGateway(gateway);
+      UnaryCall attempt = new UnaryCall();
+      GatewayCall call = gateway.startCall(method, attempt);
+      call.requestMessages(2);
+      call.sendMessage(request);
+      call.finishSending();
+      CallFailure failure;
+      try {
+        failure = awaitResult(attempt.completion).orElse(null);
+      } catch (CancellationException e) {
+        call.cancelCall("the caller was interrupted");
+        throw e;
+      }
+      if (failure == null) {
+        return attempt.reply;
+      }
+      isOutcomeUnknown |=
+          repetitionCode != null && failure.isOutcomeUnknown() && call.wasConnected();
+      try {
+        retryPolicy.awaitRetry(failure);
+      } catch (FoldlakeException e) {
+        if (isOutcomeUnknown && (failure.isRetryable() || e.getCode() == repetitionCode)) {
+          throw new FoldlakeException(
+              ErrorCode.COMMIT_UNKNOWN,
+              "an earlier attempt of this request can have taken effect; last failure: "
+                  + failure.description(),
+              e);
+        }
+        throw e;
+      }
+    }
+  }
+
+  /** Waits for a future, and rethrows its typed error with the caller's stack trace. */
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw RetryPolicy.convertInterruption(e);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof FoldlakeException error) {
+        throw new FoldlakeException(error.getCode(), error.getDetail(), error);
+      }
+      throw new IllegalStateException(e.getCause());
+    }
+  }
+
+  @Override
+  public void handleMessage(GatewayCall call, byte[] message) {
+    reply = message;
+  }
+
+  @Override
+  public void handleClose(GatewayCall call, @Nullable CallFailure failure) {
+    completion.complete(Optional.ofNullable(failure));
+  }
+}
