@@ -1,22 +1,77 @@
 package io.foldlake.changelog;
 
+import com.google.flatbuffers.FlatBufferBuilder;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.ColumnEncoder;
+import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.changelog.arrow.EncodedColumn;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.arrow.vector.ipc.message.ArrowBlock;
+import org.apache.arrow.vector.ipc.message.ArrowFooter;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Builds one changelog file. Not thread-safe. */
+/** Builds one changelog file, as docs/formats/changelog-file.md specifies it. Not thread-safe. */
 public final class ChangelogWriter {
   public static final byte INSERT = 0;
   public static final byte UPDATE_BEFORE = 1;
   public static final byte UPDATE_AFTER = 2;
   public static final byte DELETE = 3;
 
-  public ChangelogWriter(TableSchema schema, long snapshotId) {}
+  static final String VERSION = "1";
+  static final String VERSION_KEY = "foldlake.changelog_version";
+  static final String SNAPSHOT_ID_KEY = "foldlake.snapshot_id";
+  static final String BUCKET_INDEX_KEY = "foldlake.bucket_index";
+  static final byte[] MAGIC = "ARROW1".getBytes(StandardCharsets.US_ASCII);
+
+  /** A batch ends at the first change that is not a +U once it has this many uncompressed bytes. */
+  private static final int BATCH_BYTES = 2 << 20;
+
+  private static final int ZSTD_LEVEL = 1;
+
+  private final List<ColumnDefinition> columns;
+  private final Schema arrowSchema;
+  private final long snapshotId;
+  private final int fixedRowBytes;
+  private final List<ByteBuffer> content = new ArrayList<>();
+  private final List<ArrowBlock> blocks = new ArrayList<>();
+  private final List<RowBatch> pendingParts = new ArrayList<>();
+  private final StringBuilder bucketIndex = new StringBuilder();
+  private long fileBytes;
+  private long pendingBytes;
+  private int currentBucket = -1;
+  private int currentBucketRowCount;
+
+  public ChangelogWriter(TableSchema schema, long snapshotId) {
+    this.columns = ChangeColumns.appendChangeColumns(schema.columns());
+    this.arrowSchema = ArrowTypes.toArrowSchema(columns, true, Map.of());
+    this.snapshotId = snapshotId;
+    this.fixedRowBytes =
+        columns.stream()
+            .mapToInt(column -> column.type().isStoredAsLong() ? Long.BYTES : Integer.BYTES)
+            .sum();
+    appendBytes(ByteBuffer.wrap(Arrays.copyOf(MAGIC, Long.BYTES)));
+    appendHeader(MessageSerializer.serializeMetadata(arrowSchema, IpcOption.DEFAULT));
+  }
 
   /**
    * Appends changes, which are ordered by bucket, also across calls. Change {@code i} is the row
    * {@code rowIndexes[i]} of {@code sources[sourceIndexes[i]]}, whose columns are in schema order.
+   * The arguments are not retained.
    */
   public void appendChanges(
       List<RowBatch> sources,
@@ -26,11 +81,165 @@ public final class ChangelogWriter {
       int[] commitIndexes,
       int[] buckets,
       int changeCount) {
-    throw new UnsupportedOperationException();
+    if (changeCount == 0) {
+      return;
+    }
+    int[] variableBytes = measureRows(sources, sourceIndexes, rowIndexes, changeCount);
+    int from = 0;
+    for (int change = 0; change < changeCount; change++) {
+      if (pendingBytes >= BATCH_BYTES && kinds[change] != UPDATE_AFTER) {
+        addPart(sources, sourceIndexes, rowIndexes, kinds, commitIndexes, from, change);
+        finishBatch();
+        from = change;
+      }
+      if (buckets[change] != currentBucket) {
+        beginBucket(buckets[change]);
+      }
+      currentBucketRowCount++;
+      pendingBytes += fixedRowBytes + variableBytes[change];
+    }
+    addPart(sources, sourceIndexes, rowIndexes, kinds, commitIndexes, from, changeCount);
+  }
+
+  /** Returns an upper estimate of the size of the file so far. */
+  public long getSizeBytes() {
+    return fileBytes + pendingBytes;
   }
 
   /** Returns the content of the file. */
   public List<ByteBuffer> finishFile() {
-    throw new UnsupportedOperationException();
+    if (!pendingParts.isEmpty()) {
+      finishBatch();
+    }
+    Map<String, String> metadata =
+        new TreeMap<>(
+            Map.of(
+                VERSION_KEY,
+                VERSION,
+                SNAPSHOT_ID_KEY,
+                Long.toString(snapshotId),
+                BUCKET_INDEX_KEY,
+                bucketIndex.toString()));
+    FlatBufferBuilder builder = new FlatBufferBuilder(4096);
+    builder.finish(new ArrowFooter(arrowSchema, List.of(), blocks, metadata).writeTo(builder));
+    ByteBuffer footer = builder.dataBuffer();
+    int footerBytes = footer.remaining();
+    ByteBuffer tail =
+        ByteBuffer.allocate(Long.BYTES + footerBytes + Integer.BYTES + MAGIC.length)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    appendBytes(
+        tail.putInt(MessageSerializer.IPC_CONTINUATION_TOKEN)
+            .putInt(0)
+            .put(footer)
+            .putInt(footerBytes)
+            .put(MAGIC)
+            .flip());
+    return content;
+  }
+
+  /** Returns the size of the variable-length values of each change. */
+  private static int[] measureRows(
+      List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int changeCount) {
+    int[] sizes = new int[changeCount];
+    List<Column> sampleColumns = sources.get(sourceIndexes[0]).columns();
+    int[][] offsets = new int[sources.size()][];
+    for (int columnIndex = 0; columnIndex < sampleColumns.size(); columnIndex++) {
+      if (sampleColumns.get(columnIndex) instanceof BytesColumn) {
+        for (int source = 0; source < offsets.length; source++) {
+          offsets[source] =
+              ((BytesColumn) sources.get(source).columns().get(columnIndex)).offsets();
+        }
+        for (int change = 0; change < changeCount; change++) {
+          int[] sourceOffsets = offsets[sourceIndexes[change]];
+          sizes[change] +=
+              sourceOffsets[rowIndexes[change] + 1] - sourceOffsets[rowIndexes[change]];
+        }
+      }
+    }
+    return sizes;
+  }
+
+  private void addPart(
+      List<RowBatch> sources,
+      int[] sourceIndexes,
+      int[] rowIndexes,
+      byte[] kinds,
+      int[] commitIndexes,
+      int from,
+      int to) {
+    int rowCount = to - from;
+    if (rowCount == 0) {
+      return;
+    }
+    RowBatch rows =
+        RowBatch.gatherRows(
+            sources,
+            Arrays.copyOfRange(sourceIndexes, from, to),
+            Arrays.copyOfRange(rowIndexes, from, to),
+            rowCount);
+    long[] snapshotIds = new long[rowCount];
+    long[] commits = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      snapshotIds[row] = snapshotId;
+      commits[row] = commitIndexes[from + row];
+    }
+    List<Column> partColumns = new ArrayList<>(rows.columns());
+    partColumns.add(ChangeColumns.encodeKinds(kinds, from, to));
+    partColumns.add(new LongColumn(rowCount, snapshotIds, null));
+    partColumns.add(new LongColumn(rowCount, commits, null));
+    pendingParts.add(new RowBatch(rowCount, partColumns));
+  }
+
+  private void beginBucket(int bucket) {
+    if (bucket < currentBucket) {
+      throw new IllegalArgumentException(
+          "bucket=%d follows bucket=%d".formatted(bucket, currentBucket));
+    }
+    finishBucket(',');
+    currentBucket = bucket;
+  }
+
+  private void finishBucket(char terminator) {
+    if (currentBucketRowCount > 0) {
+      bucketIndex
+          .append(currentBucket)
+          .append(':')
+          .append(currentBucketRowCount)
+          .append(terminator);
+      currentBucketRowCount = 0;
+    }
+  }
+
+  private void finishBatch() {
+    finishBucket(';');
+    RowBatch rows =
+        pendingParts.size() == 1
+            ? pendingParts.getFirst()
+            : RowBatch.concatenateBatches(pendingParts);
+    pendingParts.clear();
+    pendingBytes = 0;
+    EncodedBatch batch = ColumnEncoder.encodeCompressedBatch(columns, rows, ZSTD_LEVEL);
+    long offset = fileBytes;
+    int headerBytes = appendHeader(batch.encodeHeader());
+    batch.columns().forEach(column -> appendBytes(column.bytes()));
+    blocks.add(new ArrowBlock(offset, headerBytes, batch.getBodyBytes()));
+  }
+
+  /** Appends an encapsulated IPC message header and returns its size. */
+  private int appendHeader(ByteBuffer header) {
+    int paddedBytes = EncodedColumn.padLength(header.remaining());
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + paddedBytes).order(ByteOrder.LITTLE_ENDIAN);
+    appendBytes(
+        bytes
+            .putInt(MessageSerializer.IPC_CONTINUATION_TOKEN)
+            .putInt(paddedBytes)
+            .put(header)
+            .clear());
+    return bytes.capacity();
+  }
+
+  private void appendBytes(ByteBuffer bytes) {
+    content.add(bytes);
+    fileBytes += bytes.remaining();
   }
 }

@@ -19,6 +19,18 @@ public class FoldlakeException extends RuntimeException {
     this.detail = detail;
   }
 
+  /** Returns an INVALID_ARGUMENT error with a formatted detail. */
+  @SuppressWarnings("AnnotateFormatMethod")
+  public static FoldlakeException invalidArgument(String format, @Nullable Object... arguments) {
+    return new FoldlakeException(ErrorCode.INVALID_ARGUMENT, format.formatted(arguments));
+  }
+
+  /** Returns a LIMIT_EXCEEDED error with a formatted detail. */
+  @SuppressWarnings("AnnotateFormatMethod")
+  public static FoldlakeException limitExceeded(String format, @Nullable Object... arguments) {
+    return new FoldlakeException(ErrorCode.LIMIT_EXCEEDED, format.formatted(arguments));
+  }
+
   public ErrorCode getCode() {
     return code;
   }

@@ -36,6 +36,10 @@ public final class Bytes {
     INTS.set(data, offset, value);
   }
 
+  public static long getBigEndianLong(byte[] data, int offset) {
+    return Long.reverseBytes(getLong(data, offset));
+  }
+
   public static void putBigEndianLong(byte[] data, int offset, long value) {
     putLong(data, offset, Long.reverseBytes(value));
   }

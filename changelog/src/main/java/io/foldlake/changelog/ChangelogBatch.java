@@ -1,0 +1,94 @@
+package io.foldlake.changelog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.changelog.arrow.ArrowArray;
+import io.foldlake.changelog.arrow.ArrowField;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.ColumnDecoder;
+import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.changelog.arrow.EncodedColumn;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One batch of a changelog file. Columns are found by field id. Thread-safe. */
+public final class ChangelogBatch {
+  private final EncodedBatch stored;
+  private final List<ArrowField> fields;
+  private final Map<Integer, Integer> columnIndexesByFieldId;
+  private final BucketRanges bucketRanges;
+
+  ChangelogBatch(
+      EncodedBatch stored,
+      List<ArrowField> fields,
+      Map<Integer, Integer> columnIndexesByFieldId,
+      BucketRanges bucketRanges) {
+    this.stored = stored;
+    this.fields = fields;
+    this.columnIndexesByFieldId = columnIndexesByFieldId;
+    this.bucketRanges = bucketRanges;
+  }
+
+  public int getRowCount() {
+    return stored.rowCount();
+  }
+
+  public BucketRanges getBucketRanges() {
+    return bucketRanges;
+  }
+
+  /**
+   * Returns the stored buffers of {@code columns}, which can include {@link ChangeColumns}, or null
+   * if the file lacks one of them or holds it in another type.
+   */
+  public @Nullable EncodedBatch selectStoredColumns(List<ColumnDefinition> columns) {
+    List<EncodedColumn> selected = new ArrayList<>(columns.size());
+    for (ColumnDefinition column : columns) {
+      Integer index = columnIndexesByFieldId.get(column.fieldId());
+      if (index == null
+          || !fields.get(index).type().equals(ArrowTypes.toArrowType(column.type()))) {
+        return null;
+      }
+      selected.add(stored.columns().get(index));
+    }
+    return new EncodedBatch(stored.rowCount(), selected, stored.isCompressed());
+  }
+
+  /**
+   * Decodes {@code columns}, which can include {@link ChangeColumns}. One that the file lacks is
+   * null.
+   */
+  public RowBatch decodeRows(List<ColumnDefinition> columns) {
+    return new RowBatch(stored.rowCount(), columns.stream().map(this::decodeColumn).toList());
+  }
+
+  /** Returns the kind of each row, as a constant of {@link ChangelogWriter}. */
+  public byte[] decodeKinds() {
+    return ChangeColumns.decodeKinds((BytesColumn) decodeColumn(ChangeColumns.KIND));
+  }
+
+  public int[] decodeCommitIndexes() {
+    long[] values = ((LongColumn) decodeColumn(ChangeColumns.COMMIT_INDEX)).values();
+    return Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
+  }
+
+  private Column decodeColumn(ColumnDefinition column) {
+    Integer index = columnIndexesByFieldId.get(column.fieldId());
+    if (index == null) {
+      return ColumnDecoder.createNullColumn(column, stored.rowCount(), null);
+    }
+    ArrowField field = fields.get(index);
+    ArrowArray array = stored.readArray(index, field.type());
+    return requireNonNull(
+        new ColumnDecoder(field, column)
+            .decodeRows(array, 0, stored.rowCount(), null, Integer.MAX_VALUE));
+  }
+}

@@ -1,0 +1,106 @@
+package io.foldlake.changelog.arrow;
+
+import io.foldlake.common.FoldlakeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.arrow.flatbuf.DictionaryEncoding;
+import org.apache.arrow.flatbuf.Endianness;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field of a received Arrow schema. Nested types are refused before they are traversed.
+ *
+ * @param type the type of the values, also when they are dictionary-encoded
+ * @param indexType the type of the dictionary indexes; null without a dictionary
+ */
+public record ArrowField(
+    String name,
+    ArrowType type,
+    boolean isNullable,
+    ArrowType.@Nullable Int indexType,
+    long dictionaryId) {
+  public static final int MAX_FIELD_COUNT = 2048;
+  private static final int MAX_NAME_LENGTH = 1024;
+
+  /** Returns the fields of {@code schema}. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
+  public static List<ArrowField> readFields(Schema schema) {
+    if (schema.endianness() != Endianness.Little) {
+      throw FoldlakeException.invalidArgument("big-endian Arrow data is not supported");
+    }
+    if (schema.fieldsLength() > MAX_FIELD_COUNT) {
+      throw FoldlakeException.limitExceeded(
+          "field_count=%d exceeds limit=%d", schema.fieldsLength(), MAX_FIELD_COUNT);
+    }
+    List<ArrowField> fields = new ArrayList<>();
+    for (int index = 0; index < schema.fieldsLength(); index++) {
+      fields.add(readField(schema.fields(index)));
+    }
+    return fields;
+  }
+
+  /** Returns the type of the buffers that a record batch holds for this field. */
+  public ArrowType getStorageType() {
+    return indexType != null ? indexType : type;
+  }
+
+  private static ArrowField readField(Field field) {
+    String name = Objects.requireNonNullElse(field.name(), "");
+    if (name.length() > MAX_NAME_LENGTH) {
+      throw FoldlakeException.limitExceeded(
+          "column name length=%d exceeds limit=%d", name.length(), MAX_NAME_LENGTH);
+    }
+    ArrowType type = ArrowType.getTypeForField(field);
+    if (field.childrenLength() != 0 || !isReadable(type)) {
+      throw FoldlakeException.invalidArgument("column=%s has the unsupported type=%s", name, type);
+    }
+    DictionaryEncoding dictionary = field.dictionary();
+    if (dictionary == null) {
+      return new ArrowField(name, type, field.nullable(), null, 0);
+    }
+    Int index = dictionary.indexType();
+    ArrowType.Int indexType =
+        index == null
+            ? new ArrowType.Int(32, true)
+            : new ArrowType.Int(index.bitWidth(), index.isSigned());
+    if (!isReadable(indexType)) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s has the unsupported index_type=%s", name, indexType);
+    }
+    return new ArrowField(name, type, field.nullable(), indexType, dictionary.id());
+  }
+
+  private static boolean isReadable(ArrowType type) {
+    return switch (type) {
+      case ArrowType.Int integer -> isPowerOfTwoInRange(integer.getBitWidth(), 8, 64);
+      case ArrowType.Decimal decimal ->
+          isPowerOfTwoInRange(decimal.getBitWidth(), 32, 256)
+              && decimal.getPrecision() >= 1
+              && decimal.getScale() >= -Byte.MAX_VALUE
+              && decimal.getScale() <= Byte.MAX_VALUE;
+      case ArrowType.FixedSizeBinary binary -> binary.getByteWidth() >= 0;
+      case ArrowType.Timestamp timestamp ->
+          timestamp.getTimezone() == null || timestamp.getTimezone().length() <= MAX_NAME_LENGTH;
+      case ArrowType.Null _,
+          ArrowType.Bool _,
+          ArrowType.FloatingPoint _,
+          ArrowType.Date _,
+          ArrowType.Utf8 _,
+          ArrowType.LargeUtf8 _,
+          ArrowType.Utf8View _,
+          ArrowType.Binary _,
+          ArrowType.LargeBinary _,
+          ArrowType.BinaryView _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  private static boolean isPowerOfTwoInRange(int value, int minimum, int maximum) {
+    return Integer.bitCount(value) == 1 && value >= minimum && value <= maximum;
+  }
+}

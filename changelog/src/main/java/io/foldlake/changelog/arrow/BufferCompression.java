@@ -1,0 +1,139 @@
+package io.foldlake.changelog.arrow;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import io.foldlake.common.FoldlakeException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import net.jpountz.lz4.LZ4FrameInputStream;
+import org.apache.arrow.flatbuf.CompressionType;
+
+/**
+ * Arrow IPC buffer compression: a buffer is empty, or its uncompressed length as a little-endian
+ * int64 and a frame, or -1 and the plain bytes. Writes zstd; reads zstd and LZ4.
+ */
+public final class BufferCompression {
+  private static final long NOT_COMPRESSED = -1;
+  private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int MAX_IDLE_CONTEXT_COUNT = 16;
+  private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
+      new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
+  private static final BlockingQueue<ZstdDecompressCtx> IDLE_DECOMPRESSORS =
+      new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
+
+  private BufferCompression() {}
+
+  /** Returns the capacity that {@link #compressColumn} needs for a column of {@code sizeBytes}. */
+  public static int getMaxCompressedBytes(int sizeBytes) {
+    return Math.toIntExact(Zstd.compressBound(sizeBytes) + 512);
+  }
+
+  /**
+   * Compresses the buffers of a heap column into {@code scratch} and returns an exact copy. A
+   * buffer that is small or does not shrink stays plain.
+   */
+  public static EncodedColumn compressColumn(EncodedColumn column, int level, byte[] scratch) {
+    ZstdCompressCtx context =
+        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
+    context.setLevel(level);
+    ByteBuffer output = ByteBuffer.wrap(scratch).order(ByteOrder.LITTLE_ENDIAN);
+    int[] lengths = new int[column.bufferLengths().length];
+    for (int index = 0; index < lengths.length; index++) {
+      ByteBuffer input = column.getBuffer(index);
+      int length = input.remaining();
+      if (length == 0) {
+        continue;
+      }
+      int start = output.position();
+      int frameLength =
+          length < MIN_COMPRESSED_BYTES
+              ? length
+              : context.compressByteArray(
+                  scratch,
+                  start + Long.BYTES,
+                  scratch.length - start - Long.BYTES,
+                  input.array(),
+                  input.arrayOffset(),
+                  length);
+      if (frameLength < length) {
+        output.putLong(length).position(start + Long.BYTES + frameLength);
+      } else {
+        output.putLong(NOT_COMPRESSED).put(input);
+      }
+      lengths[index] = EncodedColumn.finishBuffer(output, start);
+    }
+    if (!IDLE_COMPRESSORS.offer(context)) {
+      context.close();
+    }
+    return new EncodedColumn(
+        column.nullCount(), ByteBuffer.wrap(Arrays.copyOf(scratch, output.position())), lengths);
+  }
+
+  /**
+   * Returns the plain bytes of a buffer. Throws INVALID_ARGUMENT, or LIMIT_EXCEEDED above {@code
+   * maxBytes}.
+   */
+  static ByteRange decompressBuffer(byte codec, ByteRange buffer, long maxBytes) {
+    if (buffer.getLength() == 0) {
+      return buffer;
+    }
+    long length =
+        ByteBuffer.wrap(buffer.readBytes(0, Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN).getLong();
+    ByteRange frame = buffer.sliceRange(Long.BYTES, buffer.getLength() - Long.BYTES);
+    if (length == NOT_COMPRESSED) {
+      return frame;
+    }
+    if (length == 0) {
+      return ByteRange.EMPTY;
+    }
+    if (length < 0 || length > maxBytes) {
+      throw FoldlakeException.limitExceeded(
+          "a compressed buffer has uncompressed_bytes=%d, but its batch has only remaining_bytes=%d; send smaller batches",
+          length, maxBytes);
+    }
+    byte[] plain = new byte[(int) length];
+    try {
+      int actualLength =
+          switch (codec) {
+            case CompressionType.ZSTD -> decompressZstd(frame.copyToArray(), plain);
+            case CompressionType.LZ4_FRAME -> decompressLz4(frame.copyToArray(), plain);
+            default ->
+                throw FoldlakeException.invalidArgument("unknown compression codec=%d", codec);
+          };
+      if (actualLength != length) {
+        throw FoldlakeException.invalidArgument(
+            "malformed compressed buffer: length=%d, expected=%d", actualLength, length);
+      }
+    } catch (IOException | ZstdException e) {
+      throw FoldlakeException.invalidArgument("malformed compressed buffer: %s", e);
+    }
+    return ByteRange.wrapBuffer(ByteBuffer.wrap(plain));
+  }
+
+  private static int decompressZstd(byte[] frame, byte[] plain) {
+    ZstdDecompressCtx context =
+        Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+    try {
+      return context.decompress(plain, frame);
+    } finally {
+      if (!IDLE_DECOMPRESSORS.offer(context)) {
+        context.close();
+      }
+    }
+  }
+
+  private static int decompressLz4(byte[] frame, byte[] plain) throws IOException {
+    try (InputStream input = new LZ4FrameInputStream(new ByteArrayInputStream(frame))) {
+      return input.readNBytes(plain, 0, plain.length);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.foldlake.changelog.arrow;
+
+import java.nio.ByteBuffer;
+
+/**
+ * One column of an Arrow record batch body. Its buffers follow each other in {@code bytes}, each
+ * padded to 8 bytes, so that a body is any concatenation of columns.
+ *
+ * @param bytes has position 0, which no reader changes
+ */
+public record EncodedColumn(int nullCount, ByteBuffer bytes, int[] bufferLengths) {
+  /** Returns {@code length} rounded up to the IPC alignment. */
+  public static int padLength(int length) {
+    return (length + 7) & ~7;
+  }
+
+  /** Pads the buffer that began at {@code start} with zeros and returns its length without them. */
+  static int finishBuffer(ByteBuffer output, int start) {
+    int length = output.position() - start;
+    for (int count = padLength(length) - length; count > 0; count--) {
+      output.put((byte) 0);
+    }
+    return length;
+  }
+
+  ByteBuffer getBuffer(int bufferIndex) {
+    int offset = 0;
+    for (int index = 0; index < bufferIndex; index++) {
+      offset += padLength(bufferLengths[index]);
+    }
+    return bytes.slice(offset, bufferLengths[bufferIndex]);
+  }
+}

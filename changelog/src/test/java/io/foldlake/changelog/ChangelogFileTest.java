@@ -1,0 +1,199 @@
+package io.foldlake.changelog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.TableSchema;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.ArrowFileReader;
+import org.apache.arrow.vector.util.ByteArrayReadableSeekableByteChannel;
+import org.junit.jupiter.api.Test;
+
+class ChangelogFileTest {
+  private static final List<ColumnType> TYPES =
+      List.of(
+          ColumnType.of(Kind.INT64),
+          ColumnType.of(Kind.STRING),
+          ColumnType.of(Kind.BOOLEAN),
+          ColumnType.of(Kind.INT8),
+          ColumnType.of(Kind.INT16),
+          ColumnType.of(Kind.INT32),
+          ColumnType.of(Kind.FLOAT),
+          ColumnType.of(Kind.DOUBLE),
+          ColumnType.of(Kind.BINARY),
+          ColumnType.of(Kind.DATE),
+          new ColumnType(Kind.DECIMAL, 12, 2, null),
+          new ColumnType(Kind.DECIMAL, 38, 4, null),
+          new ColumnType(Kind.TIMESTAMP, 0, 6, "UTC"));
+  private static final List<ColumnDefinition> COLUMNS =
+      IntStream.range(0, TYPES.size())
+          .mapToObj(
+              index -> new ColumnDefinition(index + 1, "c" + index, TYPES.get(index), index > 0))
+          .toList();
+  private static final TableSchema SCHEMA = new TableSchema(COLUMNS, List.of(0));
+  private static final int CHANGE_COUNT = 40_000;
+
+  private final Random random = new Random(1);
+  private final RowBatch source = generateRows(1000);
+  private final int[] rowIndexes = random.ints(CHANGE_COUNT, 0, source.rowCount()).toArray();
+  private final int[] commitIndexes = random.ints(CHANGE_COUNT, 0, 50).toArray();
+  private final int[] buckets =
+      IntStream.range(0, CHANGE_COUNT).map(change -> change / 1000 * 3).toArray();
+  private final byte[] kinds = generateKinds();
+
+  @Test
+  void readsBackEveryChangeInBatchesThatKeepUpdatePairsTogether() {
+    ChangelogReader reader = ChangelogReader.wrapFile(ByteBuffer.wrap(writeFile()));
+    assertThat(reader.getSnapshotId()).isEqualTo(7);
+    assertThat(reader.getBatchCount()).isGreaterThan(1);
+    int from = 0;
+    for (int index = 0; index < reader.getBatchCount(); index++) {
+      ChangelogBatch batch = reader.readBatch(index);
+      int to = from + batch.getRowCount();
+      assertThat(batch.decodeKinds()).isEqualTo(Arrays.copyOfRange(kinds, from, to));
+      assertThat(kinds[from]).isNotEqualTo(ChangelogWriter.UPDATE_AFTER);
+      assertThat(batch.decodeCommitIndexes())
+          .isEqualTo(Arrays.copyOfRange(commitIndexes, from, to));
+      assertThat(batch.decodeRows(COLUMNS).encodeBatch())
+          .isEqualTo(source.selectRows(rowIndexes, from, to).encodeBatch());
+      int start = from;
+      assertThat(
+              batch.getBucketRanges().selectRows(BitSet.valueOf(new long[] {1L << 3 | 1L << 60})))
+          .isEqualTo(
+              IntStream.range(0, to - from)
+                  .filter(row -> buckets[start + row] == 3 || buckets[start + row] == 60)
+                  .toArray());
+      from = to;
+    }
+    assertThat(from).isEqualTo(CHANGE_COUNT);
+  }
+
+  @Test
+  void isReadByTheArrowLibrary() throws IOException {
+    int change = 0;
+    try (RootAllocator allocator = new RootAllocator();
+        SeekableByteChannel channel = new ByteArrayReadableSeekableByteChannel(writeFile());
+        ArrowFileReader reader =
+            new ArrowFileReader(channel, allocator, CommonsCompressionFactory.INSTANCE)) {
+      VectorSchemaRoot root = reader.getVectorSchemaRoot();
+      while (reader.loadNextBatch()) {
+        for (int row = 0; row < root.getRowCount(); row++, change++) {
+          List<Object> expected = ColumnValues.getRow(COLUMNS, source, rowIndexes[change]);
+          for (int column : new int[] {0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11, 12}) {
+            assertThat(String.valueOf(root.getVector(column).getObject(row)))
+                .isEqualTo(String.valueOf(expected.get(column)));
+          }
+          assertThat(root.getVector("_kind").getObject(row))
+              .hasToString(List.of("+I", "-U", "+U", "-D").get(kinds[change]));
+          assertThat(root.getVector("_snapshot_id").getObject(row)).isEqualTo(7L);
+        }
+      }
+    }
+    assertThat(change).isEqualTo(CHANGE_COUNT);
+  }
+
+  @Test
+  void readsColumnsByFieldId() {
+    ChangelogBatch batch = ChangelogReader.wrapFile(ByteBuffer.wrap(writeFile())).readBatch(0);
+    List<ColumnDefinition> renamed =
+        List.of(new ColumnDefinition(2, "renamed", TYPES.get(1), true));
+    List<ColumnDefinition> added = List.of(new ColumnDefinition(99, "c1", TYPES.get(1), true));
+    assertThat(batch.decodeRows(renamed).encodeBatch())
+        .isEqualTo(batch.decodeRows(COLUMNS.subList(1, 2)).encodeBatch());
+    assertThat(batch.selectStoredColumns(renamed).columns()).hasSize(1);
+    assertThat(batch.selectStoredColumns(added)).isNull();
+    assertThat(batch.decodeRows(added).columns().getFirst().isNull(0)).isTrue();
+  }
+
+  @Test
+  void writesFileWithoutChanges() {
+    byte[] file = concatenateBuffers(new ChangelogWriter(SCHEMA, 1).finishFile());
+    assertThat(ChangelogReader.wrapFile(ByteBuffer.wrap(file)).getBatchCount()).isZero();
+  }
+
+  @Test
+  void refusesTruncatedFile() {
+    byte[] file = writeFile();
+    for (int length : new int[] {0, 9, 1000, file.length - 1}) {
+      assertThatThrownBy(() -> ChangelogReader.wrapFile(ByteBuffer.wrap(file, 0, length)))
+          .hasMessageStartingWith("DATA_UNAVAILABLE");
+    }
+  }
+
+  private byte[] writeFile() {
+    ChangelogWriter writer = new ChangelogWriter(SCHEMA, 7);
+    for (int from = 0; from < CHANGE_COUNT; from += 777) {
+      int to = Math.min(CHANGE_COUNT, from + 777);
+      writer.appendChanges(
+          List.of(source),
+          new int[to - from],
+          Arrays.copyOfRange(rowIndexes, from, to),
+          Arrays.copyOfRange(kinds, from, to),
+          Arrays.copyOfRange(commitIndexes, from, to),
+          Arrays.copyOfRange(buckets, from, to),
+          to - from);
+    }
+    return concatenateBuffers(writer.finishFile());
+  }
+
+  private static byte[] concatenateBuffers(List<ByteBuffer> buffers) {
+    return ByteRange.wrapBuffers(buffers).copyToArray();
+  }
+
+  private byte[] generateKinds() {
+    byte[] generated = new byte[CHANGE_COUNT];
+    for (int change = 0; change < CHANGE_COUNT; change++) {
+      boolean followsBeforeImage =
+          change > 0 && generated[change - 1] == ChangelogWriter.UPDATE_BEFORE;
+      generated[change] =
+          followsBeforeImage
+              ? ChangelogWriter.UPDATE_AFTER
+              : new byte[] {0, 1, 1, 1, 3}[random.nextInt(5)];
+    }
+    return generated;
+  }
+
+  private RowBatch generateRows(int rowCount) {
+    RowBatchBuilder builder = new RowBatchBuilder(COLUMNS);
+    for (int row = 0; row < rowCount; row++) {
+      byte[] bytes = new byte[random.nextInt(40)];
+      random.nextBytes(bytes);
+      Object[] values = {
+        random.nextLong(),
+        "é".repeat(random.nextInt(9)),
+        random.nextBoolean(),
+        (byte) random.nextInt(),
+        (short) random.nextInt(),
+        random.nextInt(),
+        random.nextFloat(),
+        random.nextGaussian(),
+        bytes,
+        random.nextInt(),
+        BigDecimal.valueOf(random.nextInt(), 2),
+        BigDecimal.valueOf(random.nextLong(), 4).multiply(BigDecimal.valueOf(random.nextLong())),
+        random.nextLong()
+      };
+      values[1 + random.nextInt(values.length - 1)] = null;
+      builder.addRow(values);
+    }
+    return builder.buildBatch();
+  }
+}
