@@ -8,6 +8,9 @@
   </parent>
   <artifactId>foldlake-coordinator</artifactId>
   <description>The Raft state machine and its client</description>
+  <properties>
+    <ratis.version>3.3.0</ratis.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
@@ -18,6 +21,16 @@
       <groupId>io.foldlake</groupId>
       <artifactId>foldlake-cluster</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>${ratis.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>${ratis.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -1,8 +1,11 @@
 package io.foldlake.cluster;
 
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
+import java.util.TreeSet;
 
 /**
  * An immutable, possibly stale description of the cluster. It decides who does work, never what is
@@ -17,6 +20,21 @@ public record ClusterView(
     NavigableSet<String> suspectedNodeIds,
     PlacementMap placement,
     SortedMap<String, TableAssignment> tables) {
+  /** Returns the view of a node that has not reached the coordinator yet. */
+  public static ClusterView createEmpty() {
+    return new ClusterView(
+        Collections.emptySortedMap(),
+        Collections.emptyNavigableSet(),
+        new PlacementMap(0, 0, List.of()),
+        Collections.emptySortedMap());
+  }
+
+  /** Returns a copy in which exactly {@code nodeIds} are suspected. */
+  public ClusterView replaceSuspicions(Collection<String> nodeIds) {
+    return new ClusterView(
+        nodes, Collections.unmodifiableNavigableSet(new TreeSet<>(nodeIds)), placement, tables);
+  }
+
   public boolean isAlive(String nodeId) {
     return nodes.containsKey(nodeId) && !suspectedNodeIds.contains(nodeId);
   }

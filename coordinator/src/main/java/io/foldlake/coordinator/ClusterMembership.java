@@ -1,0 +1,192 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
+import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.Limits;
+import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.runtime.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers a node once, then sends heartbeats and applies the view changes in their responses. */
+public final class ClusterMembership implements Membership, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
+
+  /** Twice the heartbeat interval, and short enough to repeat a lost heartbeat before suspicion. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(300);
+
+  private final CoordinatorClient client;
+  private final NodeInfo localNode;
+  private final SharedRead<ClusterView> viewRead = new SharedRead<>(this::fetchView);
+  private final CompletableFuture<Void> registration = new CompletableFuture<>();
+  private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
+
+  /** Guards the versions and orders the listener calls. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private volatile ClusterView view = ClusterView.createEmpty();
+  private volatile long viewVersion = ViewDelta.NO_VERSION;
+  private volatile @Nullable StorageStatus storageStatus;
+  private volatile boolean isClosed;
+  private long suspicionTerm = -1;
+  private long suspicionVersion = -1;
+
+  private ClusterMembership(CoordinatorClient client, NodeInfo localNode) {
+    this.client = client;
+    this.localNode = localNode;
+  }
+
+  /** Returns without blocking. The view is empty until {@link #awaitRegistration} succeeds. */
+  public static ClusterMembership start(CoordinatorClient client, NodeInfo localNode) {
+    Limits.checkCommand(new Command.RegisterNode(localNode));
+    ClusterMembership membership = new ClusterMembership(client, localNode);
+    client.getScheduler().execute(membership::sendHeartbeats);
+    return membership;
+  }
+
+  /**
+   * Returns whether the node is registered and in its own view within {@code timeout}. Throws if it
+   * is refused.
+   */
+  public boolean awaitRegistration(Duration timeout) {
+    if (!client.getScheduler().await(registration, timeout)) {
+      return false;
+    }
+    Futures.join(registration);
+    return true;
+  }
+
+  @Override
+  public NodeInfo getLocalNode() {
+    return registration.isDone()
+        ? view.nodes().getOrDefault(localNode.nodeId(), localNode)
+        : localNode;
+  }
+
+  @Override
+  public ClusterView getView() {
+    return view;
+  }
+
+  @Override
+  public ClusterView refreshView() {
+    return viewRead.getValue();
+  }
+
+  @Override
+  public void addViewListener(Consumer<ClusterView> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void setStorageStatus(StorageStatus status) {
+    storageStatus = status;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private ClusterView fetchView() {
+    applyUpdate(client.readState(CoordinatorProtocol.GET_VIEW, "", _ -> viewVersion));
+    return view;
+  }
+
+  private void sendHeartbeats() {
+    boolean isRegistered = false;
+    while (!isClosed) {
+      try {
+        if (!isRegistered) {
+          client.submitCommand(new Command.RegisterNode(localNode));
+          isRegistered = true;
+        }
+        applyUpdate(
+            client
+                .getConnection()
+                .callLeader(
+                    CoordinatorProtocol.HEARTBEAT, this::createHeartbeat, HEARTBEAT_TIMEOUT));
+        registration.complete(null);
+      } catch (FoldlakeException e) {
+        LOG.warn("nodeId={} cannot reach the coordinator: {}", localNode.nodeId(), e.getMessage());
+        if (!e.getCode().isRetryable() && registration.completeExceptionally(e)) {
+          return;
+        }
+        client.getScheduler().sleep(ClusterMonitor.TICK_INTERVAL);
+      }
+    }
+  }
+
+  private Heartbeat createHeartbeat(LeaderInfo leader) {
+    lock.lock();
+    try {
+      boolean isSameTerm = leader.term() == suspicionTerm;
+      return new Heartbeat(
+          leader.term(),
+          localNode.nodeId(),
+          viewVersion,
+          isSameTerm ? suspicionVersion : -1,
+          isSameTerm ? List.of() : List.copyOf(view.suspectedNodeIds()),
+          storageStatus);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Ignores the parts of {@code update} that a concurrent response has overtaken. */
+  private void applyUpdate(ViewUpdate update) {
+    client.getConnection().observeVersion(update.stateVersion());
+    lock.lock();
+    try {
+      ClusterView next = view;
+      ViewDelta delta = update.delta();
+      if (delta != null && delta.version() > viewVersion) {
+        next = delta.applyTo(next);
+      }
+      List<String> suspectedNodeIds = update.suspectedNodeIds();
+      if (suspectedNodeIds != null
+          && (update.term() > suspicionTerm
+              || (update.term() == suspicionTerm
+                  && update.suspicionVersion() > suspicionVersion))) {
+        next = next.replaceSuspicions(suspectedNodeIds);
+        suspicionTerm = update.term();
+        suspicionVersion = update.suspicionVersion();
+      }
+      boolean hasChanged = !next.equals(view);
+      if (hasChanged) {
+        view = next;
+      }
+      viewVersion = delta == null ? viewVersion : Math.max(viewVersion, delta.version());
+      if (hasChanged) {
+        listeners.forEach(this::notifyListener);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void notifyListener(Consumer<ClusterView> listener) {
+    try {
+      listener.accept(view);
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      LOG.error("A view listener of nodeId={} failed", localNode.nodeId(), e);
+    }
+  }
+}

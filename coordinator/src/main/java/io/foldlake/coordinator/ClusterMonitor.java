@@ -1,0 +1,266 @@
+package io.foldlake.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
+import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
+import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.coordinator.state.ViewDelta;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's unreplicated knowledge during one term: which nodes send heartbeats and what they
+ * report.
+ *
+ * <p>Silence is counted in calls of {@link #advanceTick}, not in elapsed time, so a leader that was
+ * paused does not blame the nodes. A node sends its next heartbeat only after the response to the
+ * last one, so a node that can send but not receive falls silent too. Thread-safe.
+ */
+final class ClusterMonitor {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final int HEARTBEAT_TICKS = 3;
+  private static final int SUSPICION_TICKS = 11;
+
+  /** The previous leader has already been silent for an election timeout. */
+  private static final int PREVIOUS_LEADER_SUSPICION_TICKS = 3;
+
+  /**
+   * With more nodes, a change travels with the regular responses, which bounds the message rate.
+   */
+  private static final int MAX_IMMEDIATE_RESPONSE_COUNT = 128;
+
+  private record HeldHeartbeat(Heartbeat request, CompletableFuture<ViewUpdate> response) {}
+
+  private static final class NodeState {
+    long suspicionTick;
+    boolean hasSentHeartbeat;
+    @Nullable HeldHeartbeat heldHeartbeat;
+    @Nullable StorageStatus storage;
+  }
+
+  private final ReplicatedLog.Leadership leadership;
+  private final PlacementMap initialPlacement;
+  private final SortedMap<String, NodeState> nodes = new TreeMap<>();
+  private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
+  private final Map<Long, ViewDelta> deltasByKnownVersion = new HashMap<>();
+  private final List<HeldHeartbeat> dueHeartbeats = new ArrayList<>();
+  private ClusterView view;
+  private long viewVersion = ViewDelta.NO_VERSION;
+  private long suspicionVersion;
+  private long tick;
+
+  ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount) {
+    this.leadership = leadership;
+    this.initialPlacement = new PlacementMap(0, replicaCount, List.of());
+    this.view = ClusterView.createEmpty();
+    loadViewChanges();
+    view.nodes().values().stream()
+        .filter(node -> node.address().equals(leadership.previousLeaderAddress()))
+        .forEach(node ->
+            requireNonNull(nodes.get(node.nodeId())).suspicionTick =
+                PREVIOUS_LEADER_SUSPICION_TICKS);
+  }
+
+  ReplicatedLog.Leadership getLeadership() {
+    return leadership;
+  }
+
+  CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
+    HeldHeartbeat held = new HeldHeartbeat(heartbeat, new CompletableFuture<>());
+    boolean hasChanged;
+    synchronized (this) {
+      long previousSuspicionVersion = suspicionVersion;
+      NodeState node = nodes.get(heartbeat.nodeId());
+      if (node == null) {
+        // A removed node still follows the view.
+        dueHeartbeats.add(held);
+        return held.response();
+      }
+      node.suspicionTick = tick + SUSPICION_TICKS;
+      node.hasSentHeartbeat = true;
+      node.storage = heartbeat.storage();
+      if (suspectedNodeIds.remove(heartbeat.nodeId())) {
+        suspicionVersion++;
+      }
+      inheritSuspicions(heartbeat.suspectedNodeIds());
+      hasChanged = suspicionVersion != previousSuspicionVersion;
+      if (isOutdated(heartbeat)
+          && (nodes.size() <= MAX_IMMEDIATE_RESPONSE_COUNT || heartbeat.suspicionVersion() < 0)) {
+        held.response()
+            .complete(createUpdate(heartbeat.viewVersion(), heartbeat.suspicionVersion()));
+      } else {
+        if (node.heldHeartbeat != null) {
+          dueHeartbeats.add(node.heldHeartbeat);
+        }
+        node.heldHeartbeat = held;
+      }
+    }
+    if (hasChanged) {
+      publishChanges();
+    }
+    return held.response();
+  }
+
+  /** Keeps the previous leader's suspicions of nodes that have not contacted this one. */
+  private void inheritSuspicions(List<String> nodeIds) {
+    for (String nodeId : nodeIds) {
+      NodeState node = nodes.get(nodeId);
+      if (node != null && !node.hasSentHeartbeat && suspectedNodeIds.add(nodeId)) {
+        suspicionVersion++;
+      }
+    }
+  }
+
+  private boolean isOutdated(Heartbeat heartbeat) {
+    return heartbeat.viewVersion() < viewVersion
+        || heartbeat.suspicionVersion() != suspicionVersion;
+  }
+
+  /** Answers the heartbeats that are due. Returns whether {@link #suspectSilentNodes} has work. */
+  boolean advanceTick() {
+    List<HeldHeartbeat> released;
+    boolean hasSilentNode = false;
+    synchronized (this) {
+      tick++;
+      loadViewChanges();
+      released = new ArrayList<>(dueHeartbeats);
+      dueHeartbeats.clear();
+      for (Map.Entry<String, NodeState> entry : nodes.entrySet()) {
+        NodeState node = entry.getValue();
+        // The hash spreads the responses over the ticks of one interval.
+        if (node.heldHeartbeat != null
+            && (tick + entry.getKey().hashCode()) % HEARTBEAT_TICKS == 0) {
+          released.add(node.heldHeartbeat);
+          node.heldHeartbeat = null;
+        }
+        hasSilentNode |= tick >= node.suspicionTick && !suspectedNodeIds.contains(entry.getKey());
+      }
+    }
+    answerHeartbeats(released);
+    return hasSilentNode;
+  }
+
+  void suspectSilentNodes() {
+    synchronized (this) {
+      nodes.forEach((nodeId, node) -> {
+        if (tick >= node.suspicionTick && suspectedNodeIds.add(nodeId)) {
+          suspicionVersion++;
+        }
+      });
+    }
+    publishChanges();
+  }
+
+  /** Forgets what an earlier process of the node reported. */
+  synchronized void clearStorageStatus(String nodeId) {
+    NodeState node = nodes.get(nodeId);
+    if (node != null) {
+      node.storage = null;
+    }
+  }
+
+  /** Sends the view's changes to the nodes that wait for them. */
+  void publishChanges() {
+    List<HeldHeartbeat> released = new ArrayList<>();
+    synchronized (this) {
+      loadViewChanges();
+      if (nodes.size() > MAX_IMMEDIATE_RESPONSE_COUNT) {
+        return;
+      }
+      for (NodeState node : nodes.values()) {
+        if (node.heldHeartbeat != null && isOutdated(node.heldHeartbeat.request())) {
+          released.add(node.heldHeartbeat);
+          node.heldHeartbeat = null;
+        }
+      }
+    }
+    answerHeartbeats(released);
+  }
+
+  /** Fails the held heartbeats at the end of the term. */
+  void failHeartbeats(RuntimeException failure) {
+    List<HeldHeartbeat> released;
+    synchronized (this) {
+      released = new ArrayList<>(dueHeartbeats);
+      nodes.values().stream()
+          .map(node -> node.heldHeartbeat)
+          .filter(Objects::nonNull)
+          .forEach(released::add);
+    }
+    released.forEach(held -> held.response().completeExceptionally(failure));
+  }
+
+  private void answerHeartbeats(List<HeldHeartbeat> heartbeats) {
+    for (HeldHeartbeat held : heartbeats) {
+      held.response()
+          .complete(createUpdate(held.request().viewVersion(), held.request().suspicionVersion()));
+    }
+  }
+
+  synchronized ViewUpdate createUpdate(long knownViewVersion, long knownSuspicionVersion) {
+    loadViewChanges();
+    CoordinatorState state = leadership.state();
+    ViewDelta delta =
+        knownViewVersion >= viewVersion
+            ? null
+            : deltasByKnownVersion.computeIfAbsent(
+                knownViewVersion, version -> state.createViewDelta(version, initialPlacement));
+    return new ViewUpdate(
+        leadership.term(),
+        state.getVersion(),
+        delta,
+        suspicionVersion,
+        knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds));
+  }
+
+  synchronized ClusterStatus getStatus(String leaderNodeId) {
+    loadViewChanges();
+    SortedMap<String, StorageStatus> storage = new TreeMap<>();
+    nodes.forEach((nodeId, node) -> {
+      if (node.storage != null) {
+        storage.put(nodeId, node.storage);
+      }
+    });
+    return new ClusterStatus(view.replaceSuspicions(suspectedNodeIds), leaderNodeId, storage);
+  }
+
+  private void loadViewChanges() {
+    if (leadership.state().getViewVersion() == viewVersion) {
+      return;
+    }
+    ViewDelta delta = leadership.state().createViewDelta(viewVersion, initialPlacement);
+    view = delta.applyTo(view);
+    viewVersion = delta.version();
+    deltasByKnownVersion.clear();
+    for (NodeInfo node : delta.changedNodes()) {
+      nodes.computeIfAbsent(
+          node.nodeId(),
+          _ -> {
+            NodeState added = new NodeState();
+            added.suspicionTick = tick + SUSPICION_TICKS;
+            return added;
+          });
+    }
+    if (delta.retainedNodeIds() != null) {
+      nodes.keySet().retainAll(view.nodes().keySet());
+      if (suspectedNodeIds.retainAll(view.nodes().keySet())) {
+        suspicionVersion++;
+      }
+    }
+  }
+}

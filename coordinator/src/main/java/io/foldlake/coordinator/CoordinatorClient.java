@@ -1,0 +1,287 @@
+package io.foldlake.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
+import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
+import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
+import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.Limits;
+import io.foldlake.coordinator.state.Outcome;
+import io.foldlake.coordinator.state.RequestId;
+import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reaches the coordinator group over the node-to-node transport. Thread-safe; one instance serves a
+ * node.
+ */
+public final class CoordinatorClient implements Coordinator {
+  private static final Duration WRITE_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration READ_ATTEMPT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_TABLE_READER_COUNT = 1024;
+
+  private record TableKey(String key, boolean isName) {}
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final LeaderConnection connection;
+  private final long clientId;
+  private final TreeSet<Long> pendingSequences = new TreeSet<>();
+  private final LinkedHashMap<TableKey, SharedRead<TableState>> tableReaders =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private long nextSequence;
+
+  /**
+   * {@code coordinatorAddresses} are transport addresses; the client learns later members from the
+   * leader.
+   */
+  public CoordinatorClient(
+      Transport transport, Scheduler scheduler, List<String> coordinatorAddresses) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.connection = new LeaderConnection(transport, scheduler, coordinatorAddresses);
+    this.clientId = scheduler.generateRandomLong();
+  }
+
+  @Override
+  public TableState createTable(String tableName, byte[] definition) {
+    return updateTable(
+        new Command.CreateTable(
+            HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
+            tableName,
+            definition.clone()));
+  }
+
+  @Override
+  public void dropTable(String tableId) {
+    submitCommand(new Command.DropTable(tableId));
+  }
+
+  @Override
+  public List<String> listDroppedTableIds() {
+    return readState(CoordinatorProtocol.LIST_DROPPED_TABLES, "", _ -> ViewDelta.NO_VERSION)
+        .tableIds();
+  }
+
+  @Override
+  public void forgetDroppedTable(String tableId) {
+    submitCommand(new Command.ForgetDroppedTable(tableId));
+  }
+
+  @Override
+  public List<TableState> listTables() {
+    return readState(CoordinatorProtocol.LIST_TABLES, "", _ -> ViewDelta.NO_VERSION).tables();
+  }
+
+  @Override
+  public TableState getTable(String tableId) {
+    return getTableReader(new TableKey(tableId, false)).getValue();
+  }
+
+  @Override
+  public TableState getTableByName(String tableName) {
+    return getTableReader(new TableKey(tableName, true)).getValue();
+  }
+
+  @Override
+  public Optional<TableState> raiseTerm(String tableId, long expectedTerm, String committerNodeId) {
+    Outcome outcome = submitCommand(new Command.RaiseTerm(tableId, expectedTerm, committerNodeId));
+    return outcome.isApplied() ? Optional.ofNullable(outcome.table()) : Optional.empty();
+  }
+
+  @Override
+  public TableState updateHead(
+      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch) {
+    return updateTable(
+        new Command.UpdateHead(tableId, term, snapshotId, manifestName, minimumEpoch));
+  }
+
+  @Override
+  public TableState raiseFloors(
+      String tableId,
+      long term,
+      long snapshotFloor,
+      long changelogFloor,
+      long minimumConsumerSnapshotId) {
+    return updateTable(
+        new Command.RaiseFloors(
+            tableId, term, snapshotFloor, changelogFloor, minimumConsumerSnapshotId));
+  }
+
+  @Override
+  public TableState advanceCollectionEpoch(String tableId, long term, long orphanFloor) {
+    return updateTable(new Command.AdvanceCollectionEpoch(tableId, term, orphanFloor));
+  }
+
+  @Override
+  public void setConsumer(String tableId, String consumerName, long snapshotId) {
+    submitCommand(new Command.SetConsumer(tableId, consumerName, snapshotId));
+  }
+
+  @Override
+  public void deleteConsumer(String tableId, String consumerName) {
+    submitCommand(new Command.DeleteConsumer(tableId, consumerName));
+  }
+
+  @Override
+  public void setPin(String tableId, String pinId, long snapshotId, Duration leaseDuration) {
+    submitCommand(new Command.SetPin(tableId, pinId, snapshotId, leaseDuration.toMillis()));
+  }
+
+  @Override
+  public void deletePin(String tableId, String pinId) {
+    submitCommand(new Command.DeletePin(tableId, pinId));
+  }
+
+  @Override
+  public void createTag(String tableId, String tagName, long snapshotId) {
+    submitCommand(new Command.CreateTag(tableId, tagName, snapshotId));
+  }
+
+  @Override
+  public void deleteTag(String tableId, String tagName) {
+    submitCommand(new Command.DeleteTag(tableId, tagName));
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    return readState(CoordinatorProtocol.GET_STATUS, "", _ -> ViewDelta.NO_VERSION);
+  }
+
+  @Override
+  public void setNodeDraining(String nodeId, boolean isDraining) {
+    submitCommand(new Command.SetNodeDraining(nodeId, isDraining));
+  }
+
+  @Override
+  public void removeNode(String nodeId) {
+    submitCommand(new Command.RemoveNode(nodeId));
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  LeaderConnection getConnection() {
+    return connection;
+  }
+
+  private TableState updateTable(Command command) {
+    return requireNonNull(submitCommand(command).table());
+  }
+
+  Outcome submitCommand(Command command) {
+    Limits.checkCommand(command);
+    connection.expireObservedVersion();
+    AtomicReference<RequestId> sentId = new AtomicReference<>();
+    WriteResponse response;
+    try {
+      response =
+          connection.callLeader(
+              CoordinatorProtocol.WRITE,
+              leader -> {
+                if (sentId.get() == null) {
+                  sentId.set(beginRequest());
+                }
+                return new WriteRequest(leader.term(), requireNonNull(sentId.get()), command);
+              },
+              WRITE_ATTEMPT_TIMEOUT);
+    } catch (FoldlakeException e) {
+      // Even a refusal proves nothing once the request was sent: the network can duplicate it.
+      if (e.getCode() == ErrorCode.TEMPORARILY_REFUSED && sentId.get() != null) {
+        throw new FoldlakeException(ErrorCode.COMMIT_UNKNOWN, e.getDetail(), e);
+      }
+      throw e;
+    } finally {
+      finishRequest(sentId.get());
+    }
+    connection.observeVersion(response.stateVersion());
+    return response.outcome().requireSuccess();
+  }
+
+  private synchronized RequestId beginRequest() {
+    long sequence = nextSequence++;
+    pendingSequences.add(sequence);
+    return new RequestId(
+        clientId, sequence, pendingSequences.first(), connection.getObservedVersion());
+  }
+
+  private synchronized void finishRequest(@Nullable RequestId requestId) {
+    if (requestId != null) {
+      pendingSequences.remove(requestId.sequence());
+    }
+  }
+
+  <R> R readState(
+      RpcMethod<ReadRequest, R> method, String key, ToLongFunction<LeaderInfo> getKnownVersion) {
+    return connection.callLeader(
+        method,
+        leader ->
+            new ReadRequest(
+                leader.term(),
+                key,
+                getKnownVersion.applyAsLong(leader),
+                findLocalTermReport(leader)),
+        READ_ATTEMPT_TIMEOUT);
+  }
+
+  private ReplicatedLog.@Nullable TermReport findLocalTermReport(LeaderInfo leader) {
+    String address = transport.getLocalAddress();
+    if (address.equals(leader.address()) || !leader.memberAddresses().contains(address)) {
+      return null;
+    }
+    CompletableFuture<ReplicatedLog.TermReport> report =
+        transport.call(address, ReplicatedLog.REPORT_TERM, new Empty(), READ_ATTEMPT_TIMEOUT);
+    return report.state() == Future.State.SUCCESS ? report.resultNow() : null;
+  }
+
+  private synchronized SharedRead<TableState> getTableReader(TableKey key) {
+    if (tableReaders.size() > MAX_TABLE_READER_COUNT) {
+      tableReaders.pollFirstEntry();
+    }
+    return tableReaders.computeIfAbsent(
+        key, _ -> new SharedRead<>(new TableReader(key)::readTable));
+  }
+
+  /** Keeps the last response, so that the leader sends an unchanged table only once per term. */
+  private final class TableReader {
+    private final TableKey key;
+    private TableResponse cached = new TableResponse(-1, ViewDelta.NO_VERSION, null);
+
+    TableReader(TableKey key) {
+      this.key = key;
+    }
+
+    TableState readTable() {
+      TableResponse response =
+          readState(
+              key.isName() ? CoordinatorProtocol.GET_TABLE_BY_NAME : CoordinatorProtocol.GET_TABLE,
+              key.key(),
+              leader ->
+                  leader.term() == cached.term() ? cached.stateVersion() : ViewDelta.NO_VERSION);
+      if (response.table() != null) {
+        cached = response;
+      }
+      return requireNonNull(cached.table());
+    }
+  }
+}

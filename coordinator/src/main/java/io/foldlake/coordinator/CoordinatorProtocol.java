@@ -1,0 +1,102 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.Outcome;
+import io.foldlake.coordinator.state.RequestId;
+import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that the coordinator leader answers. Each request names the leader's term; any other
+ * member answers TEMPORARILY_REFUSED.
+ */
+final class CoordinatorProtocol {
+  /**
+   * Answered at once by the leader. Another member answers if it is elected within {@link
+   * #PROBE_HOLD_TIME}.
+   */
+  static final RpcMethod<Empty, LeaderInfo> FIND_LEADER =
+      new RpcMethod<>("coordinator.findLeader", Empty.class, LeaderInfo.class);
+
+  static final RpcMethod<WriteRequest, WriteResponse> WRITE =
+      new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
+  static final RpcMethod<ReadRequest, TableResponse> GET_TABLE =
+      createReadMethod("getTable", TableResponse.class);
+  static final RpcMethod<ReadRequest, TableResponse> GET_TABLE_BY_NAME =
+      createReadMethod("getTableByName", TableResponse.class);
+  static final RpcMethod<ReadRequest, TableList> LIST_TABLES =
+      createReadMethod("listTables", TableList.class);
+  static final RpcMethod<ReadRequest, TableIdList> LIST_DROPPED_TABLES =
+      createReadMethod("listDroppedTables", TableIdList.class);
+  static final RpcMethod<ReadRequest, ViewUpdate> GET_VIEW =
+      createReadMethod("getView", ViewUpdate.class);
+  static final RpcMethod<ReadRequest, ClusterStatus> GET_STATUS =
+      createReadMethod("getStatus", ClusterStatus.class);
+
+  /** A long poll: answered when the view changes, and otherwise after the heartbeat interval. */
+  static final RpcMethod<Heartbeat, ViewUpdate> HEARTBEAT =
+      new RpcMethod<>("coordinator.heartbeat", Heartbeat.class, ViewUpdate.class);
+
+  static final Duration PROBE_HOLD_TIME = Duration.ofMillis(300);
+
+  record LeaderInfo(
+      String clusterId,
+      String address,
+      long term,
+      long stateVersion,
+      List<String> memberAddresses) {}
+
+  record WriteRequest(long term, RequestId requestId, Command command) {}
+
+  record WriteResponse(long stateVersion, Outcome outcome) {}
+
+  /**
+   * @param key the table id or name, if the method needs one
+   * @param knownVersion the state version of the caller's copy, which the response need not repeat
+   * @param report made by the caller's node after the read began, if that node is a follower
+   */
+  record ReadRequest(
+      long term, String key, long knownVersion, ReplicatedLog.@Nullable TermReport report) {}
+
+  /** {@code table} is null if the caller's copy is current. */
+  record TableResponse(long term, long stateVersion, @Nullable TableState table) {}
+
+  record TableList(List<TableState> tables) {}
+
+  record TableIdList(List<String> tableIds) {}
+
+  /**
+   * @param suspicionVersion the last one received in {@code term}, or -1
+   * @param suspectedNodeIds the sender's suspicions, in its first heartbeat of a term only
+   */
+  record Heartbeat(
+      long term,
+      String nodeId,
+      long viewVersion,
+      long suspicionVersion,
+      List<String> suspectedNodeIds,
+      @Nullable StorageStatus storage) {}
+
+  /**
+   * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in
+   * each term.
+   */
+  record ViewUpdate(
+      long term,
+      long stateVersion,
+      @Nullable ViewDelta delta,
+      long suspicionVersion,
+      @Nullable List<String> suspectedNodeIds) {}
+
+  private CoordinatorProtocol() {}
+
+  private static <R> RpcMethod<ReadRequest, R> createReadMethod(
+      String name, Class<R> responseType) {
+    return new RpcMethod<>("coordinator." + name, ReadRequest.class, responseType);
+  }
+}

@@ -1,0 +1,270 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.PlacementPlanner;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
+import io.foldlake.coordinator.CoordinatorProtocol.TableIdList;
+import io.foldlake.coordinator.CoordinatorProtocol.TableList;
+import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
+import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
+import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.coordinator.state.Limits;
+import io.foldlake.coordinator.state.LogEntry;
+import io.foldlake.coordinator.state.Outcome;
+import io.foldlake.coordinator.state.RequestId;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the coordinator protocol on one member of the group. While the member leads, the service
+ * also detects failed nodes and plans placement; a follower runs no timer.
+ */
+public final class CoordinatorService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+  private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FIRST_PLANNING_INTERVAL = Duration.ofMillis(100);
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final String nodeId;
+  private final int replicaCount;
+  private final ReplicatedLog log;
+  private final Set<CompletableFuture<LeaderInfo>> heldProbes = new LinkedHashSet<>();
+  private volatile @Nullable ClusterMonitor monitor;
+  private volatile boolean isClosed;
+
+  /**
+   * Registers the handlers on {@code transport}. {@code replicaCount} applies until the first
+   * placement map.
+   */
+  public CoordinatorService(
+      Transport transport,
+      Scheduler scheduler,
+      String nodeId,
+      int replicaCount,
+      ReplicatedLog log) {
+    if (replicaCount < 1) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT, "replicaCount=%d must be positive".formatted(replicaCount));
+    }
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.nodeId = nodeId;
+    this.replicaCount = replicaCount;
+    this.log = log;
+    transport.registerAsync(CoordinatorProtocol.FIND_LEADER, _ -> findLeader());
+    transport.registerAsync(
+        CoordinatorProtocol.WRITE,
+        request -> scheduler.submit(() -> applyWrite(request)).thenCompose(response -> response));
+    transport.registerAsync(
+        CoordinatorProtocol.HEARTBEAT,
+        heartbeat -> getMonitor(heartbeat.term()).receiveHeartbeat(heartbeat));
+    registerRead(
+        CoordinatorProtocol.GET_TABLE, (request, current) -> readTable(request, current, false));
+    registerRead(
+        CoordinatorProtocol.GET_TABLE_BY_NAME,
+        (request, current) -> readTable(request, current, true));
+    registerRead(
+        CoordinatorProtocol.LIST_TABLES,
+        (_, current) -> new TableList(current.getLeadership().state().listTables()));
+    registerRead(
+        CoordinatorProtocol.LIST_DROPPED_TABLES,
+        (_, current) -> new TableIdList(current.getLeadership().state().listDroppedTableIds()));
+    registerRead(
+        CoordinatorProtocol.GET_VIEW,
+        (request, current) -> current.createUpdate(request.knownVersion(), -1));
+    registerRead(CoordinatorProtocol.GET_STATUS, (_, current) -> current.getStatus(nodeId));
+    log.setLeadershipListener(() -> scheduler.execute(this::beginTerm));
+    beginTerm();
+  }
+
+  private <R> void registerRead(
+      RpcMethod<ReadRequest, R> method, BiFunction<ReadRequest, ClusterMonitor, R> readState) {
+    transport.registerAsync(
+        method,
+        request -> {
+          ClusterMonitor current = getMonitor(request.term());
+          return log.confirmLeadership(request.term(), request.report())
+              .thenApply(_ -> readState.apply(request, current));
+        });
+  }
+
+  private static TableResponse readTable(
+      ReadRequest request, ClusterMonitor current, boolean isKeyName) {
+    CoordinatorState state = current.getLeadership().state();
+    synchronized (state) {
+      String tableId = isKeyName ? state.getTableId(request.key()) : request.key();
+      return new TableResponse(
+          request.term(),
+          state.getVersion(),
+          state.getTableIfModified(tableId, request.knownVersion()));
+    }
+  }
+
+  private CompletableFuture<WriteResponse> applyWrite(WriteRequest request) {
+    ClusterMonitor current = getMonitor(request.term());
+    Limits.checkCommand(request.command());
+    if (request.command() instanceof Command.RemoveNode remove) {
+      prepareNodeRemoval(current.getStatus(nodeId).view(), remove.nodeId());
+    } else if (request.command() instanceof Command.RegisterNode register) {
+      current.clearStorageStatus(register.node().nodeId());
+    }
+    return appendCommand(current, request.requestId(), request.command())
+        .thenApply(
+            outcome -> new WriteResponse(current.getLeadership().state().getVersion(), outcome));
+  }
+
+  private CompletableFuture<Outcome> appendCommand(
+      ClusterMonitor current, @Nullable RequestId requestId, Command command) {
+    CoordinatorState state = current.getLeadership().state();
+    long viewVersion = state.getViewVersion();
+    return log.appendEntry(new LogEntry(scheduler.getCurrentTimeMillis(), requestId, command))
+        .thenApply(outcome -> {
+          if (state.getViewVersion() != viewVersion) {
+            current.publishChanges();
+          }
+          return outcome;
+        });
+  }
+
+  private void prepareNodeRemoval(ClusterView view, String removedNodeId) {
+    NodeInfo node = view.nodes().get(removedNodeId);
+    if (node == null) {
+      return;
+    }
+    if (view.isAlive(removedNodeId)
+        && view.placement().generations().stream()
+            .anyMatch(generation -> generation.nodeIds().contains(removedNodeId))) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT,
+          "nodeId=%s is running and still in the placement map; drain it and wait until its data has moved"
+              .formatted(removedNodeId));
+    }
+    // A replacement with another node id can have taken over the address.
+    if (view.nodes().values().stream()
+        .noneMatch(other -> !other.equals(node) && other.address().equals(node.address()))) {
+      log.removeMember(node.address());
+    }
+  }
+
+  private ClusterMonitor getMonitor(long term) {
+    ClusterMonitor current = monitor;
+    if (current == null || current.getLeadership().term() != term || !isLeading(current)) {
+      throw ReplicatedLog.createNotLeaderException(transport.getLocalAddress());
+    }
+    return current;
+  }
+
+  private boolean isLeading(ClusterMonitor current) {
+    return !isClosed && current.getLeadership().equals(log.getLeadership());
+  }
+
+  private CompletableFuture<LeaderInfo> findLeader() {
+    CompletableFuture<LeaderInfo> probe = new CompletableFuture<>();
+    synchronized (this) {
+      ClusterMonitor current = monitor;
+      if (current != null && isLeading(current)) {
+        return CompletableFuture.completedFuture(describeLeader(current.getLeadership()));
+      }
+      heldProbes.add(probe);
+    }
+    scheduler.schedule(
+        CoordinatorProtocol.PROBE_HOLD_TIME,
+        () -> {
+          synchronized (this) {
+            heldProbes.remove(probe);
+          }
+          probe.completeExceptionally(
+              ReplicatedLog.createNotLeaderException(transport.getLocalAddress()));
+        });
+    return probe;
+  }
+
+  private LeaderInfo describeLeader(ReplicatedLog.Leadership leadership) {
+    return new LeaderInfo(
+        leadership.clusterId(),
+        transport.getLocalAddress(),
+        leadership.term(),
+        leadership.state().getVersion(),
+        log.listMemberAddresses());
+  }
+
+  private void beginTerm() {
+    ClusterMonitor started;
+    List<CompletableFuture<LeaderInfo>> probes;
+    synchronized (this) {
+      ReplicatedLog.Leadership leadership = log.getLeadership();
+      ClusterMonitor previous = monitor;
+      if (isClosed
+          || leadership == null
+          || (previous != null && previous.getLeadership().equals(leadership))) {
+        return;
+      }
+      started = new ClusterMonitor(leadership, replicaCount);
+      monitor = started;
+      probes = List.copyOf(heldProbes);
+      heldProbes.clear();
+    }
+    LeaderInfo leader = describeLeader(started.getLeadership());
+    probes.forEach(probe -> probe.complete(leader));
+    LOG.info("nodeId={} leads the coordinator group in term={}", nodeId, leader.term());
+    scheduler.execute(() -> detectFailures(started));
+    scheduler.execute(() -> planPlacement(started));
+  }
+
+  private void detectFailures(ClusterMonitor current) {
+    CompletableFuture<Void> suspicion = CompletableFuture.completedFuture(null);
+    while (isLeading(current)) {
+      scheduler.sleep(ClusterMonitor.TICK_INTERVAL);
+      if (current.advanceTick() && suspicion.isDone()) {
+        // A leader that is itself cut off fails the confirmation and so suspects no node.
+        suspicion =
+            log.confirmLeadership(current.getLeadership().term(), null)
+                .thenRun(current::suspectSilentNodes);
+      }
+    }
+    current.failHeartbeats(ReplicatedLog.createNotLeaderException(transport.getLocalAddress()));
+  }
+
+  private void planPlacement(ClusterMonitor current) {
+    PlacementPlanner planner = new PlacementPlanner();
+    while (isLeading(current)) {
+      ClusterStatus status = current.getStatus(nodeId);
+      long version = status.view().placement().version();
+      Duration interval = version == 0 ? FIRST_PLANNING_INTERVAL : PLANNING_INTERVAL;
+      try {
+        planner
+            .planPlacement(status.view(), status.storage(), scheduler.getNanoTime())
+            .ifPresent(placement ->
+                Futures.join(
+                    appendCommand(current, null, new Command.SetPlacement(version, placement))));
+      } catch (RuntimeException e) {
+        LOG.warn("Cannot replace the placement map of version={}: {}", version, e.toString());
+        interval = PLANNING_INTERVAL;
+      }
+      scheduler.sleep(interval);
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

@@ -1,0 +1,201 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the coordinator leader and sends it requests, again after each failure or leader change.
+ *
+ * <p>While a response is late, the other members are probed. They hold a probe until they are
+ * elected, so a request leaves a paused leader as soon as its successor exists. Thread-safe.
+ */
+final class LeaderConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderConnection.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_DELAY = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = CoordinatorProtocol.PROBE_HOLD_TIME.plusMillis(200);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+  private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
+
+  /** Deduplication needs a recent state version; an older one is fetched again. */
+  private static final Duration MAX_VERSION_AGE = Duration.ofSeconds(10);
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final List<String> configuredAddresses;
+  private final Set<String> probedAddresses = new HashSet<>();
+  private List<String> memberAddresses = List.of();
+  private CompletableFuture<LeaderInfo> leader = new CompletableFuture<>();
+  private @Nullable String clusterId;
+  private long observedVersion;
+  private long observedAtNanos;
+
+  LeaderConnection(Transport transport, Scheduler scheduler, List<String> addresses) {
+    if (addresses.isEmpty()) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT, "coordinatorAddresses must not be empty");
+    }
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.configuredAddresses = List.copyOf(addresses);
+  }
+
+  /**
+   * Returns the leader's response, or throws its error. Throws TEMPORARILY_REFUSED after {@link
+   * #REQUEST_TIMEOUT}.
+   *
+   * @param createRequest called once per attempt
+   * @param firstAttemptTimeout doubles with each attempt that times out
+   */
+  <Q, R> R callLeader(
+      RpcMethod<Q, R> method, Function<LeaderInfo, Q> createRequest, Duration firstAttemptTimeout) {
+    long deadlineNanos = scheduler.getNanoTime() + REQUEST_TIMEOUT.toNanos();
+    Duration attemptTimeout = firstAttemptTimeout;
+    RuntimeException lastFailure = null;
+    while (scheduler.getNanoTime() - deadlineNanos < 0) {
+      CompletableFuture<LeaderInfo> discovery = getLeader();
+      if (!discovery.isDone()) {
+        probeMembers();
+        scheduler.await(discovery, DISCOVERY_INTERVAL);
+        continue;
+      }
+      LeaderInfo target = discovery.join();
+      long startNanos = scheduler.getNanoTime();
+      CompletableFuture<R> response =
+          transport.call(target.address(), method, createRequest.apply(target), attemptTimeout);
+      if (!awaitResponse(response, target, deadlineNanos)) {
+        continue;
+      }
+      try {
+        return Futures.join(response);
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.TEMPORARILY_REFUSED) {
+          throw e;
+        }
+        lastFailure = e;
+      } catch (RpcException e) {
+        lastFailure = e;
+      }
+      forgetLeader(target);
+      if (scheduler.getNanoTime() - startNanos >= attemptTimeout.toNanos()) {
+        attemptTimeout = attemptTimeout.multipliedBy(2);
+      } else {
+        scheduler.sleep(RETRY_INTERVAL);
+      }
+    }
+    throw new FoldlakeException(
+        ErrorCode.TEMPORARILY_REFUSED,
+        "No coordinator leader answered %s within timeout=%d ms; addresses=%s"
+            .formatted(method.name(), REQUEST_TIMEOUT.toMillis(), listAddresses()),
+        lastFailure);
+  }
+
+  /**
+   * Returns false if a later leader is found or the deadline passes before the response arrives.
+   */
+  private boolean awaitResponse(
+      CompletableFuture<?> response, LeaderInfo target, long deadlineNanos) {
+    Duration waitTime = PROBE_DELAY;
+    for (int waitCount = 0; !scheduler.await(response, waitTime); waitCount++) {
+      LeaderInfo current = getLeader().getNow(target);
+      if (current.term() > target.term() || scheduler.getNanoTime() - deadlineNanos >= 0) {
+        return false;
+      }
+      if (waitCount % DISCOVERY_INTERVAL.dividedBy(RETRY_INTERVAL) == 0) {
+        probeMembers();
+      }
+      waitTime = RETRY_INTERVAL;
+    }
+    return true;
+  }
+
+  /** Returns a state version that a leader has reported. */
+  synchronized long getObservedVersion() {
+    return observedVersion;
+  }
+
+  synchronized void observeVersion(long stateVersion) {
+    observedVersion = Math.max(observedVersion, stateVersion);
+    observedAtNanos = scheduler.getNanoTime();
+  }
+
+  /**
+   * Makes the next request find the leader, and so its state version, if the known version is old.
+   */
+  synchronized void expireObservedVersion() {
+    if (leader.isDone() && scheduler.getNanoTime() - observedAtNanos > MAX_VERSION_AGE.toNanos()) {
+      leader = new CompletableFuture<>();
+    }
+  }
+
+  private synchronized CompletableFuture<LeaderInfo> getLeader() {
+    return leader;
+  }
+
+  private synchronized void forgetLeader(LeaderInfo failedLeader) {
+    if (leader.isDone() && leader.join().term() == failedLeader.term()) {
+      leader = new CompletableFuture<>();
+    }
+  }
+
+  private synchronized Set<String> listAddresses() {
+    Set<String> addresses = new TreeSet<>(configuredAddresses);
+    addresses.addAll(memberAddresses);
+    return addresses;
+  }
+
+  private void probeMembers() {
+    Set<String> addresses = listAddresses();
+    synchronized (this) {
+      addresses.removeAll(probedAddresses);
+      probedAddresses.addAll(addresses);
+    }
+    for (String address : addresses) {
+      var _ =
+          transport
+              .call(address, CoordinatorProtocol.FIND_LEADER, new Empty(), PROBE_TIMEOUT)
+              .whenComplete((found, _) -> finishProbe(address, found));
+    }
+  }
+
+  private synchronized void finishProbe(String address, @Nullable LeaderInfo found) {
+    probedAddresses.remove(address);
+    if (found == null) {
+      return;
+    }
+    if (clusterId != null && !clusterId.equals(found.clusterId())) {
+      LOG.error(
+          "Ignoring the coordinator at address={}: it has clusterId={}, expected {}",
+          address,
+          found.clusterId(),
+          clusterId);
+      return;
+    }
+    if (leader.isDone() && leader.join().term() >= found.term()) {
+      return;
+    }
+    clusterId = found.clusterId();
+    memberAddresses = found.memberAddresses();
+    observeVersion(found.stateVersion());
+    if (!leader.complete(found)) {
+      leader = CompletableFuture.completedFuture(found);
+    }
+  }
+}

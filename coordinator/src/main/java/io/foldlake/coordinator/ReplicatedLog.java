@@ -1,0 +1,69 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.coordinator.state.LogEntry;
+import io.foldlake.coordinator.state.Outcome;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's access to the consensus group. Futures fail with TEMPORARILY_REFUSED unless it
+ * leads.
+ */
+public interface ReplicatedLog {
+  /**
+   * Returns a member's {@link TermReport}. It lets a follower's own node save a round trip per
+   * read.
+   */
+  RpcMethod<Empty, TermReport> REPORT_TERM =
+      new RpcMethod<>("raft.reportTerm", Empty.class, TermReport.class);
+
+  /**
+   * States that the member at {@code address} has supported no leader of a term after {@code term}.
+   */
+  record TermReport(String clusterId, String address, long term) {}
+
+  /**
+   * A term in which this member leads and has applied every entry of earlier terms.
+   *
+   * @param previousLeaderAddress the leader that this member followed last, if any
+   */
+  record Leadership(
+      String clusterId,
+      long term,
+      CoordinatorState state,
+      @Nullable String previousLeaderAddress) {}
+
+  /** Returns null unless this member believes that it leads. Does not block. */
+  @Nullable Leadership getLeadership();
+
+  /** Sets a listener, which must not block, for the start of each leadership. */
+  void setLeadershipListener(Runnable listener);
+
+  List<String> listMemberAddresses();
+
+  /**
+   * Completes when the entry is committed and applied. After a failure it can still be. May block.
+   */
+  CompletableFuture<Outcome> appendEntry(LogEntry entry);
+
+  /**
+   * Completes if no later leader than that of {@code term} was elected before the call, or before
+   * {@code report} was made. Does not block.
+   */
+  CompletableFuture<Void> confirmLeadership(long term, @Nullable TermReport report);
+
+  /** Blocks until {@code address} is not a member. */
+  void removeMember(String address);
+
+  static FoldlakeException createNotLeaderException(String address) {
+    return new FoldlakeException(
+        ErrorCode.TEMPORARILY_REFUSED,
+        "The coordinator at address=%s is not the leader".formatted(address));
+  }
+}

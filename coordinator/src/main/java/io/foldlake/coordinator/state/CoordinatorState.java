@@ -1,0 +1,259 @@
+package io.foldlake.coordinator.state;
+
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine: a deterministic function of the log entries. Its version is the
+ * number of entries applied. Thread-safe; no method blocks.
+ */
+public final class CoordinatorState {
+  private static final RecordEnvelope<Image> ENVELOPE =
+      new RecordEnvelope<>("FLCS", 1, Image.class);
+
+  record NodeRecord(NodeInfo node, long modifiedVersion) {}
+
+  record Image(
+      long version,
+      long viewVersion,
+      long nodeRemovalVersion,
+      long tableRemovalVersion,
+      long placementChangeVersion,
+      @Nullable PlacementMap placement,
+      List<NodeRecord> nodes,
+      List<TableRecord.Image> tables,
+      List<String> droppedTableIds,
+      RequestHistory.Image requests) {}
+
+  private final SortedMap<String, NodeRecord> nodes = new TreeMap<>();
+  private final SortedMap<String, TableRecord> tablesById = new TreeMap<>();
+  private final SortedMap<String, TableRecord> tablesByName = new TreeMap<>();
+  private final Set<String> droppedTableIds = new TreeSet<>();
+  private final RequestHistory requests = new RequestHistory();
+  private @Nullable PlacementMap placement;
+  private long version;
+  private long viewVersion;
+  private long nodeRemovalVersion;
+  private long tableRemovalVersion;
+  private long placementChangeVersion;
+
+  public synchronized Outcome applyEntry(LogEntry entry) {
+    version++;
+    RequestId requestId = entry.requestId();
+    return requestId == null
+        ? applyCommand(entry)
+        : requests.applyOnce(requestId, version, () -> applyCommand(entry));
+  }
+
+  private Outcome applyCommand(LogEntry entry) {
+    try {
+      return switch (entry.command()) {
+        case Command.TableCommand command -> {
+          TableRecord table = getTableRecord(command.tableId());
+          Outcome outcome = table.applyCommand(command, entry.timeMillis(), version);
+          viewVersion = Math.max(viewVersion, table.getAssignedVersion());
+          yield outcome;
+        }
+        case Command.CreateTable command -> createTable(command, entry.timeMillis());
+        case Command.DropTable command -> dropTable(command.tableId());
+        case Command.ForgetDroppedTable command ->
+            droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
+        case Command.RegisterNode command -> {
+          NodeInfo known = findNode(command.node().nodeId());
+          yield putNode(
+              command.node(), known == null ? command.node().isDraining() : known.isDraining());
+        }
+        case Command.SetNodeDraining command ->
+            putNode(getNode(command.nodeId()), command.isDraining());
+        case Command.RemoveNode command -> {
+          nodes.remove(getNode(command.nodeId()).nodeId());
+          nodeRemovalVersion = version;
+          viewVersion = version;
+          yield Outcome.APPLIED;
+        }
+        case Command.SetPlacement command -> setPlacement(command);
+      };
+    } catch (FoldlakeException e) {
+      return Outcome.createFailure(e.getCode(), e.getDetail());
+    }
+  }
+
+  private Outcome createTable(Command.CreateTable command, long timeMillis) {
+    if (tablesByName.containsKey(command.tableName())
+        || tablesById.containsKey(command.tableId())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_EXISTS, "Table %s already exists".formatted(command.tableName()));
+    }
+    Limits.checkLimit("tableCount", tablesById.size() + 1L, Limits.MAX_TABLE_COUNT);
+    Limits.checkLimit("droppedTableCount", droppedTableIds.size(), Limits.MAX_DROPPED_TABLE_COUNT);
+    long catalogBytes =
+        tablesById.values().stream().mapToLong(table -> table.getState().definition().length).sum();
+    Limits.checkLimit(
+        "catalogBytes", catalogBytes + command.definition().length, Limits.MAX_CATALOG_BYTES);
+    TableRecord table = TableRecord.createTable(command, timeMillis, version);
+    indexTable(table);
+    viewVersion = version;
+    return new Outcome(true, table.getState(), null, "");
+  }
+
+  private void indexTable(TableRecord table) {
+    tablesById.put(table.getAssignment().tableId(), table);
+    tablesByName.put(table.getAssignment().tableName(), table);
+  }
+
+  private Outcome dropTable(String tableId) {
+    tablesByName.remove(getTableRecord(tableId).getAssignment().tableName());
+    tablesById.remove(tableId);
+    droppedTableIds.add(tableId);
+    tableRemovalVersion = version;
+    viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
+  private Outcome putNode(NodeInfo source, boolean isDraining) {
+    Limits.checkCapacity("nodeCount", nodes, source.nodeId(), Limits.MAX_NODE_COUNT);
+    NodeInfo node =
+        new NodeInfo(
+            source.nodeId(),
+            source.address(),
+            source.endpoint(),
+            source.roles(),
+            source.failureDomain(),
+            isDraining);
+    if (!node.equals(findNode(node.nodeId()))) {
+      nodes.put(node.nodeId(), new NodeRecord(node, version));
+      viewVersion = version;
+    }
+    return Outcome.APPLIED;
+  }
+
+  private Outcome setPlacement(Command.SetPlacement command) {
+    if (command.expectedVersion() != (placement == null ? 0 : placement.version())) {
+      return Outcome.NOT_APPLIED;
+    }
+    placement = command.placement();
+    placementChangeVersion = version;
+    viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
+  private NodeInfo getNode(String nodeId) {
+    NodeInfo node = findNode(nodeId);
+    if (node == null) {
+      throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "No node has nodeId=" + nodeId);
+    }
+    return node;
+  }
+
+  private TableRecord getTableRecord(String tableId) {
+    TableRecord table = tablesById.get(tableId);
+    if (table == null) {
+      throw new FoldlakeException(ErrorCode.TABLE_NOT_FOUND, "No table has tableId=" + tableId);
+    }
+    return table;
+  }
+
+  private synchronized @Nullable NodeInfo findNode(String nodeId) {
+    NodeRecord record = nodes.get(nodeId);
+    return record == null ? null : record.node();
+  }
+
+  public synchronized long getVersion() {
+    return version;
+  }
+
+  public synchronized long getViewVersion() {
+    return viewVersion;
+  }
+
+  /** Returns the table, or null if it has not changed after {@code knownVersion}. */
+  public synchronized @Nullable TableState getTableIfModified(String tableId, long knownVersion) {
+    TableRecord table = getTableRecord(tableId);
+    return table.getModifiedVersion() > knownVersion ? table.getState() : null;
+  }
+
+  public synchronized String getTableId(String tableName) {
+    TableRecord table = tablesByName.get(tableName);
+    if (table == null) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_NOT_FOUND, "Table %s does not exist".formatted(tableName));
+    }
+    return table.getAssignment().tableId();
+  }
+
+  /** Returns the tables in name order. */
+  public synchronized List<TableState> listTables() {
+    return tablesByName.values().stream().map(TableRecord::getState).toList();
+  }
+
+  public synchronized List<String> listDroppedTableIds() {
+    return List.copyOf(droppedTableIds);
+  }
+
+  /**
+   * Returns the view's changes after {@code knownVersion}; {@code initialPlacement} stands for an
+   * unset map.
+   */
+  public synchronized ViewDelta createViewDelta(long knownVersion, PlacementMap initialPlacement) {
+    PlacementMap currentPlacement = placement == null ? initialPlacement : placement;
+    return new ViewDelta(
+        viewVersion,
+        nodes.values().stream()
+            .filter(node -> node.modifiedVersion() > knownVersion)
+            .map(NodeRecord::node)
+            .toList(),
+        nodeRemovalVersion > knownVersion ? List.copyOf(nodes.keySet()) : null,
+        tablesById.values().stream()
+            .filter(table -> table.getAssignedVersion() > knownVersion)
+            .map(TableRecord::getAssignment)
+            .toList(),
+        tableRemovalVersion > knownVersion ? List.copyOf(tablesById.keySet()) : null,
+        placementChangeVersion > knownVersion ? currentPlacement : null);
+  }
+
+  public byte[] encodeSnapshot() {
+    return ENVELOPE.encodeRecord(createImage());
+  }
+
+  private synchronized Image createImage() {
+    return new Image(
+        version,
+        viewVersion,
+        nodeRemovalVersion,
+        tableRemovalVersion,
+        placementChangeVersion,
+        placement,
+        List.copyOf(nodes.values()),
+        tablesById.values().stream().map(TableRecord::createImage).toList(),
+        List.copyOf(droppedTableIds),
+        requests.createImage());
+  }
+
+  /** Replaces the whole state. Throws, and changes nothing, if {@code bytes} are corrupt. */
+  public synchronized void restoreSnapshot(byte[] bytes) {
+    Image image = ENVELOPE.decodeRecord(bytes);
+    version = image.version();
+    viewVersion = image.viewVersion();
+    nodeRemovalVersion = image.nodeRemovalVersion();
+    tableRemovalVersion = image.tableRemovalVersion();
+    placementChangeVersion = image.placementChangeVersion();
+    placement = image.placement();
+    nodes.clear();
+    image.nodes().forEach(node -> nodes.put(node.node().nodeId(), node));
+    tablesById.clear();
+    tablesByName.clear();
+    image.tables().forEach(table -> indexTable(new TableRecord(table)));
+    droppedTableIds.clear();
+    droppedTableIds.addAll(image.droppedTableIds());
+    requests.restoreImage(image.requests());
+  }
+}

@@ -1,0 +1,33 @@
+package io.foldlake.coordinator.state;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of one command.
+ *
+ * @param isApplied false if the command failed or its condition did not hold
+ * @param table the table after the command, for the commands that return it
+ */
+public record Outcome(
+    boolean isApplied,
+    @Nullable TableState table,
+    @Nullable ErrorCode errorCode,
+    String errorDetail) {
+  static final Outcome APPLIED = new Outcome(true, null, null, "");
+  static final Outcome NOT_APPLIED = new Outcome(false, null, null, "");
+
+  static Outcome createFailure(ErrorCode code, String detail) {
+    return new Outcome(false, null, code, detail);
+  }
+
+  /** Returns this outcome, or throws its error. */
+  public Outcome requireSuccess() {
+    if (errorCode != null) {
+      throw new FoldlakeException(errorCode, errorDetail);
+    }
+    return this;
+  }
+}
