@@ -5,13 +5,29 @@ import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.compaction.CompactionBatch;
+import io.foldlake.table.compaction.CompactionManager;
+import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.files.SliceWriter;
+import io.foldlake.table.files.TableObjects;
+import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.positions.PositionStore;
+import io.foldlake.table.prepare.BucketAssembler;
+import io.foldlake.table.prepare.ChunkOutput;
+import io.foldlake.table.prepare.ChunkPreparer;
+import io.foldlake.table.read.BucketScan;
+import io.foldlake.table.read.BucketVerifier;
+import io.foldlake.table.read.PointLookup;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares, compacts and reads the buckets of one table on one node. Every operation is a function
@@ -19,7 +35,31 @@ import java.util.function.IntFunction;
  * result can be discarded at any time. Thread-safe; methods block.
  */
 public final class TableEngine {
-  public TableEngine(String tableId, ObjectStore store, TableMemory memory, Scheduler scheduler) {}
+  /** The memory of one verification, which shares no cache with other work. */
+  private static final long VERIFICATION_CACHE_BYTES = 32 << 20;
+
+  private final TableObjects objects;
+  private final SliceStore sliceStore;
+  private final PositionStore positionStore;
+  private final CompactionManager compactionManager;
+  private volatile @Nullable TableDefinition canonicalDefinition;
+
+  public TableEngine(String tableId, ObjectStore store, TableMemory memory, Scheduler scheduler) {
+    this(tableId, store, memory, scheduler, SizeLimits.DEFAULT);
+  }
+
+  /** Creates an engine with other sizes of files and merges, as tests and simulations need. */
+  public TableEngine(
+      String tableId,
+      ObjectStore store,
+      TableMemory memory,
+      Scheduler scheduler,
+      SizeLimits limits) {
+    objects = new TableObjects(tableId, store, scheduler);
+    sliceStore = new SliceStore(objects, limits, memory.getSliceCaches());
+    positionStore = new PositionStore(objects, memory.getPositionCache());
+    compactionManager = new CompactionManager(sliceStore, positionStore);
+  }
 
   /**
    * The fixed inputs of one owner's part in one attempt.
@@ -34,13 +74,15 @@ public final class TableEngine {
       SortedMap<Integer, BucketState> buckets) {}
 
   /**
-   * Changes of any number of commits; the rows of one commit are in order, in one batch or in
-   * consecutive ones.
+   * Changes of any number of commits. The commit indexes never decrease, within a batch and from
+   * one batch to the next.
    */
   public record CommitRows(ChangeBatch changes, int[] commitIndexes) {}
 
   /** The data, changes and deleted positions of one chunk. */
   public interface PreparedChunk {}
+
+  private record Chunk(ChunkOutput output) implements PreparedChunk {}
 
   /**
    * The changed buckets and the changelog of one owner's part; every object that they name is
@@ -56,17 +98,46 @@ public final class TableEngine {
      */
     boolean isSmall();
 
-    /** Writes the output, which a later {@link #finishPrepare} can install. */
+    /**
+     * Writes the output, which a later {@link #finishPrepare} can install. After a failure, the
+     * next {@link #planCompactions} can plan the inputs again.
+     */
     void runTask();
   }
 
+  private record BatchTask(CompactionBatch batch) implements CompactionTask {
+    @Override
+    public boolean isSmall() {
+      return batch.isSmall();
+    }
+
+    @Override
+    public void runTask() {
+      batch.runCompactions();
+    }
+  }
+
   /**
-   * Resolves before-images and writes the files of one chunk. All rows of a key are in one chunk,
-   * and the chunks of an attempt cover disjoint ranges of (bucket, key). Chunks can be prepared in
-   * parallel.
+   * Resolves before-images and starts to write the files of one chunk; {@link #finishPrepare} waits
+   * for them. All rows of a key are in one chunk, and the chunks of an attempt cover disjoint
+   * ranges of (bucket, key). Chunks can be prepared in parallel.
    */
   public PreparedChunk prepareChunk(PrepareBase base, List<CommitRows> rows) {
-    throw new UnsupportedOperationException();
+    if (rows.isEmpty()) {
+      return new Chunk(new ChunkOutput(List.of(), List.of(), new UploadQueue()));
+    }
+    ChangeBatch incoming =
+        SliceWriter.concatenateBatches(rows.stream().map(CommitRows::changes).toList());
+    int[] commitIndexes = concatenateCommitIndexes(rows, incoming.rows().rowCount());
+    return new Chunk(
+        new ChunkPreparer(
+                sliceStore,
+                internDefinition(base.definition()),
+                base.epoch(),
+                base.buckets(),
+                incoming,
+                commitIndexes)
+            .prepareChunk(base.snapshotId()));
   }
 
   /**
@@ -75,7 +146,12 @@ public final class TableEngine {
    * installable until {@link #planCompactions} sees that its inputs are gone.
    */
   public PrepareResult finishPrepare(PrepareBase base, List<PreparedChunk> chunks) {
-    throw new UnsupportedOperationException();
+    List<ChunkOutput> outputs = chunks.stream().map(chunk -> ((Chunk) chunk).output()).toList();
+    BucketAssembler assembler =
+        new BucketAssembler(objects.scheduler(), positionStore, base.buckets(), base.epoch());
+    return new PrepareResult(
+        assembler.assembleBuckets(outputs, compactionManager.getFinishedCompactions()),
+        outputs.stream().flatMap(output -> output.changelogFiles().stream()).toList());
   }
 
   /**
@@ -83,7 +159,8 @@ public final class TableEngine {
    * run each one. Forgets compactions of other buckets, with inputs that are no longer live, or of
    * epochs below {@code orphanFloor}.
    *
-   * @param isFull whether to merge every bucket into one run without deleted rows
+   * @param isFull whether to merge every bucket into one run without deleted rows; a bucket that is
+   *     busy now is merged in a later call
    */
   public List<CompactionTask> planCompactions(
       TableDefinition definition,
@@ -91,20 +168,27 @@ public final class TableEngine {
       long epoch,
       long orphanFloor,
       boolean isFull) {
-    throw new UnsupportedOperationException();
+    return compactionManager
+        .planCompactions(internDefinition(definition), buckets, epoch, orphanFloor, isFull)
+        .stream()
+        .<CompactionTask>map(BatchTask::new)
+        .toList();
   }
 
   /** Returns whether a finished compaction waits for installation. */
   public boolean hasFinishedCompactions() {
-    throw new UnsupportedOperationException();
+    return !compactionManager.getFinishedCompactions().isEmpty();
   }
 
   /** Returns whether any compaction is planned, running or waiting for installation. */
   public boolean hasPendingCompactions() {
-    throw new UnsupportedOperationException();
+    return compactionManager.hasPendingCompactions();
   }
 
-  /** The rows found, in schema order, and for each the index of its key in the request. */
+  /**
+   * The rows found, in request order with their columns in schema order, and for each the index of
+   * its key in the request.
+   */
   public record LookupResult(RowBatch rows, int[] requestIndexes) {}
 
   /**
@@ -113,7 +197,9 @@ public final class TableEngine {
    */
   public LookupResult lookUpRows(
       TableDefinition definition, IntFunction<BucketState> buckets, RowBatch keyRows) {
-    throw new UnsupportedOperationException();
+    PointLookup lookup =
+        PointLookup.lookUpRows(sliceStore, internDefinition(definition), buckets, keyRows);
+    return new LookupResult(lookup.rows(), lookup.requestIndexes());
   }
 
   /** Returns the live rows of one bucket that match all filters, in batches of bounded size. */
@@ -122,7 +208,13 @@ public final class TableEngine {
       BucketState bucket,
       List<Integer> columnIndexes,
       List<ColumnFilter> filters) {
-    throw new UnsupportedOperationException();
+    return new BucketScan(
+        sliceStore,
+        positionStore,
+        internDefinition(definition).schema(),
+        bucket,
+        columnIndexes,
+        filters);
   }
 
   /**
@@ -131,11 +223,49 @@ public final class TableEngine {
    * that differs from the scan.
    */
   public List<String> verifyBucket(TableDefinition definition, BucketState bucket) {
-    throw new UnsupportedOperationException();
+    TableMemory memory = new TableMemory(VERIFICATION_CACHE_BYTES);
+    return BucketVerifier.verifyBucket(
+        new SliceStore(objects, sliceStore.getLimits(), memory.getSliceCaches()),
+        new PositionStore(objects, memory.getPositionCache()),
+        definition,
+        bucket);
   }
 
   /** Releases cached content and forgets compactions. */
   public void releaseMemory() {
-    throw new UnsupportedOperationException();
+    compactionManager.forgetCompactions();
+    sliceStore.releaseMemory();
+    positionStore.releaseMemory();
+  }
+
+  /**
+   * Returns one instance for equal definitions, so that comparing the schemas of cached slices is
+   * cheap.
+   */
+  private TableDefinition internDefinition(TableDefinition definition) {
+    TableDefinition canonical = canonicalDefinition;
+    if (canonical != null && Objects.equals(canonical, definition)) {
+      return canonical;
+    }
+    canonicalDefinition = definition;
+    return definition;
+  }
+
+  private static int[] concatenateCommitIndexes(List<CommitRows> rows, int rowCount) {
+    int[] commitIndexes = new int[rowCount];
+    int firstRow = 0;
+    for (CommitRows batch : rows) {
+      int batchRowCount = batch.changes().rows().rowCount();
+      System.arraycopy(batch.commitIndexes(), 0, commitIndexes, firstRow, batchRowCount);
+      firstRow += batchRowCount;
+    }
+    for (int row = 1; row < rowCount; row++) {
+      if (commitIndexes[row] < commitIndexes[row - 1]) {
+        throw new IllegalArgumentException(
+            "commitIndex=%d of row=%d follows commitIndex=%d"
+                .formatted(commitIndexes[row], row, commitIndexes[row - 1]));
+      }
+    }
+    return commitIndexes;
   }
 }

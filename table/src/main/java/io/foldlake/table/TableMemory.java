@@ -1,7 +1,51 @@
 package io.foldlake.table;
 
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.format.parquet.PageCache;
+import io.foldlake.table.files.BoundedCache;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.PositionList;
+import io.foldlake.table.positions.DeletedPositions;
+
 /** The caches and memory budgets that all tables of one node share. */
 public final class TableMemory {
+  private static final int RESIDENT_SLICE_PERCENT = 25;
+  private static final int PAGE_PERCENT = 62;
+  private static final int OPEN_FILE_PERCENT = 7;
+  private static final int POSITION_PERCENT = 6;
+
+  private final SliceStore.Caches sliceCaches;
+  private final BoundedCache<PositionList, DeletedPositions> positions;
+
   /** Creates caches that together hold at most {@code capacityBytes} of heap. */
-  public TableMemory(long capacityBytes) {}
+  public TableMemory(long capacityBytes) {
+    long percentBytes = capacityBytes / 100;
+    sliceCaches =
+        new SliceStore.Caches(
+            new BoundedCache<>(RESIDENT_SLICE_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
+            new BoundedCache<>(
+                OPEN_FILE_PERCENT * percentBytes,
+                BoundedCache.Eviction.LEAST_RECENTLY_USED,
+                DataFile::releaseCache),
+            new PageCache(PAGE_PERCENT * percentBytes));
+    positions =
+        new BoundedCache<>(
+            POSITION_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED);
+  }
+
+  /** Returns the heap that the caches hold now. */
+  public long getUsedBytes() {
+    return sliceCaches.residentSlices().getSizeBytes()
+        + sliceCaches.openFiles().getSizeBytes()
+        + sliceCaches.pages().getUsedBytes()
+        + positions.getSizeBytes();
+  }
+
+  SliceStore.Caches getSliceCaches() {
+    return sliceCaches;
+  }
+
+  BoundedCache<PositionList, DeletedPositions> getPositionCache() {
+    return positions;
+  }
 }

@@ -1,0 +1,199 @@
+package io.foldlake.table.compaction;
+
+import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.files.SliceId;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.positions.DeletedPositions;
+import io.foldlake.table.positions.PositionStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** Chooses the next compactions of one bucket in one published state. */
+final class BucketPlanner {
+  /** Above this fraction of a bucket's rows, superseded rows or tombstones are reclaimed. */
+  private static final double MAX_DEAD_FRACTION = 0.25;
+
+  private final BucketState state;
+  private final SizeLimits limits;
+  private final MergePolicy policy;
+  private final long[] runBytes;
+  private final boolean[] isBusy;
+  private final List<CompactionPlan> plans = new ArrayList<>();
+
+  /** The run count once the small merges, which are about to finish, are installed. */
+  private int expectedRunCount;
+
+  private boolean hasCompaction;
+  private boolean hasLargeMerge;
+  private long rowCount;
+  private long tombstoneCount;
+  private long sizeBytes;
+
+  BucketPlanner(
+      BucketState state,
+      List<Compaction> pendingCompactions,
+      SizeLimits limits,
+      MergePolicy policy) {
+    this.state = state;
+    this.limits = limits;
+    this.policy = policy;
+    expectedRunCount = state.runs().size();
+    runBytes = new long[expectedRunCount];
+    isBusy = new boolean[expectedRunCount];
+    for (int index = 0; index < runBytes.length; index++) {
+      for (Slice slice : state.runs().get(index).slices()) {
+        runBytes[index] += slice.decodedBytes();
+        rowCount += slice.rowCount();
+        tombstoneCount += slice.tombstoneCount();
+      }
+      sizeBytes += runBytes[index];
+    }
+    for (Compaction compaction : pendingCompactions) {
+      reserveRuns(
+          compaction.findInputs(state.runs()),
+          compaction.getPlan().inputs().size(),
+          compaction.isSmall());
+    }
+  }
+
+  /** Returns the compactions that the other methods chose. */
+  List<CompactionPlan> getPlans() {
+    return plans;
+  }
+
+  /**
+   * Keeps the run count within its bound. A large merge needs {@code allowsLarge}, unless commits
+   * are delayed.
+   */
+  void planMerges(boolean allowsLarge) {
+    boolean isUrgent = policy.isUrgent(runBytes.length);
+    if (isUrgent || !allowsLarge) {
+      planMerge(limits.getSmallMergeBytes());
+    }
+    if (isUrgent || allowsLarge) {
+      planMerge(Long.MAX_VALUE);
+    }
+  }
+
+  private void planMerge(long maxBytes) {
+    if (expectedRunCount < policy.getTriggerRunCount(state.bucket(), hasLargeMerge)) {
+      return;
+    }
+    MergePolicy.RunRange range =
+        policy.chooseRange(runBytes, isBusy, maxBytes, limits.getSmallMergeBytes());
+    if (range != null) {
+      long reusableBytes = limits.getReusableSliceBytes();
+      addPlan(
+          range.from(),
+          range.to(),
+          (slice, deletedRowCount) ->
+              slice.decodedBytes() < reusableBytes
+                  || deletedRowCount > MAX_DEAD_FRACTION * slice.rowCount(),
+          range.sizeBytes());
+    }
+  }
+
+  /** Merges all runs into one without deleted rows. Returns false if that has to wait. */
+  boolean planFullMerge(boolean allowsLarge) {
+    if (runBytes.length <= 1 && rowCount == state.liveRowCount()) {
+      return true;
+    }
+    if (hasCompaction || (!allowsLarge && sizeBytes > limits.getSmallMergeBytes())) {
+      return false;
+    }
+    long reusableBytes = limits.getReusableSliceBytes();
+    addPlan(
+        0,
+        runBytes.length,
+        (slice, deletedRowCount) -> slice.decodedBytes() < reusableBytes || deletedRowCount > 0,
+        sizeBytes);
+    return true;
+  }
+
+  /**
+   * Reclaims the space of tombstones by a full merge, or that of superseded rows by rewriting one
+   * slice.
+   */
+  void planReclamation(PositionStore positionStore, boolean allowsLarge) {
+    if (hasCompaction) {
+      return;
+    }
+    if (isWorthReclaiming(tombstoneCount, rowCount, sizeBytes)) {
+      planFullMerge(allowsLarge);
+      return;
+    }
+    if (!allowsLarge
+        || !isWorthReclaiming(
+            rowCount - tombstoneCount - state.liveRowCount(), rowCount, sizeBytes)) {
+      return;
+    }
+    List<DeletedPositions> positions = positionStore.loadPositions(state.runs());
+    Slice bestSlice = null;
+    int bestRunIndex = 0;
+    double bestScore = 0;
+    for (int runIndex = 0; runIndex < runBytes.length; runIndex++) {
+      for (Slice slice :
+          runBytes[runIndex] < limits.getReclaimableBytes()
+              ? List.<Slice>of()
+              : state.runs().get(runIndex).slices()) {
+        int deadCount =
+            DeletedPositions.countDeletedRows(positions, SliceId.of(slice))
+                - slice.tombstoneCount();
+        double deadFraction = (double) deadCount / slice.rowCount();
+        // The bytes reclaimed, discounted by the share of the slice that must be copied.
+        double score = slice.decodedBytes() * deadFraction * deadFraction;
+        if (score > bestScore
+            && isWorthReclaiming(deadCount, slice.rowCount(), slice.decodedBytes())) {
+          bestSlice = slice;
+          bestRunIndex = runIndex;
+          bestScore = score;
+        }
+      }
+    }
+    if (bestSlice != null) {
+      planRewrite(bestRunIndex, List.of(bestSlice));
+    }
+  }
+
+  private boolean isWorthReclaiming(long deadCount, long totalCount, long totalBytes) {
+    return deadCount > MAX_DEAD_FRACTION * totalCount
+        && (double) totalBytes * deadCount / totalCount >= limits.getReclaimableBytes();
+  }
+
+  /** Moves the slices out of {@code sparseFiles}. */
+  void planRelocations(Set<ObjectRef> sparseFiles) {
+    for (int runIndex = 0; runIndex < runBytes.length && !sparseFiles.isEmpty(); runIndex++) {
+      List<Slice> slices =
+          state.runs().get(runIndex).slices().stream()
+              .filter(slice -> sparseFiles.contains(slice.file()))
+              .toList();
+      if (!isBusy[runIndex] && !slices.isEmpty()) {
+        planRewrite(runIndex, slices);
+      }
+    }
+  }
+
+  private void planRewrite(int runIndex, List<Slice> slices) {
+    addPlan(
+        runIndex,
+        runIndex + 1,
+        (slice, deletedRowCount) -> slices.contains(slice),
+        slices.stream().mapToLong(Slice::decodedBytes).sum());
+  }
+
+  private void addPlan(int from, int to, CompactionPlan.SliceSelector selector, long inputBytes) {
+    plans.add(new CompactionPlan(state, state.runs().subList(from, to), selector, inputBytes));
+    reserveRuns(from, to - from, inputBytes <= limits.getSmallMergeBytes());
+  }
+
+  private void reserveRuns(int from, int runCount, boolean isSmall) {
+    Arrays.fill(isBusy, from, from + runCount, true);
+    hasCompaction = true;
+    hasLargeMerge |= !isSmall && runCount > 1;
+    expectedRunCount -= isSmall ? runCount - 1 : 0;
+  }
+}

@@ -1,0 +1,260 @@
+package io.foldlake.table.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.files.SliceWriter;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.positions.DeletedPositions;
+import io.foldlake.table.positions.PositionStore;
+import io.foldlake.table.positions.RunDraft;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The replacement of adjacent runs of one bucket by one run: its merge, and its installation in a
+ * later state.
+ */
+public final class Compaction {
+  private final CompactionPlan plan;
+  private final long epoch;
+  private final boolean isSmall;
+  private final boolean isResident;
+  private volatile BucketState latestState;
+  private volatile boolean isCancelled;
+  private volatile @Nullable Output output;
+
+  /**
+   * The result of the merge.
+   *
+   * @param slices the output run's slices, kept and written
+   * @param writtenSlices those that were written, to whose concatenation the output positions refer
+   * @param carriedPositions what the inputs record against slices that were not rewritten
+   * @param startRunIds the runs whose positions the merge applied
+   */
+  record Output(
+      List<Slice> slices,
+      List<Slice> writtenSlices,
+      List<RowMapping> mappings,
+      RoaringBitmap tombstonePositions,
+      DeletedPositions carriedPositions,
+      Set<Long> startRunIds) {}
+
+  Compaction(CompactionPlan plan, long epoch, boolean isSmall, boolean isResident) {
+    this.plan = plan;
+    this.epoch = epoch;
+    this.isSmall = isSmall;
+    this.isResident = isResident;
+    latestState = plan.state();
+  }
+
+  public int getBucket() {
+    return plan.state().bucket();
+  }
+
+  CompactionPlan getPlan() {
+    return plan;
+  }
+
+  long getEpoch() {
+    return epoch;
+  }
+
+  boolean isSmall() {
+    return isSmall;
+  }
+
+  boolean isCancelled() {
+    return isCancelled;
+  }
+
+  void cancelMerge() {
+    isCancelled = true;
+  }
+
+  @Nullable Output getOutput() {
+    return output;
+  }
+
+  /** Makes the compaction installable; the files of {@code output} must be durable. */
+  void setOutput(Output output) {
+    this.output = output;
+  }
+
+  /** Notes a newly published state, and returns whether the inputs are live in it. */
+  boolean followState(BucketState state) {
+    boolean isLive = findInputs(state.runs()) >= 0;
+    if (isLive) {
+      latestState = state;
+    }
+    return isLive;
+  }
+
+  /**
+   * Returns the index in {@code runs} from which exactly the input runs and their slices follow, or
+   * -1.
+   */
+  int findInputs(List<SortedRun> runs) {
+    List<SortedRun> inputs = plan.inputs();
+    for (int index = 0; index + inputs.size() <= runs.size(); index++) {
+      if (runs.get(index).runId() == inputs.getFirst().runId()) {
+        return runs.subList(index, index + inputs.size()).equals(inputs) ? index : -1;
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Merges the inputs into {@code writer}. It starts from the latest published state, since the
+   * younger runs of the planned state may have expired while the task waited.
+   *
+   * @return a function that describes the output once {@code writer} is flushed
+   */
+  Supplier<Output> mergeInputs(
+      SliceStore store, PositionStore positionStore, TableSchema schema, SliceWriter writer) {
+    List<SortedRun> startRuns = latestState.runs();
+    List<DeletedPositions> startPositions =
+        positionStore.loadPositions(startRuns.subList(findInputs(startRuns), startRuns.size()));
+    List<MergeLayout.Section> sections =
+        MergeLayout.divideInputs(
+            plan.inputs(),
+            slice ->
+                plan.selector()
+                    .mustRewrite(
+                        slice,
+                        DeletedPositions.countDeletedRows(startPositions, SliceId.of(slice))));
+    long inputRowCount =
+        plan.inputs().stream()
+            .flatMap(run -> run.slices().stream())
+            .mapToLong(Slice::rowCount)
+            .sum();
+    MergeOutput mergeOutput = new MergeOutput(store, schema, inputRowCount, this::getOlderRuns);
+    List<RowMapping> mappings = new ArrayList<>();
+    List<List<Slice>> sectionSlices = new ArrayList<>();
+    for (MergeLayout.Section section : sections) {
+      if (section.isKept()) {
+        sectionSlices.add(List.of(section.slices().getFirst().slice()));
+        continue;
+      }
+      SortedMap<Integer, List<RunCursor.Input>> inputsByRun = new TreeMap<>();
+      for (MergeLayout.RunSlice input : section.slices()) {
+        SliceId id = SliceId.of(input.slice());
+        mappings.add(
+            new RowMapping(
+                id,
+                DeletedPositions.computeDeletionVector(startPositions, id),
+                new RoaringBitmap()));
+        inputsByRun
+            .computeIfAbsent(input.runIndex(), runIndex -> new ArrayList<>())
+            .add(new RunCursor.Input(input.slice(), mappings.getLast()));
+      }
+      SliceWriter.Segment segment = writer.startSegment(getBucket(), isResident);
+      mergeOutput.setSegment(segment);
+      new RunMerger(
+              inputsByRun.values().stream()
+                  .map(inputs -> new RunCursor(store, schema, inputs))
+                  .toList(),
+              mergeOutput)
+          .mergeRuns();
+      sectionSlices.add(segment.getSlices());
+    }
+    Set<SliceId> rewrittenIds =
+        mappings.stream().map(RowMapping::input).collect(Collectors.toSet());
+    DeletedPositions carriedPositions =
+        DeletedPositions.computeUnion(
+            positionStore.loadPositions(plan.inputs()), target -> !rewrittenIds.contains(target));
+    Set<Long> startRunIds = startRuns.stream().map(SortedRun::runId).collect(Collectors.toSet());
+    RoaringBitmap tombstonePositions = mergeOutput.getTombstonePositions();
+    return () -> {
+      List<Slice> slices = new ArrayList<>();
+      List<Slice> writtenSlices = new ArrayList<>();
+      for (int index = 0; index < sections.size(); index++) {
+        slices.addAll(sectionSlices.get(index));
+        writtenSlices.addAll(sections.get(index).isKept() ? List.of() : sectionSlices.get(index));
+      }
+      return new Output(
+          slices, writtenSlices, mappings, tombstonePositions, carriedPositions, startRunIds);
+    };
+  }
+
+  /** Called once for each batch of the merge, which it ends if the compaction was cancelled. */
+  private List<SortedRun> getOlderRuns() {
+    if (isCancelled) {
+      throw new CancellationException(
+          "the compaction of bucket=%d is obsolete".formatted(getBucket()));
+    }
+    List<SortedRun> runs = latestState.runs();
+    return runs.subList(0, findInputs(runs));
+  }
+
+  /**
+   * Replaces the inputs in {@code runs}, which include this snapshot's commits, if exactly they are
+   * live. Returns whether it did. The compaction is unchanged, since the attempt may be discarded.
+   */
+  public boolean installOutput(List<RunDraft> runs, PositionStore positionStore, long runId) {
+    Output merged = requireNonNull(output);
+    List<SortedRun> currentRuns = runs.stream().map(RunDraft::run).toList();
+    int from = findInputs(currentRuns);
+    if (from < 0) {
+      return false;
+    }
+    int to = from + plan.inputs().size();
+    List<DeletedPositions> laterPositions = new ArrayList<>();
+    List<SortedRun> laterPublishedRuns = new ArrayList<>();
+    for (RunDraft run : runs.subList(to, runs.size())) {
+      DeletedPositions newPositions = run.newPositions();
+      if (newPositions != null) {
+        laterPositions.add(newPositions);
+      } else if (!merged.startRunIds().contains(run.run().runId())) {
+        laterPublishedRuns.add(run.run());
+      }
+    }
+    laterPositions.addAll(positionStore.loadPositions(laterPublishedRuns));
+    RoaringBitmap deletedPositions = merged.tombstonePositions().clone();
+    for (RowMapping mapping : merged.mappings()) {
+      mapping.translateRows(
+          DeletedPositions.computeDeletionVector(laterPositions, mapping.input()),
+          deletedPositions);
+    }
+    Set<SliceId> liveTargets = SliceId.collectIds(currentRuns.subList(0, from));
+    merged.slices().forEach(slice -> liveTargets.add(SliceId.of(slice)));
+    DeletedPositions positions =
+        DeletedPositions.computeUnion(
+            List.of(
+                merged.carriedPositions(),
+                dividePositions(deletedPositions, merged.writtenSlices())),
+            liveTargets::contains);
+    runs.subList(from, to).clear();
+    if (!merged.slices().isEmpty() || !positions.isEmpty()) {
+      runs.add(from, RunDraft.createRun(runId, merged.slices(), positions, !isSmall));
+    }
+    return true;
+  }
+
+  /** Converts positions in the concatenation of {@code slices} into rows of each slice. */
+  private static DeletedPositions dividePositions(RoaringBitmap positions, List<Slice> slices) {
+    Map<SliceId, RoaringBitmap> rowsByTarget = new LinkedHashMap<>();
+    long start = 0;
+    for (Slice slice : slices) {
+      rowsByTarget.put(
+          SliceId.of(slice),
+          RoaringBitmap.addOffset(positions.selectRange(start, start + slice.rowCount()), -start));
+      start += slice.rowCount();
+    }
+    return new DeletedPositions(rowsByTarget);
+  }
+}

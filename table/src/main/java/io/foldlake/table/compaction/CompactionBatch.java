@@ -1,0 +1,81 @@
+package io.foldlake.table.compaction;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.files.SliceWriter;
+import io.foldlake.table.files.UploadQueue;
+import io.foldlake.table.positions.PositionStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+
+/** One large compaction, or small ones of ascending buckets that share an output file. */
+public final class CompactionBatch {
+  private final SliceStore store;
+  private final PositionStore positionStore;
+  private final TableSchema schema;
+  private final List<Compaction> compactions;
+
+  CompactionBatch(
+      SliceStore store,
+      PositionStore positionStore,
+      TableSchema schema,
+      List<Compaction> compactions) {
+    this.store = store;
+    this.positionStore = positionStore;
+    this.schema = schema;
+    this.compactions = compactions;
+  }
+
+  public boolean isSmall() {
+    return compactions.getFirst().isSmall();
+  }
+
+  /**
+   * Writes the outputs. A compaction that fails is cancelled, so that its inputs can be planned
+   * again.
+   */
+  public void runCompactions() {
+    try {
+      mergeAndStore();
+    } finally {
+      compactions.stream()
+          .filter(compaction -> compaction.getOutput() == null)
+          .forEach(Compaction::cancelMerge);
+    }
+  }
+
+  private void mergeAndStore() {
+    UploadQueue uploads = new UploadQueue();
+    SliceWriter writer = new SliceWriter(store, schema, compactions.getFirst().getEpoch(), uploads);
+    List<Runnable> completions = new ArrayList<>();
+    FoldlakeException firstFailure = null;
+    for (Compaction compaction : compactions) {
+      if (compaction.isCancelled()) {
+        continue;
+      }
+      try {
+        Supplier<Compaction.Output> output =
+            compaction.mergeInputs(store, positionStore, schema, writer);
+        completions.add(() -> compaction.setOutput(output.get()));
+      } catch (CancellationException e) {
+        if (!compaction.isCancelled()) {
+          throw e;
+        }
+      } catch (FoldlakeException e) {
+        // An unreadable input of one bucket must not stop the merges of the others.
+        firstFailure = firstFailure == null ? e : firstFailure;
+      }
+    }
+    if (!completions.isEmpty()) {
+      writer.flushFile();
+      uploads.awaitUploads();
+      completions.forEach(Runnable::run);
+    }
+    if (firstFailure != null) {
+      throw firstFailure;
+    }
+  }
+}

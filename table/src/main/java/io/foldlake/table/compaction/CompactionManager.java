@@ -1,0 +1,209 @@
+package io.foldlake.table.compaction;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.files.SliceId;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.positions.PositionStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Plans the compactions of one table on one node, and keeps them until they are published or
+ * obsolete. Thread-safe.
+ */
+public final class CompactionManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CompactionManager.class);
+
+  /** Bounds the memory of finished large merges, and the buckets whose runs wait in a queue. */
+  private static final int MAX_PENDING_LARGE_COUNT = 8;
+
+  /** The number of plans between two searches for sparse files. */
+  private static final int SPARSE_FILE_INTERVAL = 16;
+
+  private final SliceStore store;
+  private final PositionStore positionStore;
+  private final ReentrantLock planningLock = new ReentrantLock();
+  private final List<Runnable> deferredReleases = new ArrayList<>();
+  private final Set<Integer> fullMergeBuckets = new TreeSet<>();
+  private volatile List<Compaction> pendingCompactions = List.of();
+  private volatile boolean isFullMergeWaiting;
+  private long planCount;
+
+  public CompactionManager(SliceStore store, PositionStore positionStore) {
+    this.store = store;
+    this.positionStore = positionStore;
+  }
+
+  /**
+   * Forgets the obsolete compactions and returns new ones. A full merge stays requested until it is
+   * planned.
+   */
+  public List<CompactionBatch> planCompactions(
+      TableDefinition definition,
+      List<BucketState> buckets,
+      long epoch,
+      long orphanFloor,
+      boolean isFull) {
+    planningLock.lock();
+    try {
+      SortedMap<Integer, BucketState> states = new TreeMap<>();
+      buckets.forEach(state -> states.put(state.bucket(), state));
+      forgetObsoleteCompactions(states, orphanFloor);
+      fullMergeBuckets.retainAll(states.keySet());
+      if (isFull) {
+        fullMergeBuckets.addAll(states.keySet());
+      }
+      List<Compaction> planned = planBuckets(definition, List.copyOf(states.values()), epoch);
+      pendingCompactions = Stream.concat(pendingCompactions.stream(), planned.stream()).toList();
+      isFullMergeWaiting = !fullMergeBuckets.isEmpty();
+      return groupCompactions(definition.schema(), planned);
+    } finally {
+      planningLock.unlock();
+    }
+  }
+
+  /** Returns the compactions whose output is durable. */
+  public List<Compaction> getFinishedCompactions() {
+    return pendingCompactions.stream()
+        .filter(compaction -> compaction.getOutput() != null)
+        .toList();
+  }
+
+  public boolean hasPendingCompactions() {
+    return isFullMergeWaiting
+        || pendingCompactions.stream().anyMatch(compaction -> !compaction.isCancelled());
+  }
+
+  public void forgetCompactions() {
+    planningLock.lock();
+    try {
+      pendingCompactions.forEach(Compaction::cancelMerge);
+      pendingCompactions = List.of();
+      deferredReleases.clear();
+      fullMergeBuckets.clear();
+      isFullMergeWaiting = false;
+    } finally {
+      planningLock.unlock();
+    }
+  }
+
+  private void forgetObsoleteCompactions(Map<Integer, BucketState> states, long orphanFloor) {
+    // Memory is released one plan late, since lookups of the previous snapshot are still running.
+    deferredReleases.forEach(Runnable::run);
+    deferredReleases.clear();
+    List<Compaction> remaining = new ArrayList<>();
+    for (Compaction compaction : pendingCompactions) {
+      BucketState state = states.get(compaction.getBucket());
+      if (state != null
+          && !compaction.isCancelled()
+          && compaction.getEpoch() >= orphanFloor
+          && compaction.followState(state)) {
+        remaining.add(compaction);
+      } else {
+        compaction.cancelMerge();
+        deferRelease(compaction, state == null ? List.of() : state.runs());
+      }
+    }
+    pendingCompactions = List.copyOf(remaining);
+  }
+
+  private void deferRelease(Compaction compaction, List<SortedRun> liveRuns) {
+    Compaction.Output output = compaction.getOutput();
+    List<Slice> slices = new ArrayList<>(output == null ? List.of() : output.writtenSlices());
+    for (SortedRun input : compaction.getPlan().inputs()) {
+      slices.addAll(input.slices());
+      if (liveRuns.stream().noneMatch(run -> run.runId() == input.runId())) {
+        deferredReleases.add(() -> positionStore.releasePositions(input));
+      }
+    }
+    Set<SliceId> liveSlices = SliceId.collectIds(liveRuns);
+    slices.removeIf(slice -> liveSlices.contains(SliceId.of(slice)));
+    deferredReleases.add(() -> slices.forEach(store::releaseSlice));
+  }
+
+  private List<Compaction> planBuckets(
+      TableDefinition definition, List<BucketState> states, long epoch) {
+    SizeLimits limits = store.getLimits();
+    MergePolicy policy = new MergePolicy(definition.options().maxSortedRuns());
+    Map<Integer, List<Compaction>> pendingByBucket =
+        pendingCompactions.stream().collect(Collectors.groupingBy(Compaction::getBucket));
+    Set<ObjectRef> sparseFiles =
+        ++planCount % SPARSE_FILE_INTERVAL == 0
+            ? SparseFiles.findSparseFiles(states, limits)
+            : Collections.emptySet();
+    long largeCount =
+        pendingCompactions.stream().filter(compaction -> !compaction.isSmall()).count();
+    List<Compaction> planned = new ArrayList<>();
+    for (BucketState state : states) {
+      boolean allowsLarge = largeCount < MAX_PENDING_LARGE_COUNT;
+      BucketPlanner planner =
+          new BucketPlanner(
+              state, pendingByBucket.getOrDefault(state.bucket(), List.of()), limits, policy);
+      if (fullMergeBuckets.contains(state.bucket()) && planner.planFullMerge(allowsLarge)) {
+        fullMergeBuckets.remove(state.bucket());
+      }
+      planner.planMerges(allowsLarge);
+      planner.planRelocations(sparseFiles);
+      try {
+        planner.planReclamation(positionStore, allowsLarge);
+      } catch (FoldlakeException e) {
+        LOGGER.warn("Cannot count the deleted rows of bucket={}", state.bucket(), e);
+      }
+      for (CompactionPlan plan : planner.getPlans()) {
+        boolean isSmall = plan.sizeBytes() <= limits.getSmallMergeBytes();
+        planned.add(
+            new Compaction(
+                plan,
+                epoch,
+                isSmall,
+                plan.sizeBytes() <= store.getMaxResidentRunBytes(states.size())));
+        largeCount += isSmall ? 0 : 1;
+      }
+    }
+    return planned;
+  }
+
+  /** Small merges of a similar size share a file: their outputs live about equally long. */
+  private List<CompactionBatch> groupCompactions(TableSchema schema, List<Compaction> compactions) {
+    List<List<Compaction>> groups = new ArrayList<>();
+    Map<Integer, List<Compaction>> openGroups = new HashMap<>();
+    for (Compaction compaction : compactions) {
+      long sizeBytes = compaction.getPlan().sizeBytes();
+      int sizeClass = Long.numberOfLeadingZeros(sizeBytes) / 3;
+      List<Compaction> group = compaction.isSmall() ? openGroups.get(sizeClass) : null;
+      if (group == null
+          || group.getLast().getBucket() == compaction.getBucket()
+          || group.stream().mapToLong(member -> member.getPlan().sizeBytes()).sum() + sizeBytes
+              > store.getLimits().getSmallMergeBytes()) {
+        group = new ArrayList<>();
+        groups.add(group);
+        if (compaction.isSmall()) {
+          openGroups.put(sizeClass, group);
+        }
+      }
+      group.add(compaction);
+    }
+    return groups.stream()
+        .map(group -> new CompactionBatch(store, positionStore, schema, group))
+        .toList();
+  }
+}

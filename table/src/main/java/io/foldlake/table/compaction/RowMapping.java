@@ -1,0 +1,21 @@
+package io.foldlake.table.compaction;
+
+import io.foldlake.table.files.SliceId;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Where a merge puts the live rows of one input slice. A merge preserves their order, so the set of
+ * their output positions describes the mapping, in at most 2 bytes a row.
+ *
+ * @param startVector the slice's deletion vector when the merge began
+ * @param outputPositions positions among all rows that the merge writes
+ */
+record RowMapping(SliceId input, RoaringBitmap startVector, RoaringBitmap outputPositions) {
+  /**
+   * Adds to {@code output} the output positions of those {@code deletedRows} that the merge copied.
+   */
+  void translateRows(RoaringBitmap deletedRows, RoaringBitmap output) {
+    RoaringBitmap.andNot(deletedRows, startVector)
+        .forEach((int row) -> output.add(outputPositions.select(row - startVector.rank(row))));
+  }
+}

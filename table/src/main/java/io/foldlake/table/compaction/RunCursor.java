@@ -1,0 +1,76 @@
+package io.foldlake.table.compaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.SliceReader;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.read.DeletionVector;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Visits the rows of one input run that a merge can copy: the live rows and the tombstones. */
+final class RunCursor {
+  /** A slice to merge and its mapping. */
+  record Input(Slice slice, RowMapping mapping) {}
+
+  private final SliceStore store;
+  private final TableSchema schema;
+  private final Iterator<Input> inputs;
+  private @Nullable Input input;
+  private @Nullable SliceReader reader;
+  private @Nullable DeletionVector deletionVector;
+
+  RunCursor(SliceStore store, TableSchema schema, List<Input> inputs) {
+    this.store = store;
+    this.schema = schema;
+    this.inputs = inputs.iterator();
+  }
+
+  /** A batch of the run, of which the merge considers the ascending {@code rows[0, rowCount)}. */
+  record Candidates(
+      SliceReader.Batch batch, RowMapping mapping, int[] rows, int rowCount, int meanRowBytes) {}
+
+  /** Returns the next batch that has candidates, or null at the end of the run. */
+  @Nullable Candidates readCandidates() {
+    while (true) {
+      SliceReader.Batch batch = reader == null ? null : reader.readBatch();
+      if (batch != null) {
+        Candidates candidates = selectCandidates(batch);
+        if (candidates.rowCount() > 0) {
+          return candidates;
+        }
+      } else if (inputs.hasNext()) {
+        input = inputs.next();
+        Slice slice = input.slice();
+        boolean isObsolete =
+            slice.tombstoneCount() == 0
+                && input.mapping().startVector().getCardinality() == slice.rowCount();
+        reader = isObsolete ? null : new SliceReader(store, schema, slice);
+        deletionVector = new DeletionVector(input.mapping().startVector());
+      } else {
+        return null;
+      }
+    }
+  }
+
+  private Candidates selectCandidates(SliceReader.Batch batch) {
+    int batchRowCount = batch.rows().rowCount();
+    DeletionVector vector = requireNonNull(deletionVector);
+    BitSet tombstones = batch.tombstones();
+    for (int row = tombstones.nextSetBit(0); row >= 0; row = tombstones.nextSetBit(row + 1)) {
+      vector.restoreRow(batch.firstRow() + row);
+    }
+    int[] rows = new int[batchRowCount];
+    int rowCount = vector.selectLiveRows(batch.firstRow(), batch.firstRow() + batchRowCount, rows);
+    return new Candidates(
+        batch,
+        requireNonNull(input).mapping(),
+        rows,
+        rowCount,
+        (int) (batch.rows().getSizeBytes() / batchRowCount));
+  }
+}

@@ -1,0 +1,77 @@
+package io.foldlake.table.files;
+
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the iterations of a loop on the calling task, and on more tasks once the loop has lasted a
+ * while. A short loop over cached data starts no task, and one that waits for I/O overlaps its
+ * waits.
+ */
+public final class ParallelLoop {
+  private static final Duration TASK_START_DELAY = Duration.ofMillis(2);
+  private static final int MAX_EXTRA_TASK_COUNT = 7;
+
+  private final int iterationCount;
+  private final IntConsumer body;
+  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final AtomicInteger finishedCount = new AtomicInteger();
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+  private ParallelLoop(int iterationCount, IntConsumer body) {
+    this.iterationCount = iterationCount;
+    this.body = body;
+  }
+
+  /** Calls {@code body} for each index below {@code iterationCount}; rethrows the first failure. */
+  public static void runIterations(Scheduler scheduler, int iterationCount, IntConsumer body) {
+    if (iterationCount <= 1) {
+      if (iterationCount == 1) {
+        body.accept(0);
+      }
+      return;
+    }
+    ParallelLoop loop = new ParallelLoop(iterationCount, body);
+    Runnable cancelStart = scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler));
+    loop.runRemainingIterations();
+    cancelStart.run();
+    Futures.join(loop.completion);
+  }
+
+  private void startTasks(Scheduler scheduler) {
+    int taskCount = Math.min(MAX_EXTRA_TASK_COUNT, iterationCount - nextIndex.get());
+    for (int task = 1; task < taskCount; task++) {
+      scheduler.execute(this::runRemainingIterations);
+    }
+    runRemainingIterations();
+  }
+
+  private void runRemainingIterations() {
+    for (int index = nextIndex.getAndIncrement();
+        index < iterationCount;
+        index = nextIndex.getAndIncrement()) {
+      try {
+        if (firstFailure.get() == null) {
+          body.accept(index);
+        }
+      } catch (RuntimeException | Error e) {
+        firstFailure.compareAndSet(null, e);
+      }
+      if (finishedCount.incrementAndGet() == iterationCount) {
+        Throwable failure = firstFailure.get();
+        if (failure == null) {
+          completion.complete(true);
+        } else {
+          completion.completeExceptionally(failure);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.foldlake.table.files;
+
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.Column;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import java.util.BitSet;
+
+/**
+ * A young slice that stays decoded in memory, with an index of its keys. A filter of one word per
+ * probe rejects absent keys without a branch, so that the cache misses of a batch overlap, and a
+ * hash table gives the row of the others.
+ */
+public final class ResidentSlice {
+  private static final int ROWS_PER_FILTER_WORD = 4;
+  private static final int COLUMN_OVERHEAD_BYTES = 112;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final TableSchema schema;
+  private final ChangeBatch content;
+  private final KeyColumn keys;
+  private final int maxRowBytes;
+  private final long[] filter;
+
+  /** A used slot holds its row + 1 under {@code rowMask}, and bits of the key's hash above it. */
+  private final int[] slots;
+
+  private final int rowMask;
+
+  /** {@code content} is sorted by key; its deletes are the tombstones. */
+  ResidentSlice(TableSchema schema, ChangeBatch content) {
+    this.schema = schema;
+    this.content = content;
+    RowBatch rows = content.rows();
+    keys = KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes()));
+    maxRowBytes = computeMaxRowBytes(rows);
+    filter = new long[rows.rowCount() / ROWS_PER_FILTER_WORD + 1];
+    slots = new int[2 * rows.rowCount() + 1];
+    rowMask = -1 >>> Integer.numberOfLeadingZeros(rows.rowCount());
+    long[] hashes = keys.computeHashes();
+    for (int row = 0; row < hashes.length; row++) {
+      long hash = hashes[row];
+      filter[scaleHash(hash, filter.length)] |= computeFilterBits(hash);
+      int slot = scaleHash(hash, slots.length);
+      while (slots[slot] != 0) {
+        slot = slot + 1 == slots.length ? 0 : slot + 1;
+      }
+      slots[slot] = computeTag(hash) | (row + 1);
+    }
+  }
+
+  public RowBatch getRows() {
+    return content.rows();
+  }
+
+  public BitSet getTombstones() {
+    return content.deletes();
+  }
+
+  public KeyColumn getKeys() {
+    return keys;
+  }
+
+  /** Returns an upper bound of the size of any one row. */
+  public int getMaxRowBytes() {
+    return maxRowBytes;
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  long getSizeBytes() {
+    BytesColumn encodings = keys.encodings();
+    return getRows().getSizeBytes()
+        + (long) COLUMN_OVERHEAD_BYTES * (schema.columns().size() + 4)
+        + (long) Long.BYTES * (keys.rowCount() + filter.length)
+        + (long) Integer.BYTES * slots.length
+        + (encodings == null ? 0 : encodings.getSizeBytes());
+  }
+
+  /**
+   * Finds the keys {@code keyIndexes[from, to)} of {@code probes}, tombstones included. Writes the
+   * key indexes and rows of the matches, in order, from index 0, and returns their number.
+   */
+  public int findKeys(
+      KeyColumn probes,
+      long[] hashes,
+      int[] keyIndexes,
+      int from,
+      int to,
+      int[] foundKeyIndexes,
+      int[] foundRows) {
+    int candidateCount = 0;
+    for (int index = from; index < to; index++) {
+      int keyIndex = keyIndexes[index];
+      long hash = hashes[keyIndex];
+      long missingBits = computeFilterBits(hash) & ~filter[scaleHash(hash, filter.length)];
+      foundKeyIndexes[candidateCount] = keyIndex;
+      candidateCount += Long.numberOfLeadingZeros(missingBits) >>> 6;
+    }
+    for (int index = 0; index < candidateCount; index++) {
+      foundRows[index] = slots[scaleHash(hashes[foundKeyIndexes[index]], slots.length)];
+    }
+    int foundCount = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      int keyIndex = foundKeyIndexes[index];
+      int tag = computeTag(hashes[keyIndex]);
+      int slot = scaleHash(hashes[keyIndex], slots.length);
+      for (int entry = foundRows[index]; entry != 0; entry = slots[slot]) {
+        int row = (entry & rowMask) - 1;
+        if ((entry & ~rowMask) == tag && keys.compareKey(row, probes, keyIndex) == 0) {
+          foundKeyIndexes[foundCount] = keyIndex;
+          foundRows[foundCount++] = row;
+          break;
+        }
+        slot = slot + 1 == slots.length ? 0 : slot + 1;
+      }
+    }
+    return foundCount;
+  }
+
+  /** Maps a hash to {@code [0, size)} by its high half, which does not determine the bucket. */
+  private static int scaleHash(long hash, int size) {
+    return (int) (((hash >>> 32) * size) >>> 32);
+  }
+
+  private static long computeFilterBits(long hash) {
+    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 32));
+  }
+
+  private int computeTag(long hash) {
+    return (int) ((hash * HASH_MULTIPLIER) >>> 32) & ~rowMask;
+  }
+
+  private static int computeMaxRowBytes(RowBatch rows) {
+    long sizeBytes = 0;
+    for (Column column : rows.columns()) {
+      int maxLength = 0;
+      if (column instanceof BytesColumn bytes) {
+        int[] offsets = bytes.offsets();
+        for (int row = 0; row < bytes.rowCount(); row++) {
+          maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
+        }
+      }
+      sizeBytes += (long) maxLength + Long.BYTES;
+    }
+    return Math.clamp(sizeBytes, 0, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,44 @@
+package io.foldlake.table.files;
+
+/**
+ * The sizes that shape files, merges and batches, in decoded bytes. Tests use small values to reach
+ * every path with few rows.
+ *
+ * @param sliceBytes where a merge ends a slice and a file; the other sizes derive from it
+ * @param batchRowCount the most rows that a merge or a scan handles at a time
+ */
+public record SizeLimits(long sliceBytes, int batchRowCount) {
+  public static final SizeLimits DEFAULT = new SizeLimits(32 << 20, 8192);
+
+  /** Returns the most input of a merge that shares its output file and never queues. */
+  public long getSmallMergeBytes() {
+    return sliceBytes / 2;
+  }
+
+  /** Returns the least size of a slice that a merge keeps when no other input overlaps it. */
+  public long getReusableSliceBytes() {
+    return sliceBytes / 8;
+  }
+
+  /** Returns the least size of deleted rows that is worth a rewrite. */
+  public long getReclaimableBytes() {
+    return sliceBytes / 128;
+  }
+
+  /** Returns the size of a batch that a merge or a scan decodes. */
+  public long getBatchBytes() {
+    return sliceBytes / 16;
+  }
+
+  /** Returns the most before-images in memory at a time, and where a changelog file ends. */
+  public long getChangelogBytes() {
+    return sliceBytes;
+  }
+
+  /**
+   * Returns the number of keys from which a chunk is divided among concurrent changelog writers.
+   */
+  public int getChangelogKeyCount() {
+    return 4 * batchRowCount;
+  }
+}

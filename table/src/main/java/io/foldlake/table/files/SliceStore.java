@@ -1,0 +1,137 @@
+package io.foldlake.table.files;
+
+import io.foldlake.format.ConcurrentRangeReader;
+import io.foldlake.format.RangeReader;
+import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.format.parquet.EncodedFile;
+import io.foldlake.format.parquet.PageCache;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives access to the slices of one table: decoded in memory if young, else in their files.
+ * Thread-safe.
+ */
+public final class SliceStore {
+  /** The node's caches, keyed by the random ids of immutable objects. */
+  public record Caches(
+      BoundedCache<SliceId, ResidentSlice> residentSlices,
+      BoundedCache<ObjectRef, DataFile> openFiles,
+      PageCache pages) {}
+
+  private final TableObjects objects;
+  private final SizeLimits limits;
+  private final Caches caches;
+
+  public SliceStore(TableObjects objects, SizeLimits limits, Caches caches) {
+    this.objects = objects;
+    this.limits = limits;
+    this.caches = caches;
+  }
+
+  public TableObjects getObjects() {
+    return objects;
+  }
+
+  public Scheduler getScheduler() {
+    return objects.scheduler();
+  }
+
+  public SizeLimits getLimits() {
+    return limits;
+  }
+
+  /**
+   * Returns the size up to which a new run stays decoded, on an owner of {@code bucketCount}
+   * buckets.
+   */
+  public long getMaxResidentRunBytes(int bucketCount) {
+    return caches.residentSlices().getCapacityBytes() / (4L * Math.max(1, bucketCount));
+  }
+
+  /** Returns the slice if it is in memory with the columns of {@code schema}. */
+  public @Nullable ResidentSlice findResidentSlice(TableSchema schema, Slice slice) {
+    ResidentSlice resident = caches.residentSlices().getValue(SliceId.of(slice));
+    return resident != null && Objects.equals(resident.getSchema(), schema) ? resident : null;
+  }
+
+  public @Nullable DataFile findOpenFile(ObjectRef file) {
+    return caches.openFiles().getValue(file);
+  }
+
+  public DataFile openFile(ObjectRef file) {
+    DataFile cached = findOpenFile(file);
+    if (cached != null) {
+      return cached;
+    }
+    DataFile opened =
+        DataFile.openFile(
+            file.getName(objects.tableId()), file.sizeBytes(), createReader(file), caches.pages());
+    DataFile openedMeanwhile = findOpenFile(file);
+    if (openedMeanwhile != null) {
+      opened.releaseCache();
+      return openedMeanwhile;
+    }
+    cacheFile(file, opened);
+    return opened;
+  }
+
+  /** Opens, concurrently, the files of those {@code slices} that are not in memory. */
+  public void openFiles(TableSchema schema, List<Slice> slices) {
+    List<ObjectRef> files =
+        slices.stream()
+            .filter(slice ->
+                findResidentSlice(schema, slice) == null && findOpenFile(slice.file()) == null)
+            .map(Slice::file)
+            .distinct()
+            .toList();
+    ParallelLoop.runIterations(getScheduler(), files.size(), index -> openFile(files.get(index)));
+  }
+
+  /** Returns how many rows of {@code slice} to decode at a time. */
+  public int getBatchRowCount(Slice slice) {
+    return Math.clamp(
+        limits.getBatchBytes() * slice.rowCount() / Math.max(1, slice.decodedBytes()),
+        1,
+        limits.batchRowCount());
+  }
+
+  /** Frees the memory of a slice that is no longer live. Files that other slices share age out. */
+  public void releaseSlice(Slice slice) {
+    caches.residentSlices().removeValue(SliceId.of(slice));
+    if (slice.rowCount() == slice.fileRowCount()) {
+      caches.openFiles().removeValue(slice.file());
+    }
+  }
+
+  public void releaseMemory() {
+    caches.residentSlices().removeValuesOf(this);
+    caches.openFiles().removeValuesOf(this);
+  }
+
+  void cacheResidentSlice(Slice slice, ResidentSlice resident) {
+    caches.residentSlices().putValue(this, SliceId.of(slice), resident, resident.getSizeBytes());
+  }
+
+  void cacheWrittenFile(ObjectRef file, EncodedFile content) {
+    cacheFile(
+        file,
+        DataFile.openWrittenFile(
+            file.getName(objects.tableId()), content, createReader(file), caches.pages()));
+  }
+
+  private void cacheFile(ObjectRef file, DataFile dataFile) {
+    caches.openFiles().putValue(this, file, dataFile, dataFile.getResidentSizeBytes());
+  }
+
+  private RangeReader createReader(ObjectRef file) {
+    String name = file.getName(objects.tableId());
+    return new ConcurrentRangeReader(
+        (offset, length) -> objects.store().readRange(name, offset, length), getScheduler());
+  }
+}

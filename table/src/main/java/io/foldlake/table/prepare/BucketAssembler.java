@@ -1,0 +1,153 @@
+package io.foldlake.table.prepare;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.compaction.Compaction;
+import io.foldlake.table.files.UploadQueue;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.PositionList;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.positions.DeletedPositions;
+import io.foldlake.table.positions.PositionStore;
+import io.foldlake.table.positions.RunDraft;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Builds the next bucket states from prepared chunks and finished compactions, and stores their new
+ * position lists.
+ */
+public final class BucketAssembler {
+  private final Scheduler scheduler;
+  private final PositionStore positionStore;
+  private final SortedMap<Integer, BucketState> baseStates;
+  private final long epoch;
+  private final SortedMap<Integer, BucketDraft> drafts = new TreeMap<>();
+  private final UploadQueue uploads = new UploadQueue();
+
+  private record BucketDraft(long liveRowCount, List<RunDraft> runs) {}
+
+  private record RunLocation(int bucket, List<RunDraft> runs, int runIndex) {}
+
+  public BucketAssembler(
+      Scheduler scheduler,
+      PositionStore positionStore,
+      SortedMap<Integer, BucketState> baseStates,
+      long epoch) {
+    this.scheduler = scheduler;
+    this.positionStore = positionStore;
+    this.baseStates = baseStates;
+    this.epoch = epoch;
+  }
+
+  /** Returns the changed buckets, once every object that they or {@code chunks} name is durable. */
+  public List<BucketState> assembleBuckets(List<ChunkOutput> chunks, List<Compaction> compactions) {
+    SortedMap<Integer, List<ChunkOutput.BucketChange>> changesByBucket = new TreeMap<>();
+    for (ChunkOutput chunk : chunks) {
+      chunk
+          .buckets()
+          .forEach(change ->
+              changesByBucket
+                  .computeIfAbsent(change.bucket(), bucket -> new ArrayList<>())
+                  .add(change));
+    }
+    changesByBucket.forEach(this::addRun);
+    for (Compaction compaction : compactions) {
+      BucketState base = baseStates.get(compaction.getBucket());
+      if (base != null) {
+        BucketDraft draft =
+            drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
+        if (compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong())) {
+          drafts.put(base.bucket(), draft);
+        }
+      }
+    }
+    storePositions();
+    chunks.forEach(chunk -> chunk.uploads().awaitUploads());
+    uploads.awaitUploads();
+    List<BucketState> states = new ArrayList<>();
+    drafts.forEach((bucket, draft) ->
+        // Version 0 is reserved for the initial state.
+        states.add(
+            new BucketState(
+                bucket,
+                scheduler.generateRandomLong() | Long.MIN_VALUE,
+                draft.liveRowCount(),
+                draft.runs().stream().map(RunDraft::run).toList())));
+    return states;
+  }
+
+  private void addRun(int bucket, List<ChunkOutput.BucketChange> changes) {
+    BucketState base = baseStates.get(bucket);
+    if (base == null
+        || changes.stream().anyMatch(change -> change.baseVersion() != base.version())) {
+      throw new IllegalArgumentException(
+          "a chunk of bucket=%d was prepared on another base state".formatted(bucket));
+    }
+    List<Slice> slices = new ArrayList<>();
+    long liveRowCountChange = 0;
+    for (ChunkOutput.BucketChange change : changes) {
+      slices.addAll(change.slices());
+      liveRowCountChange += change.liveRowCountChange();
+    }
+    DeletedPositions positions =
+        changes.size() == 1
+            ? changes.getFirst().positions()
+            : DeletedPositions.computeUnion(
+                changes.stream().map(ChunkOutput.BucketChange::positions).toList(), target -> true);
+    BucketDraft draft = createDraft(base, liveRowCountChange);
+    draft.runs().add(RunDraft.createRun(scheduler.generateRandomLong(), slices, positions, false));
+    drafts.put(bucket, draft);
+  }
+
+  private static BucketDraft createDraft(BucketState base, long liveRowCountChange) {
+    List<RunDraft> runs = new ArrayList<>(base.runs().size() + 1);
+    base.runs().forEach(run -> runs.add(RunDraft.wrapPublishedRun(run)));
+    return new BucketDraft(base.liveRowCount() + liveRowCountChange, runs);
+  }
+
+  private void storePositions() {
+    List<RunLocation> shortLivedRuns = new ArrayList<>();
+    drafts.forEach((bucket, draft) -> {
+      for (int runIndex = 0; runIndex < draft.runs().size(); runIndex++) {
+        RunDraft run = draft.runs().get(runIndex);
+        DeletedPositions positions = run.newPositions();
+        if (positions == null || positions.isEmpty()) {
+          continue;
+        }
+        RunLocation location = new RunLocation(bucket, draft.runs(), runIndex);
+        if (run.isLongLived()) {
+          storeInOneObject(List.of(location));
+        } else {
+          shortLivedRuns.add(location);
+        }
+      }
+    });
+    if (!shortLivedRuns.isEmpty()) {
+      storeInOneObject(shortLivedRuns);
+    }
+  }
+
+  private void storeInOneObject(List<RunLocation> locations) {
+    List<DeletedPositions> positions = new ArrayList<>();
+    locations.forEach(location ->
+        positions.add(requireNonNull(location.runs().get(location.runIndex()).newPositions())));
+    List<PositionList> lists =
+        positionStore.writePositions(
+            positions, locations.getFirst().bucket(), locations.getLast().bucket(), epoch, uploads);
+    for (int index = 0; index < lists.size(); index++) {
+      RunLocation location = locations.get(index);
+      SortedRun run = location.runs().get(location.runIndex()).run();
+      location
+          .runs()
+          .set(
+              location.runIndex(),
+              RunDraft.wrapPublishedRun(
+                  new SortedRun(run.runId(), run.slices(), List.of(lists.get(index)))));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.foldlake.table.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.ParallelLoop;
+import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.SliceStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current rows of the keys {@code [fromKey, toKey)}. Key {@code fromKey + i} has row {@code
+ * rowIndexes[i]} of {@code sources[sourceIndexes[i]]}, or none if its source index is {@link
+ * #ABSENT}.
+ *
+ * @param sizeBytes about the size of those rows
+ */
+public record FetchedRows(
+    int fromKey,
+    int toKey,
+    List<RowBatch> sources,
+    int[] sourceIndexes,
+    int[] rowIndexes,
+    long sizeBytes) {
+  public static final int ABSENT = -1;
+
+  /**
+   * A slice in memory whose rows are all this small is not copied, and its rows count at their mean
+   * size.
+   */
+  private static final int MAX_ESTIMATED_ROW_BYTES = 4096;
+
+  private record Read(SliceMatches matches, int from, int to, int sourceIndex) {}
+
+  /** Returns the rows, or null if there are several keys and their rows exceed {@code maxBytes}. */
+  public static @Nullable FetchedRows fetchRows(
+      SliceStore store,
+      TableSchema schema,
+      List<SliceMatches> allMatches,
+      int fromKey,
+      int toKey,
+      long maxBytes) {
+    long byteLimit = toKey - fromKey > 1 ? maxBytes : Long.MAX_VALUE;
+    int[] sourceIndexes = new int[toKey - fromKey];
+    int[] rowIndexes = new int[toKey - fromKey];
+    Arrays.fill(sourceIndexes, ABSENT);
+    RowBatch[] sources = new RowBatch[allMatches.size()];
+    int sourceCount = 0;
+    List<Read> reads = new ArrayList<>();
+    long estimatedBytes = 0;
+    for (SliceMatches matches : allMatches) {
+      int[] keyIndexes = matches.keyIndexes();
+      int from = findFirstIndex(keyIndexes, fromKey);
+      int to = findFirstIndex(keyIndexes, toKey);
+      if (from == to) {
+        continue;
+      }
+      ResidentSlice resident = matches.resident();
+      boolean isShared = resident != null && resident.getMaxRowBytes() <= MAX_ESTIMATED_ROW_BYTES;
+      if (isShared) {
+        sources[sourceCount] = requireNonNull(resident).getRows();
+        estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
+      } else {
+        reads.add(new Read(matches, from, to, sourceCount));
+      }
+      for (int index = from; index < to; index++) {
+        sourceIndexes[keyIndexes[index] - fromKey] = sourceCount;
+        rowIndexes[keyIndexes[index] - fromKey] = isShared ? matches.rows()[index] : index - from;
+      }
+      sourceCount++;
+    }
+    AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
+    ParallelLoop.runIterations(
+        store.getScheduler(),
+        reads.size(),
+        index -> {
+          if (sizeBytes.get() <= byteLimit) {
+            RowBatch rows = readRows(store, schema, reads.get(index));
+            sources[reads.get(index).sourceIndex()] = rows;
+            sizeBytes.addAndGet(rows.getSizeBytes());
+          }
+        });
+    return sizeBytes.get() > byteLimit
+        ? null
+        : new FetchedRows(
+            fromKey,
+            toKey,
+            Arrays.asList(sources).subList(0, sourceCount),
+            sourceIndexes,
+            rowIndexes,
+            sizeBytes.get());
+  }
+
+  private static RowBatch readRows(SliceStore store, TableSchema schema, Read read) {
+    SliceMatches matches = read.matches();
+    ResidentSlice resident = matches.resident();
+    if (resident != null) {
+      return resident.getRows().selectRows(matches.rows(), read.from(), read.to());
+    }
+    int[] fileRows = new int[read.to() - read.from()];
+    for (int index = 0; index < fileRows.length; index++) {
+      fileRows[index] = matches.slice().firstRow() + matches.rows()[read.from() + index];
+    }
+    return store
+        .openFile(matches.slice().file())
+        .gatherRows(schema.columns(), fileRows, 0, fileRows.length);
+  }
+
+  private static int findFirstIndex(int[] ascendingValues, int leastValue) {
+    if (ascendingValues[ascendingValues.length - 1] < leastValue) {
+      return ascendingValues.length;
+    }
+    int index =
+        ascendingValues[0] >= leastValue ? 0 : Arrays.binarySearch(ascendingValues, leastValue);
+    return index >= 0 ? index : -index - 1;
+  }
+}

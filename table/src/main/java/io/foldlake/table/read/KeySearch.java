@@ -1,0 +1,242 @@
+package io.foldlake.table.read;
+
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.table.files.KeyBounds;
+import io.foldlake.table.files.ParallelLoop;
+import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds sorted keys in the runs of one bucket. The newest run that holds a key decides, with a row
+ * or a tombstone, so the search needs no deletion vector. Each run is probed with all keys that are
+ * still unresolved.
+ */
+public final class KeySearch {
+  private static final List<ColumnDefinition> TOMBSTONE_COLUMNS =
+      List.of(DataFile.TOMBSTONE_COLUMN);
+
+  private final SliceStore store;
+  private final TableSchema schema;
+  private final KeyColumn keys;
+  private final long[] hashes;
+  private final int firstKeyIndex;
+  private final boolean[] isFound;
+  private final int[] pendingKeyIndexes;
+  private final int[] foundKeyIndexes;
+  private final int[] foundRows;
+  private final List<SliceMatches> matches = new ArrayList<>();
+  private int pendingCount;
+  private boolean hasPrefetched;
+
+  /** Prepares a search for the keys {@code [from, to)}. */
+  private KeySearch(
+      SliceStore store, TableSchema schema, KeyColumn keys, long[] hashes, int from, int to) {
+    this.store = store;
+    this.schema = schema;
+    this.keys = keys;
+    this.hashes = hashes;
+    firstKeyIndex = from;
+    pendingCount = to - from;
+    isFound = new boolean[pendingCount];
+    pendingKeyIndexes = new int[pendingCount];
+    foundKeyIndexes = new int[pendingCount];
+    foundRows = new int[pendingCount];
+    for (int index = 0; index < pendingCount; index++) {
+      pendingKeyIndexes[index] = from + index;
+    }
+  }
+
+  /** Returns the current rows of {@code keys}, for each bucket that occurs in them. */
+  public static List<List<SliceMatches>> findRows(
+      SliceStore store, TableSchema schema, SortedKeys keys, IntFunction<BucketState> buckets) {
+    List<BucketState> states = new ArrayList<>();
+    for (int index = 0; index < keys.getBucketCount(); index++) {
+      states.add(buckets.apply(keys.getBucket(index)));
+    }
+    List<List<SliceMatches>> matches =
+        new ArrayList<>(Collections.nCopies(states.size(), List.of()));
+    ParallelLoop.runIterations(
+        store.getScheduler(),
+        states.size(),
+        index -> {
+          KeySearch search =
+              new KeySearch(
+                  store,
+                  schema,
+                  keys.keys(),
+                  keys.hashes(),
+                  keys.bucketStarts()[index],
+                  keys.bucketStarts()[index + 1]);
+          search.searchRuns(states.get(index).runs());
+          matches.set(index, search.matches);
+        });
+    return matches;
+  }
+
+  /**
+   * Returns for each of the ascending {@code keys} whether {@code runs} hold it, even as a deleted
+   * row or a tombstone.
+   */
+  public static boolean[] findStoredKeys(
+      SliceStore store, TableSchema schema, KeyColumn keys, List<SortedRun> runs) {
+    KeySearch search = new KeySearch(store, schema, keys, keys.computeHashes(), 0, keys.rowCount());
+    search.searchRuns(runs);
+    return search.isFound;
+  }
+
+  private void searchRuns(List<SortedRun> runs) {
+    for (int runIndex = runs.size() - 1; runIndex >= 0 && pendingCount > 0; runIndex--) {
+      List<Slice> slices = runs.get(runIndex).slices();
+      int foundCount = 0;
+      for (Slice slice : slices) {
+        foundCount += searchSlice(slice, slices.size() == 1, runs, runIndex);
+      }
+      if (foundCount > 0) {
+        removeFoundKeys();
+      }
+    }
+  }
+
+  private int searchSlice(Slice slice, boolean isWholeRun, List<SortedRun> runs, int runIndex) {
+    ResidentSlice resident = isWholeRun ? store.findResidentSlice(schema, slice) : null;
+    int from = 0;
+    int to = pendingCount;
+    if (resident == null) {
+      // The truncated bounds of adjacent slices can overlap, so each range starts from all keys.
+      from = KeyBounds.findRangeStart(slice, keys, pendingKeyIndexes, from, to);
+      to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, to);
+      if (from == to) {
+        return 0;
+      }
+      resident = isWholeRun ? null : store.findResidentSlice(schema, slice);
+    }
+    if (resident != null) {
+      int foundCount =
+          resident.findKeys(keys, hashes, pendingKeyIndexes, from, to, foundKeyIndexes, foundRows);
+      addMatches(slice, resident, foundCount, null);
+      return foundCount;
+    }
+    DataFile file = store.findOpenFile(slice.file());
+    if (file == null) {
+      prefetchRuns(runs.subList(0, runIndex + 1));
+      file = store.openFile(slice.file());
+    }
+    int foundCount = findKeysInFile(file, slice, from, to, foundKeyIndexes, foundRows);
+    long[] tombstoneFlags = null;
+    if (foundCount > 0 && slice.tombstoneCount() > 0) {
+      tombstoneFlags =
+          ((LongColumn)
+                  file.gatherRows(TOMBSTONE_COLUMNS, foundRows, 0, foundCount).columns().getFirst())
+              .values();
+    }
+    for (int index = 0; index < foundCount; index++) {
+      foundRows[index] -= slice.firstRow();
+    }
+    addMatches(slice, null, foundCount, tombstoneFlags);
+    return foundCount;
+  }
+
+  private int findKeysInFile(
+      DataFile file, Slice slice, int from, int to, int[] keyIndexOutput, int[] rowOutput) {
+    return file.findKeys(
+        keys,
+        hashes,
+        pendingKeyIndexes,
+        from,
+        to,
+        slice.firstRow(),
+        slice.firstRow() + slice.rowCount(),
+        keyIndexOutput,
+        rowOutput);
+  }
+
+  /** Marks the found keys as resolved, and records those that are not tombstones. */
+  private void addMatches(
+      Slice slice,
+      @Nullable ResidentSlice resident,
+      int foundCount,
+      long @Nullable [] tombstoneFlags) {
+    BitSet tombstones =
+        resident != null && foundCount > 0 && slice.tombstoneCount() > 0
+            ? resident.getTombstones()
+            : null;
+    int matchCount = 0;
+    for (int index = 0; index < foundCount; index++) {
+      isFound[foundKeyIndexes[index] - firstKeyIndex] = true;
+      boolean isTombstone =
+          tombstones != null
+              ? tombstones.get(foundRows[index])
+              : tombstoneFlags != null && tombstoneFlags[index] != 0;
+      if (!isTombstone) {
+        foundKeyIndexes[matchCount] = foundKeyIndexes[index];
+        foundRows[matchCount++] = foundRows[index];
+      }
+    }
+    if (matchCount > 0) {
+      matches.add(
+          new SliceMatches(
+              slice,
+              resident,
+              Arrays.copyOf(foundKeyIndexes, matchCount),
+              Arrays.copyOf(foundRows, matchCount)));
+    }
+  }
+
+  private void removeFoundKeys() {
+    int remainingCount = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int keyIndex = pendingKeyIndexes[index];
+      pendingKeyIndexes[remainingCount] = keyIndex;
+      remainingCount += isFound[keyIndex - firstKeyIndex] ? 0 : 1;
+    }
+    pendingCount = remainingCount;
+  }
+
+  /**
+   * Probes all unopened files of {@code runs} concurrently, only to load their footers, filters and
+   * key pages, so that a bucket with nothing cached answers in the time of one run.
+   */
+  private void prefetchRuns(List<SortedRun> runs) {
+    if (hasPrefetched) {
+      return;
+    }
+    hasPrefetched = true;
+    List<Runnable> probes = new ArrayList<>();
+    for (SortedRun run : runs) {
+      for (Slice slice : run.slices()) {
+        int from = KeyBounds.findRangeStart(slice, keys, pendingKeyIndexes, 0, pendingCount);
+        int to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, pendingCount);
+        if (from < to
+            && store.findResidentSlice(schema, slice) == null
+            && store.findOpenFile(slice.file()) == null) {
+          probes.add(() ->
+              findKeysInFile(
+                  store.openFile(slice.file()),
+                  slice,
+                  from,
+                  to,
+                  new int[to - from],
+                  new int[to - from]));
+        }
+      }
+    }
+    if (probes.size() > 1) {
+      ParallelLoop.runIterations(
+          store.getScheduler(), probes.size(), index -> probes.get(index).run());
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.foldlake.table.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.Columns;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.format.parquet.RowRange;
+import io.foldlake.format.parquet.RowReader;
+import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.Slice;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the live, matching rows of one slice. It decodes a column only for batches that still have
+ * rows after the deletion vector and the preceding filters.
+ */
+final class SliceScan {
+  private final TableSchema schema;
+  private final Slice slice;
+  private final DeletionVector deletionVector;
+  private final List<Integer> columnIndexes;
+  private final List<ColumnFilter> filters;
+  private final int[] filterColumnIndexes;
+  private final @Nullable ResidentSlice resident;
+  private final @Nullable DataFile file;
+  private final @Nullable RowReader[] readers;
+  private final Iterator<RowRange> ranges;
+  private final int[] selectedRows;
+  private int nextRow;
+  private int endRow;
+
+  SliceScan(
+      SliceStore store,
+      TableSchema schema,
+      Slice slice,
+      DeletionVector deletionVector,
+      List<Integer> columnIndexes,
+      List<ColumnFilter> filters) {
+    this.schema = schema;
+    this.slice = slice;
+    this.deletionVector = deletionVector;
+    this.columnIndexes = columnIndexes;
+    this.filters = filters;
+    filterColumnIndexes =
+        filters.stream()
+            .mapToInt(filter -> schema.getColumnIndex(filter.column().name()))
+            .toArray();
+    resident = store.findResidentSlice(schema, slice);
+    file = resident == null ? store.openFile(slice.file()) : null;
+    readers = new RowReader[schema.columns().size()];
+    int toRow = slice.firstRow() + slice.rowCount();
+    ranges =
+        (file == null || filters.isEmpty()
+                ? List.of(new RowRange(slice.firstRow(), toRow))
+                : file.pruneRows(filters, slice.firstRow(), toRow))
+            .iterator();
+    selectedRows = new int[Math.min(slice.rowCount(), store.getBatchRowCount(slice))];
+  }
+
+  /** Returns the next one or more rows, or null at the end. */
+  @Nullable RowBatch readBatch() {
+    while (nextRow < endRow || ranges.hasNext()) {
+      if (nextRow == endRow) {
+        RowRange range = ranges.next();
+        nextRow = range.fromRow() - slice.firstRow();
+        endRow = range.toRow() - slice.firstRow();
+      }
+      int from = nextRow;
+      nextRow = Math.min(endRow, from + selectedRows.length);
+      RowBatch batch = readMatchingRows(from, nextRow);
+      if (batch != null) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable RowBatch readMatchingRows(int from, int to) {
+    int selectedCount = deletionVector.selectLiveRows(from, to, selectedRows);
+    if (resident != null) {
+      for (int index = 0; index < selectedCount; index++) {
+        selectedRows[index] += from;
+      }
+    }
+    @Nullable Column[] decodedColumns = new Column[readers.length];
+    for (int index = 0; index < filters.size() && selectedCount > 0; index++) {
+      selectedCount =
+          filters
+              .get(index)
+              .filterRows(
+                  readColumn(filterColumnIndexes[index], from, to, decodedColumns),
+                  selectedRows,
+                  selectedCount);
+    }
+    if (selectedCount == 0) {
+      return null;
+    }
+    List<Column> columns = new ArrayList<>(columnIndexes.size());
+    for (int columnIndex : columnIndexes) {
+      Column column = readColumn(columnIndex, from, to, decodedColumns);
+      columns.add(
+          selectedCount == column.rowCount()
+              ? column
+              : Columns.selectRows(column, selectedRows, 0, selectedCount));
+    }
+    return new RowBatch(selectedCount, columns);
+  }
+
+  /** Returns the whole column of a slice in memory, and else the rows {@code [from, to)}. */
+  private Column readColumn(int columnIndex, int from, int to, @Nullable Column[] decodedColumns) {
+    if (resident != null) {
+      return resident.getRows().columns().get(columnIndex);
+    }
+    Column column = decodedColumns[columnIndex];
+    if (column == null) {
+      RowReader reader = readers[columnIndex];
+      if (reader == null) {
+        reader =
+            requireNonNull(file)
+                .createReader(
+                    List.of(schema.columns().get(columnIndex)),
+                    slice.firstRow() + slice.rowCount(),
+                    false);
+        readers[columnIndex] = reader;
+      }
+      column = reader.readRows(slice.firstRow() + from, slice.firstRow() + to).columns().getFirst();
+      decodedColumns[columnIndex] = column;
+    }
+    return column;
+  }
+}
