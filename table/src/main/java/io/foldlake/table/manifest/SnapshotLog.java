@@ -1,25 +1,74 @@
 package io.foldlake.table.manifest;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
+import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriterCommit;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes the manifests of one table, with a bounded cache. Thread-safe; methods block.
+ * Reads and writes the manifests of one table, with bounded caches. Thread-safe; methods block. A
+ * snapshot passed as an argument is one that a {@code SnapshotLog} of the same table returned.
  */
 public final class SnapshotLog {
+  private final MetadataStore store;
+  private final SnapshotIndex index;
+  private final SnapshotLoader loader;
+  private final CheckpointWriter checkpointWriter;
+  private final LoggedSnapshot initialSnapshot;
+
   public SnapshotLog(
       String tableId,
       TableDefinition initialDefinition,
       long createdAtMillis,
       ObjectStore store,
-      Scheduler scheduler) {}
+      Scheduler scheduler) {
+    this(
+        new MetadataStore(tableId, store, scheduler),
+        initialDefinition,
+        createdAtMillis,
+        LogLayout.DEFAULT);
+  }
+
+  SnapshotLog(
+      MetadataStore store,
+      TableDefinition initialDefinition,
+      long createdAtMillis,
+      LogLayout layout) {
+    this.store = store;
+    var writerHistory = new WriterHistory(store, layout.writerBlockBytes());
+    List<BucketState> emptyBuckets =
+        IntStream.range(0, initialDefinition.bucketCount())
+            .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
+            .toList();
+    initialSnapshot =
+        new LoggedSnapshot(
+            store.tableId(),
+            writerHistory,
+            new Checkpoint.Content(initialDefinition, emptyBuckets),
+            createdAtMillis);
+    index = new SnapshotIndex(store, layout.indexFanOut());
+    loader = new SnapshotLoader(store, writerHistory, initialSnapshot);
+    checkpointWriter = new CheckpointWriter(store, index, writerHistory, layout.minChainLength());
+  }
 
   /** A snapshot whose manifest is durable, and the least epoch of all objects that it adds. */
   public record WrittenSnapshot(Snapshot snapshot, long minimumEpoch) {}
@@ -29,7 +78,13 @@ public final class SnapshotLog {
    * per snapshot.
    */
   public Snapshot loadSnapshot(@Nullable String manifestName) {
-    throw new UnsupportedOperationException();
+    if (manifestName == null) {
+      return initialSnapshot;
+    }
+    return loader.loadSnapshot(
+        ObjectRef.parseName(manifestName)
+            .orElseThrow(
+                () -> new IllegalArgumentException("invalid manifestName=" + manifestName)));
   }
 
   /**
@@ -37,7 +92,12 @@ public final class SnapshotLog {
    * was deleted.
    */
   public Snapshot loadEarlierSnapshot(Snapshot head, long snapshotId) {
-    throw new UnsupportedOperationException();
+    if (snapshotId == head.getSnapshotId()) {
+      return head;
+    }
+    return snapshotId == 0
+        ? initialSnapshot
+        : loader.loadSnapshot(getEntry(head, snapshotId).manifest());
   }
 
   /**
@@ -45,7 +105,7 @@ public final class SnapshotLog {
    * floor.
    */
   public List<ChangelogFile> getChangelogFiles(Snapshot head, long snapshotId) {
-    throw new UnsupportedOperationException();
+    return snapshotId == 0 ? List.of() : getEntry(head, snapshotId).summary().changelogFiles();
   }
 
   /**
@@ -53,7 +113,19 @@ public final class SnapshotLog {
    * floor.
    */
   public long getTimestampMillis(Snapshot head, long snapshotId) {
-    throw new UnsupportedOperationException();
+    return snapshotId == 0
+        ? initialSnapshot.getTimestampMillis()
+        : getEntry(head, snapshotId).summary().timestampMillis();
+  }
+
+  private IndexEntry getEntry(Snapshot head, long snapshotId) {
+    if (snapshotId < 0 || snapshotId > head.getSnapshotId()) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "table_id=%s snapshot_id=%d is not from 0 to %d"
+              .formatted(store.tableId(), snapshotId, head.getSnapshotId()));
+    }
+    return index.getEntry((LoggedSnapshot) head, snapshotId);
   }
 
   /**
@@ -61,15 +133,118 @@ public final class SnapshotLog {
    * timestampMillis}.
    */
   public OptionalLong findSnapshotAt(Snapshot head, long changelogFloor, long timestampMillis) {
-    throw new UnsupportedOperationException();
+    long snapshotId = index.findSnapshotAt((LoggedSnapshot) head, changelogFloor, timestampMillis);
+    boolean isFound =
+        snapshotId >= changelogFloor && timestampMillis >= initialSnapshot.getTimestampMillis();
+    return isFound ? OptionalLong.of(snapshotId) : OptionalLong.empty();
+  }
+
+  /** Visits the entries of an inclusive range of snapshot ids in order. Snapshot 0 has none. */
+  public void visitEntries(
+      Snapshot head, long firstSnapshotId, long lastSnapshotId, Consumer<IndexEntry> visitor) {
+    index.visitEntries((LoggedSnapshot) head, firstSnapshotId, lastSnapshotId, visitor);
+  }
+
+  /** Visits the index pages that {@link #visitEntries} needs for the same range. */
+  public void visitIndexPages(
+      Snapshot head, long firstSnapshotId, long lastSnapshotId, Consumer<IndexPage> visitor) {
+    index.visitPages(
+        ((LoggedSnapshot) head).checkpoint.indexRoots(), firstSnapshotId, lastSnapshotId, visitor);
+  }
+
+  /**
+   * Returns the objects needed to load and scan {@code snapshot}: all but changelog files and index
+   * pages.
+   */
+  public Set<ObjectRef> listObjects(Snapshot snapshot) {
+    LoggedSnapshot logged = (LoggedSnapshot) snapshot;
+    Set<ObjectRef> objects = new LinkedHashSet<>();
+    logged.checkpoint.streamObjects().forEach(objects::add);
+    logged.chain.forEach(link -> objects.add(link.entry.manifest()));
+    logged
+        .getBuckets()
+        .forEach(bucket -> bucket.runs().forEach(run -> visitObjects(run, objects::add)));
+    return objects;
+  }
+
+  private static void visitObjects(SortedRun run, Consumer<ObjectRef> visitor) {
+    run.slices().forEach(slice -> visitor.accept(slice.file()));
+    run.positionLists().forEach(positions -> visitor.accept(positions.file()));
   }
 
   /**
    * Writes the manifest of the successor of {@code base}, and a checkpoint when one is due. The
    * result counts only once a head update names it, and several results for one base can exist.
+   *
+   * <p>The snapshots that name an object must be consecutive: every part of a shared file is added
+   * by the same snapshot, or never.
    */
-  public WrittenSnapshot writeSnapshot(
-      Snapshot base, SnapshotDelta delta, long epoch, long changelogFloor) {
-    throw new UnsupportedOperationException();
+  public WrittenSnapshot writeSnapshot(Snapshot base, SnapshotDelta delta, long epoch) {
+    LoggedSnapshot previous = (LoggedSnapshot) base;
+    long snapshotId = base.getSnapshotId() + 1;
+    for (WriterCommit commit : delta.writerCommits()) {
+      if (commit.snapshotId() != snapshotId) {
+        throw new IllegalArgumentException(
+            "%s does not belong to snapshotId=%d".formatted(commit, snapshotId));
+      }
+    }
+    List<BucketState> buckets = previous.applyDeltas(delta.buckets());
+    Checkpoint newCheckpoint = checkpointWriter.pollCheckpoint(previous, epoch);
+    Checkpoint checkpoint = Objects.requireNonNullElse(newCheckpoint, previous.checkpoint);
+    Set<ObjectRef> addedObjects = findAddedObjects(base, delta.buckets());
+    if (newCheckpoint != null) {
+      newCheckpoint.streamObjects().forEach(addedObjects::add);
+      previous.checkpoint.streamObjects().forEach(addedObjects::remove);
+    }
+    var summary =
+        new SnapshotSummary(
+            snapshotId,
+            Math.max(delta.timestampMillis(), base.getTimestampMillis()),
+            List.copyOf(delta.changelogFiles()),
+            List.copyOf(addedObjects));
+    List<ObjectRef> ancestors =
+        LongStream.range(checkpoint.snapshotId() + 1, snapshotId)
+            .mapToObj(id -> previous.getChainEntry(id).manifest())
+            .toList();
+    ObjectRef parent = previous.chain.isEmpty() ? null : previous.chain.getLast().entry.manifest();
+    var manifest =
+        new Manifest(
+            summary,
+            checkpoint.file(),
+            parent,
+            ancestors,
+            newCheckpoint,
+            delta.buckets(),
+            List.copyOf(delta.writerCommits()));
+    ObjectRef file = store.writeObject(ObjectRef.Kind.MANIFEST, epoch, manifest::writeTo);
+    LoggedSnapshot snapshot = previous.applyManifests(List.of(file), List.of(manifest), buckets);
+    loader.cacheSnapshot(file, snapshot);
+    long minimumEpoch =
+        Stream.concat(
+                addedObjects.stream(), delta.changelogFiles().stream().map(ChangelogFile::file))
+            .mapToLong(ObjectRef::epoch)
+            .reduce(epoch, Math::min);
+    return new WrittenSnapshot(snapshot, minimumEpoch);
+  }
+
+  /**
+   * Returns the objects of added runs, except those that a compaction keeps from its input runs.
+   */
+  private static Set<ObjectRef> findAddedObjects(Snapshot base, List<BucketDelta> deltas) {
+    Set<ObjectRef> addedObjects = new LinkedHashSet<>();
+    Set<ObjectRef> bucketObjects = new LinkedHashSet<>();
+    for (BucketDelta delta : deltas) {
+      delta.addedRuns().forEach(added -> visitObjects(added.run(), bucketObjects::add));
+      bucketObjects.removeIf(addedObjects::contains);
+      if (!bucketObjects.isEmpty()) {
+        base.getBuckets()
+            .get(delta.bucket())
+            .runs()
+            .forEach(run -> visitObjects(run, bucketObjects::remove));
+        addedObjects.addAll(bucketObjects);
+        bucketObjects.clear();
+      }
+    }
+    return addedObjects;
   }
 }

@@ -1,6 +1,10 @@
 package io.foldlake.table.metadata;
 
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * An object of a table.
@@ -9,14 +13,18 @@ import java.util.HexFormat;
  * @param id random and unique
  */
 public record ObjectRef(Kind kind, int placementKey, long epoch, long id, int sizeBytes) {
-  /** The format of an object. */
+  private static final Pattern NAME =
+      Pattern.compile("[^/]+/(\\d{1,10})/(\\d{1,18})-([0-9a-f]{16})\\.([a-z]+)");
+
+  /** The format of an object. Manifests store the index of the constant, so new ones go last. */
   public enum Kind {
     DATA("parquet"),
     POSITIONS("positions"),
     CHANGELOG("changelog"),
     MANIFEST("manifest"),
     CHECKPOINT("checkpoint"),
-    INDEX("index");
+    INDEX("index"),
+    WRITERS("writers");
 
     private final String extension;
 
@@ -36,5 +44,30 @@ public record ObjectRef(Kind kind, int placementKey, long epoch, long id, int si
         + HexFormat.of().toHexDigits(id)
         + "."
         + kind.extension;
+  }
+
+  /**
+   * Returns the object of that name with a size of 0, or nothing if {@link #getName} cannot produce
+   * the name.
+   */
+  public static Optional<ObjectRef> parseName(String name) {
+    Matcher matcher = NAME.matcher(name);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind.extension.equals(matcher.group(4)))
+        .findFirst()
+        .map(kind ->
+            new ObjectRef(
+                kind,
+                Integer.parseInt(matcher.group(1)),
+                Long.parseLong(matcher.group(2)),
+                HexFormat.fromHexDigitsToLong(matcher.group(3)),
+                0));
+  }
+
+  public ObjectRef withSizeBytes(int newSizeBytes) {
+    return new ObjectRef(kind, placementKey, epoch, id, newSizeBytes);
   }
 }

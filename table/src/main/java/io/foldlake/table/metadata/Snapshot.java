@@ -1,6 +1,7 @@
 package io.foldlake.table.metadata;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable state of a table at one snapshot id. */
@@ -20,6 +21,14 @@ public interface Snapshot {
   /** Returns the states, indexed by bucket. */
   List<BucketState> getBuckets();
 
-  /** Returns the writer's last commits, oldest first; none for an unknown writer. */
+  /**
+   * Returns the writer's last commits that are within {@code writer_retention} of this snapshot,
+   * oldest first. Can block on a read.
+   */
   List<WriterCommit> getWriterCommits(String writerId);
+
+  /** Returns the last element of {@link #getWriterCommits}. */
+  default Optional<WriterCommit> getLastWriterCommit(String writerId) {
+    return getWriterCommits(writerId).reversed().stream().findFirst();
+  }
 }

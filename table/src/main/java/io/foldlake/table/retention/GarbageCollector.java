@@ -2,42 +2,232 @@ package io.foldlake.table.retention;
 
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableOptions;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Deletes the objects of one table that no reader can be given. The caller raises floors first, and
- * calls from one task.
+ * calls from one task. Any failed read aborts a call before it deletes anything that depends on the
+ * read.
  */
 public final class GarbageCollector {
-  public GarbageCollector(String tableId, SnapshotLog snapshotLog, ObjectStore store) {}
+  private static final int DELETE_BATCH_SIZE = 4096;
+
+  private final String tableId;
+  private final SnapshotLog snapshotLog;
+  private final ObjectStore store;
+
+  /**
+   * The objects of the floor and tagged snapshots of the last expiry, most of which the next one
+   * needs.
+   */
+  private Map<Long, Set<ObjectRef>> objectsBySnapshotId = new TreeMap<>();
+
+  public GarbageCollector(String tableId, SnapshotLog snapshotLog, ObjectStore store) {
+    this.tableId = tableId;
+    this.snapshotLog = snapshotLog;
+    this.store = store;
+  }
 
   /** The head, durable floors and tagged snapshots, all from one linearizable read. */
   public record Retention(
-      Snapshot head, long snapshotFloor, long changelogFloor, List<Long> taggedSnapshotIds) {}
+      Snapshot head, long snapshotFloor, long changelogFloor, List<Long> taggedSnapshotIds) {
+    public Retention {
+      if (changelogFloor < 0
+          || changelogFloor > snapshotFloor
+          || snapshotFloor > head.getSnapshotId()) {
+        throw new IllegalArgumentException(
+            "expected 0 <= changelogFloor=%d <= snapshotFloor=%d <= head=%d"
+                .formatted(changelogFloor, snapshotFloor, head.getSnapshotId()));
+      }
+    }
+  }
 
   /** The floors that the table's options allow, as arguments of the coordinator's floor update. */
   public record FloorTargets(
       long snapshotFloor, long changelogFloor, long minimumConsumerSnapshotId) {}
 
+  /**
+   * Keeps each snapshot for its retention after it stopped being the latest. No target is below its
+   * floor.
+   */
   public FloorTargets computeFloorTargets(Retention retention, long nowMillis) {
-    throw new UnsupportedOperationException();
+    TableOptions options = retention.head().getDefinition().options();
+    long snapshotFloor =
+        Math.max(
+            retention.snapshotFloor(),
+            findLatestSnapshotAt(retention, nowMillis - options.snapshotRetentionMillis()));
+    long changelogFloor =
+        Math.min(
+            snapshotFloor,
+            findLatestSnapshotAt(retention, nowMillis - options.changelogRetentionMillis()));
+    return new FloorTargets(
+        snapshotFloor,
+        changelogFloor,
+        findLatestSnapshotAt(retention, nowMillis - options.consumerMaxLagMillis()));
+  }
+
+  private long findLatestSnapshotAt(Retention retention, long timestampMillis) {
+    return snapshotLog
+        .findSnapshotAt(retention.head(), retention.changelogFloor(), timestampMillis)
+        .orElse(retention.changelogFloor());
   }
 
   /**
    * Deletes what left the live set when the floors rose from those of {@code previous} to those of
    * {@code current}, in time proportional to the snapshots that expired. What an interrupted call
-   * leaves is an orphan.
+   * leaves is an orphan, as are the objects of a deleted tag. Since it reads what it deletes,
+   * {@code previous} is the retention of the last call of either method, even of one that failed.
    */
   public void deleteExpiredObjects(Retention previous, Retention current) {
-    throw new UnsupportedOperationException();
+    Snapshot head = current.head();
+    var deleter = new BatchDeleter();
+    if (previous.snapshotFloor() < current.snapshotFloor()) {
+      expireSnapshots(previous.snapshotFloor(), current, deleter);
+    }
+    snapshotLog.visitEntries(
+        head,
+        previous.changelogFloor() + 1,
+        current.changelogFloor(),
+        entry ->
+            entry
+                .summary()
+                .changelogFiles()
+                .forEach(changelog -> deleter.addObject(changelog.file())));
+    NavigableSet<Long> taggedIds = new TreeSet<>(current.taggedSnapshotIds());
+    snapshotLog.visitIndexPages(
+        head,
+        previous.changelogFloor(),
+        current.changelogFloor() - 1,
+        page -> {
+          if (page.lastSnapshotId() < current.changelogFloor()
+              && taggedIds.subSet(page.firstSnapshotId(), page.lastSnapshotId() + 1).isEmpty()) {
+            deleter.addObject(page.file());
+          }
+        });
+    deleter.deleteBatch();
+  }
+
+  /**
+   * The snapshots that name an object are consecutive. So an object of an expired snapshot is live
+   * only if the new floor, a tag among the expired snapshots or the last tag before them names it.
+   */
+  private void expireSnapshots(long previousFloor, Retention current, BatchDeleter deleter) {
+    Snapshot head = current.head();
+    NavigableSet<Long> retainedIds = new TreeSet<>(current.taggedSnapshotIds());
+    retainedIds.add(current.snapshotFloor());
+    long firstRetainedId =
+        Objects.requireNonNullElse(retainedIds.floor(previousFloor), previousFloor);
+    Map<Long, Set<ObjectRef>> retainedObjects = new TreeMap<>();
+    for (long snapshotId : retainedIds.subSet(firstRetainedId, current.snapshotFloor() + 1)) {
+      retainedObjects.put(snapshotId, listObjects(head, snapshotId));
+    }
+    Set<ObjectRef> previousObjects = listObjects(head, previousFloor);
+    objectsBySnapshotId = retainedObjects;
+    Consumer<ObjectRef> deleteIfUnreferenced =
+        object -> {
+          if (retainedObjects.values().stream().noneMatch(objects -> objects.contains(object))) {
+            deleter.addObject(object);
+          }
+        };
+    previousObjects.forEach(deleteIfUnreferenced);
+    visitAddedObjects(head, previousFloor + 1, current.snapshotFloor() - 1, deleteIfUnreferenced);
+  }
+
+  private Set<ObjectRef> listObjects(Snapshot head, long snapshotId) {
+    Set<ObjectRef> objects = objectsBySnapshotId.get(snapshotId);
+    return objects != null
+        ? objects
+        : snapshotLog.listObjects(snapshotLog.loadEarlierSnapshot(head, snapshotId));
+  }
+
+  private void visitAddedObjects(
+      Snapshot head, long firstSnapshotId, long lastSnapshotId, Consumer<ObjectRef> visitor) {
+    snapshotLog.visitEntries(
+        head,
+        firstSnapshotId,
+        lastSnapshotId,
+        entry -> {
+          visitor.accept(entry.manifest());
+          entry.summary().addedObjects().forEach(visitor);
+        });
   }
 
   /**
    * Deletes unreferenced objects of epochs below {@code orphanFloor}, which was durable when {@code
-   * retention} was read.
+   * retention} was read. Returns their number.
    */
   public int collectOrphans(Retention retention, long orphanFloor) {
-    throw new UnsupportedOperationException();
+    Set<String> orphanNames = new LinkedHashSet<>();
+    for (String name : store.list(tableId)) {
+      if (ObjectRef.parseName(name).filter(object -> object.epoch() < orphanFloor).isPresent()) {
+        orphanNames.add(name);
+      }
+    }
+    visitLiveObjects(retention, object -> orphanNames.remove(object.getName(tableId)));
+    var deleter = new BatchDeleter();
+    orphanNames.forEach(deleter::addName);
+    deleter.deleteBatch();
+    return orphanNames.size();
+  }
+
+  /** Visits every object that the retention keeps, some of them repeatedly. */
+  public void visitLiveObjects(Retention retention, Consumer<ObjectRef> visitor) {
+    Snapshot head = retention.head();
+    for (long taggedId : retention.taggedSnapshotIds()) {
+      if (taggedId < retention.snapshotFloor()) {
+        listObjects(head, taggedId).forEach(visitor);
+        snapshotLog.visitIndexPages(head, taggedId, taggedId, page -> visitor.accept(page.file()));
+      }
+    }
+    listObjects(head, retention.snapshotFloor()).forEach(visitor);
+    visitAddedObjects(head, retention.snapshotFloor() + 1, head.getSnapshotId(), visitor);
+    snapshotLog.visitEntries(
+        head,
+        retention.changelogFloor() + 1,
+        head.getSnapshotId(),
+        entry ->
+            entry
+                .summary()
+                .changelogFiles()
+                .forEach(changelog -> visitor.accept(changelog.file())));
+    snapshotLog.visitIndexPages(
+        head,
+        retention.changelogFloor(),
+        head.getSnapshotId(),
+        page -> visitor.accept(page.file()));
+  }
+
+  private final class BatchDeleter {
+    private final List<String> names = new ArrayList<>();
+
+    void addObject(ObjectRef object) {
+      addName(object.getName(tableId));
+    }
+
+    void addName(String name) {
+      names.add(name);
+      if (names.size() == DELETE_BATCH_SIZE) {
+        deleteBatch();
+      }
+    }
+
+    void deleteBatch() {
+      if (!names.isEmpty()) {
+        store.delete(List.copyOf(names));
+        names.clear();
+      }
+    }
   }
 }

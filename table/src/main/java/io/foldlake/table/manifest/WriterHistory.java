@@ -1,0 +1,250 @@
+package io.foldlake.table.manifest;
+
+import io.foldlake.table.manifest.WriterSegment.Block;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.WriterCommit;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent commits of every writer: those of a snapshot's chain, over a log-structured list of
+ * sorted segments. A checkpoint adds one segment, into which it merges the younger segments of
+ * similar size, so idle writers are rewritten a logarithmic number of times.
+ */
+final class WriterHistory {
+  private static final long CACHE_BYTES = 32 << 20;
+  private static final int HEAP_BYTES_PER_WRITER = 128;
+
+  /** Keeps a merged segment well below the size limit of an object. */
+  private static final long MAX_MERGE_BYTES = 128 << 20;
+
+  private record BlockKey(ObjectRef file, int offset) {}
+
+  /** A block, and the position of each writer's commits in it. */
+  private record IndexedBlock(MetadataInput input, Map<String, Integer> positionsByWriter) {}
+
+  private final MetadataStore store;
+  private final int blockBytes;
+  private final LoadingCache<BlockKey, IndexedBlock> cache =
+      new LoadingCache<>(
+          CACHE_BYTES,
+          block ->
+              block.input().getSizeBytes()
+                  + (long) block.positionsByWriter().size() * HEAP_BYTES_PER_WRITER);
+
+  WriterHistory(MetadataStore store, int blockBytes) {
+    this.store = store;
+    this.blockBytes = blockBytes;
+  }
+
+  /** Returns the last {@code maxCount} retained commits of the writer, oldest first. */
+  List<WriterCommit> findCommits(LoggedSnapshot snapshot, String writerId, int maxCount) {
+    long cutoffMillis = snapshot.getWriterCutoffMillis();
+    List<WriterCommit> newestFirst = new ArrayList<>();
+    for (ChainLink link : snapshot.chain.reversed()) {
+      if (isComplete(newestFirst, maxCount) || link.getTimestampMillis() < cutoffMillis) {
+        break;
+      }
+      link.getCommits(writerId).reversed().forEach(newestFirst::add);
+    }
+    for (WriterSegment segment : snapshot.checkpoint.writerSegments().reversed()) {
+      if (isComplete(newestFirst, maxCount) || segment.timestampMillis() < cutoffMillis) {
+        break;
+      }
+      for (TimedCommit timed : readCommits(segment, writerId).reversed()) {
+        if (timed.timestampMillis() >= cutoffMillis) {
+          newestFirst.add(timed.commit());
+        }
+      }
+    }
+    return List.copyOf(newestFirst.subList(0, Math.min(maxCount, newestFirst.size())).reversed());
+  }
+
+  private static boolean isComplete(List<WriterCommit> newestFirst, int maxCount) {
+    return newestFirst.size() >= maxCount
+        || (!newestFirst.isEmpty() && newestFirst.getLast().sequence() == 1);
+  }
+
+  private List<TimedCommit> readCommits(WriterSegment segment, String writerId) {
+    Block block = segment.findBlock(writerId);
+    if (block == null) {
+      return List.of();
+    }
+    IndexedBlock indexed =
+        cache.getValue(
+            new BlockKey(segment.file(), block.offset()), () -> indexBlock(segment, block));
+    Integer position = indexed.positionsByWriter().get(writerId);
+    return position == null
+        ? List.of()
+        : TimedCommit.readCommits(indexed.input().forkAt(position), writerId);
+  }
+
+  private IndexedBlock indexBlock(WriterSegment segment, Block block) {
+    MetadataInput input = store.readBlock(segment.file(), block.offset(), block.length());
+    Map<String, Integer> positionsByWriter = new HashMap<>();
+    while (input.hasRemaining()) {
+      String writerId = input.readString();
+      positionsByWriter.put(writerId, input.getPosition());
+      TimedCommit.readCommits(input, writerId);
+    }
+    return new IndexedBlock(input, positionsByWriter);
+  }
+
+  /** Returns the segments of a checkpoint of {@code snapshot}, writing at most one. */
+  List<WriterSegment> appendChain(LoggedSnapshot snapshot, long epoch) {
+    List<WriterSegment> segments = new ArrayList<>(snapshot.checkpoint.writerSegments());
+    segments.removeIf(segment -> segment.timestampMillis() < snapshot.getWriterCutoffMillis());
+    NavigableMap<String, List<TimedCommit>> chainCommits = new TreeMap<>();
+    long commitCount = 0;
+    for (ChainLink link : snapshot.chain) {
+      commitCount += link.writerCommits.size();
+      for (WriterCommit commit : link.writerCommits) {
+        chainCommits
+            .computeIfAbsent(commit.writerId(), _ -> new ArrayList<>())
+            .add(new TimedCommit(commit, link.getTimestampMillis()));
+      }
+    }
+    List<Cursor> oldestFirst = new ArrayList<>(List.of(new Cursor(chainCommits.values())));
+    long mergeBytes = 0;
+    while (!segments.isEmpty()
+        && segments.getLast().commitCount() <= 2 * commitCount
+        && mergeBytes + segments.getLast().file().sizeBytes() <= MAX_MERGE_BYTES) {
+      WriterSegment input = segments.removeLast();
+      commitCount += input.commitCount();
+      mergeBytes += input.file().sizeBytes();
+      oldestFirst.addFirst(new Cursor(input));
+    }
+    writeMergedSegment(oldestFirst, snapshot, epoch).ifPresent(segments::add);
+    return List.copyOf(segments);
+  }
+
+  private Optional<WriterSegment> writeMergedSegment(
+      List<Cursor> oldestFirst, LoggedSnapshot snapshot, long epoch) {
+    var builder = new SegmentBuilder(store.createObject(ObjectRef.Kind.WRITERS, epoch));
+    long cutoffMillis = snapshot.getWriterCutoffMillis();
+    for (String writerId; (writerId = findLeastWriterId(oldestFirst)) != null; ) {
+      List<TimedCommit> commits = new ArrayList<>();
+      for (Cursor cursor : oldestFirst) {
+        if (writerId.equals(cursor.peekWriterId())) {
+          commits.addAll(cursor.takeCommits());
+        }
+      }
+      commits.removeIf(commit -> commit.timestampMillis() < cutoffMillis);
+      if (!commits.isEmpty()) {
+        builder.addWriter(
+            writerId,
+            commits.subList(
+                Math.max(0, commits.size() - Snapshot.WRITER_HISTORY_LENGTH), commits.size()));
+      }
+    }
+    return builder.writeSegment(snapshot.getTimestampMillis());
+  }
+
+  private static @Nullable String findLeastWriterId(List<Cursor> cursors) {
+    String least = null;
+    for (Cursor cursor : cursors) {
+      String writerId = cursor.peekWriterId();
+      if (writerId != null && (least == null || writerId.compareTo(least) < 0)) {
+        least = writerId;
+      }
+    }
+    return least;
+  }
+
+  /** Reads the writers of a segment in order, one block at a time. */
+  private final class Cursor {
+    private final Deque<List<TimedCommit>> decodedWriters = new ArrayDeque<>();
+    private final Iterator<Block> blocks;
+    private final @Nullable ObjectRef file;
+
+    Cursor(Collection<List<TimedCommit>> writers) {
+      decodedWriters.addAll(writers);
+      blocks = Collections.emptyIterator();
+      file = null;
+    }
+
+    Cursor(WriterSegment segment) {
+      blocks = segment.blocks().iterator();
+      file = segment.file();
+    }
+
+    @Nullable String peekWriterId() {
+      if (decodedWriters.isEmpty() && file != null && blocks.hasNext()) {
+        Block block = blocks.next();
+        MetadataInput input = store.readBlock(file, block.offset(), block.length());
+        while (input.hasRemaining()) {
+          decodedWriters.add(TimedCommit.readCommits(input, input.readString()));
+        }
+      }
+      return decodedWriters.isEmpty()
+          ? null
+          : decodedWriters.getFirst().getFirst().commit().writerId();
+    }
+
+    List<TimedCommit> takeCommits() {
+      return decodedWriters.removeFirst();
+    }
+  }
+
+  private final class SegmentBuilder {
+    private final ObjectRef file;
+    private final List<ByteBuffer> encodedBlocks = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>();
+    private @Nullable MetadataOutput output;
+    private String lastWriterId = "";
+    private int sizeBytes;
+    private long commitCount;
+
+    SegmentBuilder(ObjectRef file) {
+      this.file = file;
+    }
+
+    void addWriter(String writerId, List<TimedCommit> commits) {
+      if (output == null) {
+        output = new MetadataOutput(file);
+      }
+      output.writeString(writerId);
+      TimedCommit.writeCommits(output, commits);
+      lastWriterId = writerId;
+      commitCount += commits.size();
+      if (output.getSizeBytes() >= blockBytes) {
+        finishBlock();
+      }
+    }
+
+    private void finishBlock() {
+      if (output != null) {
+        ByteBuffer encoded = output.finishBlock();
+        blocks.add(new Block(sizeBytes, encoded.remaining(), lastWriterId));
+        encodedBlocks.add(encoded);
+        sizeBytes += encoded.remaining();
+        output = null;
+      }
+    }
+
+    Optional<WriterSegment> writeSegment(long timestampMillis) {
+      finishBlock();
+      return blocks.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              new WriterSegment(
+                  store.writeBlocks(file, encodedBlocks),
+                  commitCount,
+                  timestampMillis,
+                  List.copyOf(blocks)));
+    }
+  }
+}
