@@ -1,13 +1,51 @@
 package io.foldlake.cluster;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
- * The storage members from which every placement group's replicas and spares are computed.
+ * The storage members from which {@link Placement} computes every placement group's holders.
  *
+ * @param version rises by one with every change
  * @param generations member sets, newest first; older ones remain until their holders are drained
  */
 public record PlacementMap(long version, int replicaCount, List<Generation> generations) {
-  /** The storage members of one map version. */
-  public record Generation(long version, List<String> nodeIds) {}
+  /** A storage node in a generation. */
+  public record Member(String nodeId, String failureDomain) {}
+
+  /** The storage members, in id order, that map version {@code version} introduced. */
+  public record Generation(long version, List<Member> members) {}
+
+  public PlacementMap {
+    if (replicaCount < 1) {
+      throw new IllegalArgumentException("replicaCount=" + replicaCount + " is less than 1");
+    }
+  }
+
+  /** Returns the map of a new cluster, which has no members. */
+  public static PlacementMap createEmpty(int replicaCount) {
+    return new PlacementMap(0, replicaCount, List.of());
+  }
+
+  /** Returns the newest generation; that of an empty map has version 0 and no members. */
+  public Generation getCurrentGeneration() {
+    return generations.isEmpty() ? new Generation(0, List.of()) : generations.getFirst();
+  }
+
+  /** Returns the ids of the members of all generations, which are the nodes that can hold data. */
+  public NavigableSet<String> listNodeIds() {
+    NavigableSet<String> nodeIds = new TreeSet<>();
+    for (Generation generation : generations) {
+      generation.members().forEach(member -> nodeIds.add(member.nodeId()));
+    }
+    return nodeIds;
+  }
+
+  /** Returns whether a node can hold data. It is false once the node is drained. */
+  public boolean containsNode(String nodeId) {
+    return generations.stream()
+        .flatMap(generation -> generation.members().stream())
+        .anyMatch(member -> member.nodeId().equals(nodeId));
+  }
 }

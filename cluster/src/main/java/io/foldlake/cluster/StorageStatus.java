@@ -3,8 +3,10 @@ package io.foldlake.cluster;
 /**
  * What a storage node reports in its heartbeats.
  *
- * @param repairedPlacementVersion the latest map version under which all its objects have their
- *     replicas
+ * @param underReplicatedCount its damaged copies, plus the objects for which it is the first holder
+ *     and which a replica lacks or cannot confirm; the sum over nodes describes the cluster
+ * @param repairedPlacementVersion the latest generation under which it has refused older puts,
+ *     confirmed all its objects on their replicas and trimmed the copies that belong elsewhere
  */
 public record StorageStatus(
     long freeBytes,
