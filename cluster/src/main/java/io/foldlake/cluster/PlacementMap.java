@@ -17,12 +17,6 @@ public record PlacementMap(long version, int replicaCount, List<Generation> gene
   /** The storage members, in id order, that map version {@code version} introduced. */
   public record Generation(long version, List<Member> members) {}
 
-  public PlacementMap {
-    if (replicaCount < 1) {
-      throw new IllegalArgumentException("replicaCount=" + replicaCount + " is less than 1");
-    }
-  }
-
   /** Returns the map of a new cluster, which has no members. */
   public static PlacementMap createEmpty(int replicaCount) {
     return new PlacementMap(0, replicaCount, List.of());

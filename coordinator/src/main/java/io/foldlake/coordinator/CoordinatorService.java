@@ -149,9 +149,7 @@ public final class CoordinatorService implements AutoCloseable {
     if (node == null) {
       return;
     }
-    if (view.isAlive(removedNodeId)
-        && view.placement().generations().stream()
-            .anyMatch(generation -> generation.nodeIds().contains(removedNodeId))) {
+    if (view.isAlive(removedNodeId) && view.placement().containsNode(removedNodeId)) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "nodeId=%s is running and still in the placement map; drain it and wait until its data has moved"

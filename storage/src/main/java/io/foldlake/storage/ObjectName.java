@@ -1,5 +1,6 @@
 package io.foldlake.storage;
 
+import io.foldlake.cluster.Placement;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.regex.Matcher;
@@ -12,10 +13,14 @@ record ObjectName(String namespace, int placementKey, String suffix) {
   private static final Pattern NAME =
       Pattern.compile("(" + SEGMENT + ")/(0|[1-9][0-9]{0,9})/(" + SEGMENT + ")");
 
+  static boolean isValidName(String name) {
+    return matchesName(NAME.matcher(name));
+  }
+
   /** Throws INVALID_ARGUMENT for a malformed name. */
   static ObjectName parseName(String name) {
     Matcher matcher = NAME.matcher(name);
-    if (!matcher.matches() || Long.parseLong(matcher.group(2)) > Integer.MAX_VALUE) {
+    if (!matchesName(matcher)) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           ("Object name '%s' is not namespace/placementKey/suffix with a non-negative 32-bit"
@@ -33,5 +38,13 @@ record ObjectName(String namespace, int placementKey, String suffix) {
           "namespace='%s' is not 1 to 100 letters, digits, '-', '_' and inner '.'"
               .formatted(namespace));
     }
+  }
+
+  int computeGroupIndex() {
+    return Placement.computeGroupIndex(namespace, placementKey);
+  }
+
+  private static boolean matchesName(Matcher matcher) {
+    return matcher.matches() && Long.parseLong(matcher.group(2)) <= Integer.MAX_VALUE;
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  * Immutable, uniquely named objects. Methods block. A name is {@code
  * namespace/placementKey/suffix}, of letters, digits, {@code -}, {@code _} and inner {@code .}; the
  * placement key is a decimal integer. Objects with the same namespace and placement key are stored
- * on the same nodes.
+ * on the same nodes. A name is never used for other content, nor again after its deletion.
  */
 public interface ObjectStore {
   int MAX_OBJECT_BYTES = 512 << 20;

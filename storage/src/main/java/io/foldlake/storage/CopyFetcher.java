@@ -1,0 +1,213 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.CopyState;
+import io.foldlake.storage.StorageProtocol.OfferRequest;
+import io.foldlake.storage.StorageProtocol.OfferResponse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The receiving side of repair: it answers offers, and fetches missing and damaged copies at a
+ * bounded rate. A fetch that fails or finds the queue full is dropped, since offers are repeated.
+ */
+final class CopyFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyFetcher.class);
+  private static final long FETCH_BYTES_PER_SECOND = 64L << 20;
+  private static final long VERIFY_BYTES_PER_SECOND = 256L << 20;
+  private static final long MAX_VERIFY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MAX_QUEUED_COUNT = 1 << 15;
+  private static final int MAX_TASK_COUNT = 4;
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final LocalObjects objects;
+  private final DiskSpace space;
+  private final PlacementFence fence;
+  private final UploadReceiver uploads;
+  private final Consumer<String> fetchListener;
+  private final ReplicaReader reader;
+  private final RateLimiter fetchLimiter;
+  private final RateLimiter verifyLimiter;
+
+  /** The id of a node that has a copy, by name. Guarded by this, as are the fields below. */
+  private final LinkedHashMap<String, String> queuedSources = new LinkedHashMap<>();
+
+  private final Set<String> activeNames = new HashSet<>();
+  private int taskCount;
+  private volatile boolean isClosed;
+
+  /** {@code fetchListener} gets the name of each fetched copy. */
+  CopyFetcher(
+      Scheduler scheduler,
+      StorageCluster cluster,
+      LocalObjects objects,
+      DiskSpace space,
+      PlacementFence fence,
+      UploadReceiver uploads,
+      Consumer<String> fetchListener) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.objects = objects;
+    this.space = space;
+    this.fence = fence;
+    this.uploads = uploads;
+    this.fetchListener = fetchListener;
+    reader = new ReplicaReader(scheduler, cluster, new NodeHealth(scheduler, cluster), objects);
+    fetchLimiter = new RateLimiter(scheduler, FETCH_BYTES_PER_SECOND);
+    verifyLimiter = new RateLimiter(scheduler, VERIFY_BYTES_PER_SECOND);
+  }
+
+  OfferResponse handleOffer(OfferRequest request) throws IOException {
+    cluster.checkReceiver(request.nodeId());
+    checkGeneration(request);
+    long startNanos = scheduler.getNanoTime();
+    Set<String> uploadingNames = uploads.listUploadingNames();
+    boolean hasSpace = !space.isBelowReserve();
+    Set<String> verifiedNamespaces = new TreeSet<>();
+    List<CopyState> states = new ArrayList<>();
+    for (String name : request.names()) {
+      if (objects.isDeleted(name)) {
+        states.add(CopyState.DELETED);
+      } else if (request.verifiesContent()
+          ? objects.verifyCopy(name, verifyLimiter)
+          : hasUndamagedCopy(name)) {
+        states.add(CopyState.PRESENT);
+        if (request.verifiesContent()) {
+          verifiedNamespaces.add(ObjectName.parseName(name).namespace());
+        }
+      } else if (uploadingNames.contains(name)) {
+        states.add(CopyState.UPLOADING);
+      } else {
+        states.add(CopyState.MISSING);
+        if (hasSpace) {
+          enqueueFetch(name, request.sourceNodeId());
+        }
+      }
+      if (request.verifiesContent() && scheduler.getNanoTime() - startNanos > MAX_VERIFY_NANOS) {
+        break;
+      }
+    }
+    for (String namespace : verifiedNamespaces) {
+      objects.syncNamespace(namespace);
+    }
+    // Under a newer fence this node may trim the copies, or may have listed them already.
+    checkGeneration(request);
+    return new OfferResponse(states);
+  }
+
+  void enqueueFetch(String name, String sourceNodeId) {
+    synchronized (this) {
+      if (activeNames.contains(name) || queuedSources.size() >= MAX_QUEUED_COUNT) {
+        return;
+      }
+      queuedSources.put(name, sourceNodeId);
+      if (taskCount == MAX_TASK_COUNT) {
+        return;
+      }
+      taskCount++;
+    }
+    scheduler.execute(this::drainQueue);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void checkGeneration(OfferRequest request) {
+    if (request.generationVersion() != fence.getVersion()) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the offer has generationVersion=%d, expected %d"
+              .formatted(request.generationVersion(), fence.getVersion()));
+    }
+  }
+
+  private boolean hasUndamagedCopy(String name) throws IOException {
+    return objects.hasFile(name) && !objects.getDamagedNames().contains(name);
+  }
+
+  private void drainQueue() {
+    while (true) {
+      Map.Entry<String, String> next;
+      synchronized (this) {
+        next = isClosed ? null : queuedSources.pollFirstEntry();
+        if (next == null) {
+          taskCount--;
+          return;
+        }
+        activeNames.add(next.getKey());
+      }
+      try {
+        restoreCopy(next.getKey(), next.getValue());
+      } catch (CancellationException e) {
+        return;
+      } catch (IOException | RuntimeException e) {
+        LOG.debug("Cannot restore the copy of object {}", next.getKey(), e);
+      } finally {
+        synchronized (this) {
+          activeNames.remove(next.getKey());
+        }
+      }
+    }
+  }
+
+  private void restoreCopy(String name, String sourceNodeId) throws IOException {
+    // The copy can have arrived since the offer, and a read error can have been transient.
+    if (objects.isDeleted(name) || objects.verifyCopy(name, verifyLimiter)) {
+      return;
+    }
+    if (!objects.getDamagedNames().contains(name) && space.isBelowReserve()) {
+      return;
+    }
+    ObjectFormat format = new ObjectFormat(name);
+    ObjectRange first =
+        fetchRange(name, 0, ObjectFormat.CHUNK_BYTES - format.getHeaderBytes(), sourceNodeId);
+    int sizeBytes = first.objectSizeBytes();
+    space.checkSpace(sizeBytes);
+    try (ObjectFileWriter writer = objects.createWriter(name, sizeBytes)) {
+      List<ByteBuffer> payload = List.of(format.encodeHeader(sizeBytes), first.content());
+      while (!isClosed) {
+        int firstBlockIndex = ObjectFormat.countBlocks(writer.getWrittenPayloadBytes());
+        writer.appendPayload(payload, format.computeBlockChecksums(payload, firstBlockIndex));
+        if (writer.isComplete()) {
+          objects.publishObject(writer);
+          fetchListener.accept(name);
+          return;
+        }
+        int offset = writer.getWrittenPayloadBytes() - format.getHeaderBytes();
+        payload =
+            List.of(fetchRange(name, offset, ObjectFormat.CHUNK_BYTES, sourceNodeId).content());
+      }
+    }
+  }
+
+  /**
+   * Each chunk can come from another holder, so copies damaged in different chunks repair each
+   * other.
+   */
+  private ObjectRange fetchRange(String name, int offset, int maxLength, String sourceNodeId) {
+    int fetchedBytes = 0;
+    try {
+      ObjectRange range = reader.readRange(name, offset, maxLength, sourceNodeId);
+      fetchedBytes = range.content().remaining();
+      return range;
+    } finally {
+      fetchLimiter.acquireBytes(fetchedBytes);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The free-space thresholds of one disk. */
+final class DiskSpace {
+  private static final long MAX_RESERVE_BYTES = 4L << 30;
+
+  private final Disk disk;
+
+  /** Below this, commits and the filling of replicas stop, while other puts continue. */
+  private final long reserveBytes;
+
+  /** Below this, all puts stop. It leaves space for the node's other files. */
+  private final long floorBytes;
+
+  DiskSpace(Disk disk) {
+    this.disk = disk;
+    try {
+      reserveBytes = Math.min(disk.getCapacityBytes() / 8, MAX_RESERVE_BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot read the capacity of the storage disk", e);
+    }
+    floorBytes = reserveBytes / 16;
+  }
+
+  /** Returns the free bytes; a disk that cannot report them has none. */
+  long readFreeBytes() {
+    try {
+      return disk.getFreeBytes();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  boolean isBelowReserve() {
+    return readFreeBytes() < reserveBytes;
+  }
+
+  /** Throws BACKPRESSURE if an object of {@code sizeBytes} does not fit. */
+  void checkSpace(int sizeBytes) {
+    long freeBytes = readFreeBytes();
+    if (freeBytes - sizeBytes < floorBytes) {
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE,
+          "the disk is full: freeBytes=%d, sizeBytes=%d, floorBytes=%d"
+              .formatted(freeBytes, sizeBytes, floorBytes));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.foldlake.storage;
+
+import io.foldlake.storage.StorageProtocol.WriteRequest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An object's payload with the block checksums that its writer computed once for all copies. */
+final class EncodedObject {
+  private final String name;
+  private final int sizeBytes;
+  private final List<ByteBuffer> payload = new ArrayList<>();
+  private final ByteBuffer checksums;
+
+  EncodedObject(String name, List<ByteBuffer> content) {
+    this.name = name;
+    sizeBytes = ObjectStore.computeSizeBytes(name, content);
+    ObjectFormat format = new ObjectFormat(name);
+    payload.add(format.encodeHeader(sizeBytes));
+    content.forEach(buffer -> payload.add(buffer.duplicate()));
+    checksums = format.computeBlockChecksums(payload, 0);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /**
+   * Returns the requests of one upload, each with at most {@code chunkBytes}, without copying
+   * content.
+   */
+  List<WriteRequest> createRequests(
+      String nodeId, long generationVersion, long uploadId, int chunkBytes) {
+    List<WriteRequest> requests = new ArrayList<>();
+    BufferCursor cursor = new BufferCursor(payload);
+    for (int offset = 0; cursor.getRemainingBytes() > 0; ) {
+      int length = Math.min(chunkBytes, cursor.getRemainingBytes());
+      ByteBuffer chunkChecksums =
+          checksums.slice(
+              ObjectFormat.countBlocks(offset) * ObjectFormat.CHECKSUM_BYTES,
+              ObjectFormat.countBlocks(length) * ObjectFormat.CHECKSUM_BYTES);
+      requests.add(
+          new WriteRequest(
+              nodeId,
+              generationVersion,
+              uploadId,
+              name,
+              sizeBytes,
+              offset,
+              cursor.sliceBytes(length),
+              chunkChecksums));
+      offset += length;
+    }
+    return requests;
+  }
+}

@@ -1,0 +1,277 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Disk;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies on one node's disk. The directories are the only index. Thread-safe.
+ *
+ * <p>Invariant: a file under an object's name was complete and synced before it got that name.
+ */
+final class LocalObjects {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
+  private static final String ROOT = "objects";
+  private static final String TEMPORARY_PREFIX = "tmp-";
+  private static final int MAX_TOMBSTONE_COUNT = 1 << 16;
+
+  private final Disk disk;
+  private final Runnable damageListener;
+  private final OpenFileCache openFiles = new OpenFileCache();
+  private final Set<String> durableNamespaces = ConcurrentHashMap.newKeySet();
+  private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+  private final AtomicLong objectCount = new AtomicLong();
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The most recently deleted names, oldest first. Guarded by itself. */
+  private final LinkedHashSet<String> tombstones = new LinkedHashSet<>();
+
+  /** Opens the directory tree and deletes temporary files and empty namespaces. */
+  LocalObjects(Disk disk, Runnable damageListener) {
+    this.disk = disk;
+    this.damageListener = damageListener;
+    try {
+      for (String namespace : listNamespaces()) {
+        String directory = getDirectory(namespace);
+        List<String> entries = disk.list(directory);
+        for (String entry : entries) {
+          if (entry.startsWith(TEMPORARY_PREFIX)) {
+            disk.delete(directory + "/" + entry);
+          }
+        }
+        if (entries.isEmpty()) {
+          disk.delete(directory);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the temporary files of the previous run: {}", e.toString());
+    }
+  }
+
+  ObjectFileWriter createWriter(String name, int sizeBytes) throws IOException {
+    String namespace = ObjectName.parseName(name).namespace();
+    String directory = getDirectory(namespace);
+    String path = directory + "/" + TEMPORARY_PREFIX + temporaryFileCount.incrementAndGet();
+    if (durableNamespaces.contains(namespace)) {
+      try {
+        return new ObjectFileWriter(disk, path, name, sizeBytes);
+      } catch (NoSuchFileException e) {
+        durableNamespaces.remove(namespace);
+      }
+    }
+    disk.createDirectories(ROOT);
+    disk.createDirectories(directory);
+    durableNamespaces.add(namespace);
+    return new ObjectFileWriter(disk, path, name, sizeBytes);
+  }
+
+  /** Gives a complete file its name durably, replacing any earlier copy. */
+  void publishObject(ObjectFileWriter writer) throws IOException {
+    String name = writer.getName();
+    ObjectName parsedName = ObjectName.parseName(name);
+    String path = getPath(parsedName);
+    long replacedBytes = findFileSizeBytes(path);
+    usedBytes.addAndGet(writer.renameFile(path) - Math.max(0, replacedBytes));
+    if (replacedBytes < 0) {
+      objectCount.incrementAndGet();
+    }
+    openFiles.invalidateReader(name);
+    damagedNames.remove(name);
+    // A deletion adds its tombstone first, so either it or this check removes the file.
+    if (isDeleted(name)) {
+      trimCopy(name);
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Object " + name + " was deleted, and its name cannot be reused");
+    }
+    syncNamespace(parsedName.namespace());
+  }
+
+  void syncNamespace(String namespace) throws IOException {
+    disk.syncDirectory(getDirectory(namespace));
+  }
+
+  /**
+   * Reads as {@link #readRange} does if the object's file is already open, and else returns null.
+   */
+  @Nullable ObjectRange readRangeIfOpen(String name, long offset, int maxLength) {
+    try (ObjectFileReader reader = openFiles.acquireReader(name)) {
+      return reader == null ? null : reader.readRange(offset, maxLength);
+    } catch (IOException e) {
+      markDamaged(name, e);
+      return null;
+    }
+  }
+
+  /**
+   * Reads at most {@code maxLength} bytes. Throws DATA_UNAVAILABLE for a missing or damaged copy.
+   */
+  ObjectRange readRange(String name, long offset, int maxLength) {
+    ObjectRange range = readRangeIfOpen(name, offset, maxLength);
+    if (range != null) {
+      return range;
+    }
+    try (ObjectFileReader reader =
+        openFiles.openReader(disk, getPath(ObjectName.parseName(name)), name)) {
+      return reader.readRange(offset, maxLength);
+    } catch (NoSuchFileException e) {
+      throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no copy");
+    } catch (IOException e) {
+      markDamaged(name, e);
+      throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "damaged copy: " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads a whole copy, updates its damage mark, and returns whether it exists and is intact. */
+  boolean verifyCopy(String name, RateLimiter rateLimiter) {
+    try (ObjectFileReader reader =
+        new ObjectFileReader(disk, getPath(ObjectName.parseName(name)), name)) {
+      reader.verifyContent(rateLimiter);
+      damagedNames.remove(name);
+      return true;
+    } catch (NoSuchFileException e) {
+      damagedNames.remove(name);
+    } catch (IOException e) {
+      markDamaged(name, e);
+    }
+    return false;
+  }
+
+  boolean hasFile(String name) throws IOException {
+    return findFileSizeBytes(getPath(ObjectName.parseName(name))) >= 0;
+  }
+
+  /** Returns a live view of the names whose copies failed a read. */
+  NavigableSet<String> getDamagedNames() {
+    return Collections.unmodifiableNavigableSet(damagedNames);
+  }
+
+  /**
+   * Deletes a copy of a deleted object and remembers the name, so that repair does not restore it.
+   */
+  void deleteObject(String name) throws IOException {
+    ObjectName.parseName(name);
+    synchronized (tombstones) {
+      if (tombstones.add(name) && tombstones.size() > MAX_TOMBSTONE_COUNT) {
+        tombstones.removeFirst();
+      }
+    }
+    trimCopy(name);
+  }
+
+  boolean isDeleted(String name) {
+    synchronized (tombstones) {
+      return tombstones.contains(name);
+    }
+  }
+
+  /** Deletes the copy of an object that continues to exist elsewhere. */
+  void trimCopy(String name) throws IOException {
+    String path = getPath(ObjectName.parseName(name));
+    long fileBytes = findFileSizeBytes(path);
+    if (fileBytes >= 0 && disk.delete(path)) {
+      objectCount.decrementAndGet();
+      usedBytes.addAndGet(-fileBytes);
+    }
+    openFiles.invalidateReader(name);
+    damagedNames.remove(name);
+  }
+
+  /** Returns the names in {@code namespace}. Files that are not objects are ignored. */
+  List<String> listNames(String namespace) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String entry : disk.list(getDirectory(namespace))) {
+      int separatorIndex = entry.indexOf('.');
+      if (separatorIndex > 0) {
+        String name =
+            namespace
+                + "/"
+                + entry.substring(0, separatorIndex)
+                + "/"
+                + entry.substring(separatorIndex + 1);
+        if (ObjectName.isValidName(name)) {
+          names.add(name);
+        }
+      }
+    }
+    return names;
+  }
+
+  List<String> listAllNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String namespace : listNamespaces()) {
+      names.addAll(listNames(namespace));
+    }
+    return names;
+  }
+
+  /**
+   * Recomputes the usage counters, which concurrent changes can leave inexact until the next call.
+   */
+  void recountUsage() throws IOException {
+    long countError = objectCount.get();
+    long bytesError = usedBytes.get();
+    for (String name : listAllNames()) {
+      countError--;
+      bytesError -= Math.max(0, findFileSizeBytes(getPath(ObjectName.parseName(name))));
+    }
+    objectCount.addAndGet(-countError);
+    usedBytes.addAndGet(-bytesError);
+  }
+
+  long getObjectCount() {
+    return Math.max(0, objectCount.get());
+  }
+
+  long getUsedBytes() {
+    return Math.max(0, usedBytes.get());
+  }
+
+  void closeFiles() {
+    openFiles.invalidateAllReaders();
+  }
+
+  private void markDamaged(String name, IOException failure) {
+    openFiles.invalidateReader(name);
+    if (damagedNames.add(name)) {
+      LOG.warn("The local copy of object {} is damaged: {}", name, failure.toString());
+      damageListener.run();
+    }
+  }
+
+  private List<String> listNamespaces() throws IOException {
+    return disk.list(ROOT);
+  }
+
+  /** Returns the size of a file, or -1 if it does not exist. */
+  private long findFileSizeBytes(String path) throws IOException {
+    try {
+      return disk.getFileSizeBytes(path);
+    } catch (NoSuchFileException e) {
+      return -1;
+    }
+  }
+
+  private static String getDirectory(String namespace) {
+    return ROOT + "/" + namespace;
+  }
+
+  private static String getPath(ObjectName name) {
+    return getDirectory(name.namespace()) + "/" + name.placementKey() + "." + name.suffix();
+  }
+}

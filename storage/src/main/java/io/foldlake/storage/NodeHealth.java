@@ -1,0 +1,144 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.ProbeRequest;
+import io.foldlake.storage.StorageProtocol.ProbeResponse;
+import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What one client has observed about storage nodes. It decides which nodes are asked first and
+ * waited for, never what counts as durable. Thread-safe.
+ *
+ * <p>A node that was slow or short of space is probed until it recovers or the coordinator suspects
+ * it, so that no put has to wait to find out.
+ */
+final class NodeHealth {
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MAX_HEALTHY_PROBE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long READ_PENALTY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_DETACHED_BYTES = 64L << 20;
+
+  /** The conditions of a node, in order of preference for a put. */
+  enum Condition {
+    HEALTHY,
+    BELOW_RESERVE,
+    SLOW,
+    SUSPECTED
+  }
+
+  private static final class NodeState {
+    final AtomicBoolean isProbing = new AtomicBoolean();
+    final AtomicLong detachedBytes = new AtomicLong();
+    volatile boolean isSlow;
+    volatile boolean isBelowReserve;
+    volatile OptionalLong lateReadNanos = OptionalLong.empty();
+  }
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final Map<String, NodeState> states = new ConcurrentHashMap<>();
+
+  NodeHealth(Scheduler scheduler, StorageCluster cluster) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+  }
+
+  Condition getCondition(String nodeId) {
+    if (!cluster.isAlive(nodeId)) {
+      return Condition.SUSPECTED;
+    }
+    if (isSlow(nodeId)) {
+      return Condition.SLOW;
+    }
+    return isBelowReserve(nodeId) ? Condition.BELOW_RESERVE : Condition.HEALTHY;
+  }
+
+  boolean isSlow(String nodeId) {
+    NodeState state = states.get(nodeId);
+    return state != null && state.isSlow;
+  }
+
+  boolean isBelowReserve(String nodeId) {
+    NodeState state = states.get(nodeId);
+    return state != null && state.isBelowReserve;
+  }
+
+  boolean isSlowForReads(String nodeId) {
+    NodeState state = states.get(nodeId);
+    if (state == null) {
+      return false;
+    }
+    OptionalLong lateReadNanos = state.lateReadNanos;
+    return state.isSlow
+        || (lateReadNanos.isPresent()
+            && scheduler.getNanoTime() - lateReadNanos.getAsLong() < READ_PENALTY_NANOS);
+  }
+
+  void recordLateRead(String nodeId) {
+    getState(nodeId).lateReadNanos = OptionalLong.of(scheduler.getNanoTime());
+  }
+
+  void recordLateWrite(String nodeId) {
+    NodeState state = getState(nodeId);
+    state.isSlow = true;
+    startProbing(nodeId, state);
+  }
+
+  void recordBelowReserve(String nodeId) {
+    NodeState state = getState(nodeId);
+    state.isBelowReserve = true;
+    startProbing(nodeId, state);
+  }
+
+  /** Accounts for the memory of uploads that continue after their puts returned. */
+  void addDetachedBytes(String nodeId, long sizeBytes) {
+    getState(nodeId).detachedBytes.addAndGet(sizeBytes);
+  }
+
+  boolean canDetachUpload(String nodeId, long sizeBytes) {
+    return getState(nodeId).detachedBytes.get() + sizeBytes <= MAX_DETACHED_BYTES;
+  }
+
+  private NodeState getState(String nodeId) {
+    return states.computeIfAbsent(nodeId, _ -> new NodeState());
+  }
+
+  private void startProbing(String nodeId, NodeState state) {
+    if ((state.isSlow || state.isBelowReserve) && state.isProbing.compareAndSet(false, true)) {
+      scheduler.schedule(PROBE_INTERVAL, () -> probeNode(nodeId, state));
+    }
+  }
+
+  private void probeNode(String nodeId, NodeState state) {
+    try {
+      if (cluster.isAlive(nodeId)) {
+        boolean testsWrite = state.isSlow;
+        long startNanos = scheduler.getNanoTime();
+        ProbeResponse response =
+            Futures.join(
+                cluster.callNode(
+                    nodeId, StorageProtocol.PROBE, new ProbeRequest(testsWrite), PROBE_TIMEOUT));
+        state.isBelowReserve = response.isBelowReserve();
+        if (testsWrite && scheduler.getNanoTime() - startNanos <= MAX_HEALTHY_PROBE_NANOS) {
+          state.isSlow = false;
+        }
+      } else {
+        state.isSlow = false;
+        state.isBelowReserve = false;
+      }
+    } catch (RpcException | FoldlakeException e) {
+      state.isSlow = true;
+    }
+    state.isProbing.set(false);
+    startProbing(nodeId, state);
+  }
+}

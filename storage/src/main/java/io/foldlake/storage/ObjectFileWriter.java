@@ -1,0 +1,120 @@
+package io.foldlake.storage;
+
+import static io.foldlake.storage.ObjectFormat.BLOCK_BYTES;
+import static io.foldlake.storage.ObjectFormat.BLOCK_PAYLOAD_BYTES;
+
+import io.foldlake.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes one object to a temporary file, which closing deletes unless it was renamed. Not
+ * thread-safe.
+ */
+final class ObjectFileWriter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectFileWriter.class);
+
+  /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
+  private static final int SYNC_INTERVAL_BYTES = 16 << 20;
+
+  private final Disk disk;
+  private final String temporaryPath;
+  private final String name;
+  private final ObjectFormat format;
+  private final int totalPayloadBytes;
+  private final Disk.OutputFile file;
+  private int writtenBytes;
+  private int syncedBytes;
+  private boolean isClosed;
+
+  ObjectFileWriter(Disk disk, String temporaryPath, String name, int sizeBytes) throws IOException {
+    this.disk = disk;
+    this.temporaryPath = temporaryPath;
+    this.name = name;
+    format = new ObjectFormat(name);
+    totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
+    file = disk.createFile(temporaryPath);
+  }
+
+  String getName() {
+    return name;
+  }
+
+  int getWrittenPayloadBytes() {
+    return writtenBytes;
+  }
+
+  boolean isComplete() {
+    return writtenBytes == totalPayloadBytes;
+  }
+
+  /**
+   * Appends whole blocks, or the rest of the payload, after verifying them against {@code
+   * checksums}.
+   */
+  void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
+    BufferCursor cursor = new BufferCursor(payload);
+    int length = cursor.getRemainingBytes();
+    int pendingBytes = totalPayloadBytes - writtenBytes;
+    if (length > pendingBytes
+        || (length < pendingBytes && length % BLOCK_PAYLOAD_BYTES != 0)
+        || checksums.remaining()
+            != ObjectFormat.countBlocks(length) * ObjectFormat.CHECKSUM_BYTES) {
+      throw new IOException(
+          "a chunk of length=%d with checksumBytes=%d does not fit pendingBytes=%d"
+              .formatted(length, checksums.remaining(), pendingBytes));
+    }
+    ByteBuffer remainingChecksums = checksums.duplicate();
+    CRC32C crc = new CRC32C();
+    ByteBuffer blocks = TransferBuffers.acquireBuffer();
+    try {
+      while (cursor.getRemainingBytes() > 0) {
+        int offset = blocks.position();
+        int payloadBytes = Math.min(BLOCK_PAYLOAD_BYTES, cursor.getRemainingBytes());
+        cursor.copyBytes(blocks, payloadBytes);
+        int end = blocks.putInt(remainingChecksums.getInt()).position();
+        format.verifyBlock(blocks, offset, payloadBytes, writtenBytes / BLOCK_PAYLOAD_BYTES, crc);
+        writtenBytes += payloadBytes;
+        if (blocks.position(end).remaining() < BLOCK_BYTES || cursor.getRemainingBytes() == 0) {
+          file.write(blocks.flip());
+          blocks.clear();
+          if (isComplete() || writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
+            file.sync();
+            syncedBytes = writtenBytes;
+          }
+        }
+      }
+    } finally {
+      TransferBuffers.releaseBuffer(blocks);
+    }
+  }
+
+  /** Renames the complete, synced file and returns its size. The caller syncs the directory. */
+  int renameFile(String path) throws IOException {
+    if (syncedBytes != totalPayloadBytes) {
+      throw new IOException(
+          "syncedBytes=%d, expected %d".formatted(syncedBytes, totalPayloadBytes));
+    }
+    file.close();
+    disk.rename(temporaryPath, path);
+    isClosed = true;
+    return ObjectFormat.computeFileBytes(totalPayloadBytes);
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try (file) {
+      disk.delete(temporaryPath);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete temporary file {}: {}", temporaryPath, e.toString());
+    }
+  }
+}

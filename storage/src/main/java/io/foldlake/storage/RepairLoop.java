@@ -1,0 +1,261 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.Placement;
+import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when this node offers which copies to their replicas.
+ *
+ * <p>All copies are offered after the start, a new generation, a change in a peer's liveness, a
+ * peer's restart, and periodically. Names stay pending, and are offered again, until every replica
+ * has them. One task raises the fence and trims, so no trim under an older generation follows a
+ * confirmation under a newer one.
+ */
+final class RepairLoop {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairLoop.class);
+  private static final int MAX_REQUESTED_COUNT = 1 << 16;
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MIN_FULL_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long MAX_FULL_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final LocalObjects objects;
+  private final PlacementFence fence;
+  private final Consumer<String> damagedCopyHandler;
+
+  // Guarded by this.
+  private Set<String> requestedNames = new LinkedHashSet<>();
+  private boolean isFullPassRequested;
+  private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
+
+  private volatile long underReplicatedCount;
+  private volatile long repairedVersion;
+  private volatile boolean isClosed;
+
+  // Accessed only by the repair task.
+  private Set<String> pendingNames = new LinkedHashSet<>();
+
+  /** The pending names that were on disk when the generation was first fenced. */
+  private Set<String> inheritedNames = new HashSet<>();
+
+  private long listedVersion;
+  private List<String> livePeerIds = List.of();
+  private Set<String> peerIds = new TreeSet<>();
+  private final Set<String> unnotifiedPeerIds = new TreeSet<>();
+  private long nextFullPassNanos;
+  private long offerDurationNanos;
+
+  /** {@code damagedCopyHandler} gets the name of each damaged copy once a pass. */
+  RepairLoop(
+      Scheduler scheduler,
+      StorageCluster cluster,
+      LocalObjects objects,
+      PlacementFence fence,
+      Consumer<String> damagedCopyHandler) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.objects = objects;
+    this.fence = fence;
+    this.damagedCopyHandler = damagedCopyHandler;
+  }
+
+  void requestRepair(String name) {
+    synchronized (this) {
+      if (requestedNames.size() < MAX_REQUESTED_COUNT) {
+        requestedNames.add(name);
+      } else {
+        isFullPassRequested = true;
+      }
+    }
+    wakeTask();
+  }
+
+  void requestFullPass() {
+    synchronized (this) {
+      isFullPassRequested = true;
+    }
+    wakeTask();
+  }
+
+  void wakeTask() {
+    CompletableFuture<Void> future;
+    synchronized (this) {
+      future = wakeUp;
+    }
+    future.complete(null);
+  }
+
+  long getUnderReplicatedCount() {
+    return underReplicatedCount + objects.getDamagedNames().size();
+  }
+
+  long getRepairedVersion() {
+    return repairedVersion;
+  }
+
+  void close() {
+    isClosed = true;
+    wakeTask();
+  }
+
+  /** Runs until closed, calling {@code passListener} whenever the status can have changed. */
+  void runPasses(Runnable passListener) {
+    while (!isClosed && !cluster.refreshView()) {
+      scheduler.sleep(Duration.ofNanos(MIN_PAUSE_NANOS));
+    }
+    // A node that is in the map at its start may have lost copies, and only its peers can tell.
+    unnotifiedPeerIds.addAll(computePeerIds(cluster.getPlacement()));
+    long retryNanos = MIN_PAUSE_NANOS;
+    while (true) {
+      CompletableFuture<Void> currentWakeUp = new CompletableFuture<>();
+      synchronized (this) {
+        wakeUp = currentWakeUp;
+      }
+      if (isClosed) {
+        return;
+      }
+      int previousPendingCount = pendingNames.size();
+      boolean hasPendingWork = true;
+      try {
+        hasPendingWork = runPass(passListener);
+      } catch (CancellationException e) {
+        return;
+      } catch (IOException | RuntimeException e) {
+        LOG.warn("A repair pass failed and will be repeated: {}", e.toString());
+        synchronized (this) {
+          isFullPassRequested = true;
+        }
+      }
+      passListener.run();
+      retryNanos =
+          pendingNames.size() != previousPendingCount
+              ? MIN_PAUSE_NANOS
+              : Math.min(2 * retryNanos, MAX_RETRY_NANOS);
+      // The pause keeps offers to about a tenth of the time, however often the task is woken.
+      scheduler.sleep(
+          Duration.ofNanos(Math.clamp(10 * offerDurationNanos, MIN_PAUSE_NANOS, MAX_RETRY_NANOS)));
+      if (scheduler.await(
+          currentWakeUp, Duration.ofNanos(hasPendingWork ? retryNanos : MIN_FULL_INTERVAL_NANOS))) {
+        retryNanos = MIN_PAUSE_NANOS;
+      }
+    }
+  }
+
+  /** Returns whether work remains. */
+  private boolean runPass(Runnable passListener) throws IOException {
+    offerDurationNanos = 0;
+    Placement placement = cluster.getPlacement();
+    long version = placement.getGenerationVersion();
+    if (version == 0 || version < fence.getVersion()) {
+      return false;
+    }
+    if (version > fence.getVersion()) {
+      fence.raiseVersion(version);
+    }
+    if (version != listedVersion) {
+      peerIds = computePeerIds(placement);
+    }
+    notifyPeers();
+    objects.getDamagedNames().forEach(damagedCopyHandler);
+
+    long startNanos = scheduler.getNanoTime();
+    boolean isFullPass = collectPendingNames(version, startNanos);
+    RepairPass pass = new RepairPass(cluster, objects, placement);
+    pass.offerCopies(pendingNames);
+    underReplicatedCount = pass.getUnderReplicatedCount();
+    offerDurationNanos = scheduler.getNanoTime() - startNanos;
+    if (isFullPass) {
+      nextFullPassNanos =
+          startNanos
+              + Math.clamp(
+                  200 * offerDurationNanos, MIN_FULL_INTERVAL_NANOS, MAX_FULL_INTERVAL_NANOS);
+    }
+    passListener.run();
+    pass.trimCopies(pendingNames);
+
+    inheritedNames.retainAll(pendingNames);
+    if (inheritedNames.isEmpty()) {
+      inheritedNames = new HashSet<>();
+      repairedVersion = version;
+    }
+    if (pendingNames.isEmpty()) {
+      pendingNames = new LinkedHashSet<>();
+    }
+    return !pendingNames.isEmpty()
+        || !objects.getDamagedNames().isEmpty()
+        || unnotifiedPeerIds.stream().anyMatch(cluster::isAlive);
+  }
+
+  /** Adds the requested names, or all names, to the pending ones. Returns whether it added all. */
+  private boolean collectPendingNames(long version, long nowNanos) throws IOException {
+    List<String> currentLivePeerIds = peerIds.stream().filter(cluster::isAlive).toList();
+    boolean isFullPass =
+        version != listedVersion
+            || !currentLivePeerIds.equals(livePeerIds)
+            || nowNanos - nextFullPassNanos >= 0;
+    Set<String> names;
+    synchronized (this) {
+      isFullPass |= isFullPassRequested;
+      isFullPassRequested = false;
+      names = requestedNames;
+      requestedNames = new LinkedHashSet<>();
+    }
+    if (!isFullPass) {
+      pendingNames.addAll(names);
+      return false;
+    }
+    pendingNames = new LinkedHashSet<>(objects.listAllNames());
+    livePeerIds = currentLivePeerIds;
+    if (version != listedVersion) {
+      inheritedNames = new HashSet<>(pendingNames);
+      listedVersion = version;
+    }
+    return true;
+  }
+
+  private void notifyPeers() {
+    unnotifiedPeerIds.retainAll(peerIds);
+    Map<String, CompletableFuture<Empty>> responses = new TreeMap<>();
+    for (String nodeId : unnotifiedPeerIds) {
+      if (cluster.isAlive(nodeId)) {
+        responses.put(
+            nodeId,
+            cluster.callNode(
+                nodeId, StorageProtocol.REPAIR_ALL, new Empty(), Duration.ofSeconds(1)));
+      }
+    }
+    responses.forEach((nodeId, response) -> {
+      if (scheduler.await(response, Duration.ofSeconds(1))
+          && !response.isCompletedExceptionally()) {
+        unnotifiedPeerIds.remove(nodeId);
+      }
+    });
+  }
+
+  /** Returns the nodes that are replicas of a group together with this node. */
+  private Set<String> computePeerIds(Placement placement) {
+    Set<String> nodeIds = new TreeSet<>();
+    for (int groupIndex : cluster.getLocalGroupIndexes(placement)) {
+      nodeIds.addAll(placement.getGroup(groupIndex).getReplicaIds());
+    }
+    nodeIds.remove(cluster.getLocalNodeId());
+    return nodeIds;
+  }
+}

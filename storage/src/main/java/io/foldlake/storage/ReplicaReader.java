@@ -1,0 +1,180 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.PlacementGroup;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.ReadRequest;
+import io.foldlake.storage.StorageProtocol.ReadResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a range from any holder: the local copy on the calling task, else other holders in turn,
+ * with a hedged request whenever the latest one is late. Thread-safe.
+ */
+final class ReplicaReader {
+  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long HEDGE_NANOS_PER_BYTE = 25;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SUSPECTED_READ_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final NodeHealth health;
+  private final @Nullable LocalObjects localObjects;
+
+  private record Attempt(String nodeId, CompletableFuture<ReadResponse> response) {}
+
+  ReplicaReader(
+      Scheduler scheduler,
+      StorageCluster cluster,
+      NodeHealth health,
+      @Nullable LocalObjects localObjects) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.health = health;
+    this.localObjects = localObjects;
+  }
+
+  /**
+   * Reads at most {@code maxLength} bytes, and at least the smaller of that, {@code MAX_READ_BYTES}
+   * and the rest of the object. Throws DATA_UNAVAILABLE.
+   *
+   * @param extraHolderId a node outside the group's holders that may have a copy
+   */
+  ObjectRange readRange(String name, long offset, int maxLength, @Nullable String extraHolderId) {
+    if (localObjects != null && !health.isSlow(cluster.getLocalNodeId())) {
+      ObjectRange range = localObjects.readRangeIfOpen(name, offset, maxLength);
+      if (range != null) {
+        return range;
+      }
+    }
+    int groupIndex = ObjectName.parseName(name).computeGroupIndex();
+    Map<String, Throwable> failures = new TreeMap<>();
+    // A second round covers a stale map, and a copy that moved between two requests of the first.
+    for (int round = 0; round < 2; round++) {
+      if (round > 0) {
+        cluster.refreshView();
+      }
+      PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
+      List<String> holderIds = new ArrayList<>(group.holderIds());
+      if (extraHolderId != null && !holderIds.contains(extraHolderId)) {
+        holderIds.add(extraHolderId);
+      }
+      holderIds.removeIf(nodeId -> failures.containsKey(nodeId) && !cluster.isAlive(nodeId));
+      ObjectRange range =
+          readFromHolders(
+              new ReadRequest(name, offset, maxLength), group, orderHolders(holderIds), failures);
+      if (range != null) {
+        return range;
+      }
+    }
+    StringJoiner causes = new StringJoiner("; ").setEmptyValue("the placement map has no members");
+    failures.forEach(
+        (nodeId, failure) -> causes.add(nodeId + ": " + StorageCluster.describeFailure(failure)));
+    throw new FoldlakeException(
+        ErrorCode.DATA_UNAVAILABLE,
+        "No intact copy of object %s is reachable at offset=%d; %s"
+            .formatted(name, offset, causes));
+  }
+
+  private Deque<String> orderHolders(List<String> holderIds) {
+    Deque<String> ordered = new ArrayDeque<>();
+    List<String> slowIds = new ArrayList<>();
+    List<String> suspectedIds = new ArrayList<>();
+    for (String nodeId : holderIds) {
+      if (!cluster.isAlive(nodeId)) {
+        suspectedIds.add(nodeId);
+      } else if (health.isSlowForReads(nodeId)) {
+        slowIds.add(nodeId);
+      } else if (cluster.isLocal(nodeId)) {
+        ordered.addFirst(nodeId);
+      } else {
+        ordered.addLast(nodeId);
+      }
+    }
+    ordered.addAll(slowIds);
+    ordered.addAll(suspectedIds);
+    return ordered;
+  }
+
+  private @Nullable ObjectRange readFromHolders(
+      ReadRequest request,
+      PlacementGroup group,
+      Deque<String> holderIds,
+      Map<String, Throwable> failures) {
+    if (localObjects != null && cluster.getLocalNodeId().equals(holderIds.peekFirst())) {
+      String nodeId = holderIds.removeFirst();
+      try {
+        return localObjects.readRange(request.name(), request.offset(), request.maxLength());
+      } catch (FoldlakeException e) {
+        failures.put(nodeId, e);
+      }
+    }
+    Duration hedgeDelay =
+        Duration.ofNanos(
+            HEDGE_DELAY_NANOS
+                + HEDGE_NANOS_PER_BYTE
+                    * Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES));
+    List<Attempt> attempts = new ArrayList<>();
+    while (!attempts.isEmpty() || !holderIds.isEmpty()) {
+      String nextId = holderIds.pollFirst();
+      if (nextId != null) {
+        Duration timeout = cluster.isAlive(nextId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT;
+        attempts.add(
+            new Attempt(nextId, cluster.callNode(nextId, StorageProtocol.READ, request, timeout)));
+      }
+      CompletableFuture<?> anyResponse =
+          CompletableFuture.anyOf(
+              attempts.stream().map(Attempt::response).toArray(CompletableFuture[]::new));
+      if (!scheduler.await(anyResponse, holderIds.isEmpty() ? READ_TIMEOUT : hedgeDelay)) {
+        attempts.forEach(attempt -> health.recordLateRead(attempt.nodeId()));
+      }
+      for (Iterator<Attempt> iterator = attempts.iterator(); iterator.hasNext(); ) {
+        Attempt attempt = iterator.next();
+        if (attempt.response().isDone()) {
+          iterator.remove();
+          ObjectRange range = decodeResponse(attempt, failures);
+          if (range != null) {
+            if (group.getReplicaIds().stream()
+                .anyMatch(nodeId -> lacksCopy(failures.get(nodeId)))) {
+              cluster.requestRepair(attempt.nodeId(), request.name());
+            }
+            return range;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean lacksCopy(@Nullable Throwable failure) {
+    return failure != null && StorageCluster.hasErrorCode(failure, ErrorCode.DATA_UNAVAILABLE);
+  }
+
+  private static @Nullable ObjectRange decodeResponse(
+      Attempt attempt, Map<String, Throwable> failures) {
+    try {
+      ReadResponse response = Futures.join(attempt.response());
+      if (ObjectFormat.computeChecksum(response.content()) != response.checksum()) {
+        throw new RpcException("the response does not match its checksum", null);
+      }
+      return new ObjectRange(response.objectSizeBytes(), response.content().slice());
+    } catch (RpcException | FoldlakeException e) {
+      failures.put(attempt.nodeId(), e);
+      return null;
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package io.foldlake.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.Placement;
+import io.foldlake.cluster.PlacementGroup;
+import io.foldlake.cluster.PlacementMap.Member;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.ListRequest;
+import io.foldlake.storage.StorageProtocol.Names;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The client of the replicated file service, on any node. Thread-safe. */
+public final class ReplicatedObjectStore implements ObjectStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedObjectStore.class);
+  private static final long MAP_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Duration MAP_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CONCURRENT_CALL_COUNT = 32;
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final NodeHealth health;
+  private final ReplicaReader reader;
+
+  /** The group of the latest put that had to use a disk's reserve, or -1. */
+  private volatile int exhaustedGroupIndex = -1;
+
+  /** {@code localNode} is this node's storage role, if it has one; its copies are read directly. */
+  public ReplicatedObjectStore(
+      Scheduler scheduler,
+      Transport transport,
+      Membership membership,
+      @Nullable StorageNode localNode) {
+    this.scheduler = scheduler;
+    cluster =
+        localNode == null
+            ? new StorageCluster(scheduler, transport, membership)
+            : localNode.getCluster();
+    health = new NodeHealth(scheduler, cluster);
+    reader =
+        new ReplicaReader(
+            scheduler, cluster, health, localNode == null ? null : localNode.getObjects());
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> content) {
+    int groupIndex = ObjectName.parseName(name).computeGroupIndex();
+    EncodedObject object = new EncodedObject(name, content);
+    try {
+      Placement placement = waitForPlacement(0);
+      while (!new ReplicatedPut(scheduler, cluster, health, object, placement, groupIndex)
+          .writeCopies()) {
+        placement = waitForPlacement(placement.getGenerationVersion());
+      }
+    } finally {
+      if (isGroupExhausted(groupIndex)) {
+        exhaustedGroupIndex = groupIndex;
+      }
+    }
+  }
+
+  @Override
+  public ByteBuffer readRange(String name, long offset, int length) {
+    if (offset < 0 || length < 0) {
+      throw createRangeError(name, offset, length, "");
+    }
+    ObjectRange range = reader.readRange(name, offset, length, null);
+    if (offset > range.objectSizeBytes() - length) {
+      throw createRangeError(name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+    }
+    return readRemainder(name, offset, length, range.content());
+  }
+
+  @Override
+  public ByteBuffer readObject(String name) {
+    ObjectRange range = reader.readRange(name, 0, MAX_OBJECT_BYTES, null);
+    return readRemainder(name, 0, range.objectSizeBytes(), range.content());
+  }
+
+  @Override
+  public void delete(Collection<String> names) {
+    Placement placement = cluster.getPlacement();
+    Map<String, List<String>> namesByNodeId = new TreeMap<>();
+    for (String name : names) {
+      for (String nodeId :
+          placement.getGroup(ObjectName.parseName(name).computeGroupIndex()).holderIds()) {
+        namesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(name);
+      }
+    }
+    runOnLiveNodes(
+        namesByNodeId.keySet(),
+        nodeId -> {
+          List<String> nodeNames = requireNonNull(namesByNodeId.get(nodeId));
+          for (int index = 0;
+              index < nodeNames.size();
+              index += StorageProtocol.MAX_BATCH_NAME_COUNT) {
+            int endIndex = Math.min(index + StorageProtocol.MAX_BATCH_NAME_COUNT, nodeNames.size());
+            Names batch = new Names(List.copyOf(nodeNames.subList(index, endIndex)));
+            cluster.awaitResponse(nodeId, StorageProtocol.DELETE, batch, CALL_TIMEOUT);
+          }
+        });
+  }
+
+  @Override
+  public List<String> list(String namespace) {
+    ObjectName.checkNamespace(namespace);
+    Set<String> names = new TreeSet<>();
+    runOnLiveNodes(
+        cluster.getPlacement().getMap().listNodeIds(),
+        nodeId -> {
+          List<String> page = List.of();
+          do {
+            ListRequest request = new ListRequest(namespace, page.isEmpty() ? "" : page.getLast());
+            page =
+                cluster.awaitResponse(nodeId, StorageProtocol.LIST, request, CALL_TIMEOUT).names();
+            synchronized (names) {
+              names.addAll(page);
+            }
+          } while (page.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
+        });
+    return List.copyOf(names);
+  }
+
+  /**
+   * Chooses at random among this node's groups, which spreads the other copies over its peers. It
+   * prefers a group whose replicas are all healthy.
+   */
+  @Override
+  public int chooseLocalPlacementKey(String namespace) {
+    Placement placement = cluster.getPlacement();
+    int[] localIndexes = cluster.getLocalGroupIndexes(placement);
+    int groupIndex = 0;
+    for (int attempt = 0; attempt < 8; attempt++) {
+      long random = scheduler.generateRandomLong();
+      groupIndex =
+          localIndexes.length == 0
+              ? Math.floorMod(random, Placement.GROUP_COUNT)
+              : localIndexes[Math.floorMod(random, localIndexes.length)];
+      if (placement.getGroup(groupIndex).getReplicaIds().stream()
+          .allMatch(nodeId -> health.getCondition(nodeId) == NodeHealth.Condition.HEALTHY)) {
+        break;
+      }
+    }
+    return Placement.computePlacementKey(namespace, groupIndex);
+  }
+
+  @Override
+  public List<String> getReplicaNodeIds(String namespace, int placementKey) {
+    return cluster
+        .getPlacement()
+        .getGroup(Placement.computeGroupIndex(namespace, placementKey))
+        .getReplicaIds();
+  }
+
+  /**
+   * Reflects the nodes that this instance has written to, and follows their free space within a
+   * second.
+   */
+  @Override
+  public boolean hasSpaceForCommits() {
+    int groupIndex = exhaustedGroupIndex;
+    return groupIndex < 0 || !isGroupExhausted(groupIndex);
+  }
+
+  /** Returns whether a put to a group needs a node that is below its reserve. */
+  private boolean isGroupExhausted(int groupIndex) {
+    PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
+    Set<String> liveDomains = new HashSet<>();
+    Set<String> domainsWithSpace = new HashSet<>();
+    for (List<Member> members : List.of(group.replicas(), group.spares())) {
+      for (Member member : members) {
+        if (cluster.isAlive(member.nodeId())) {
+          liveDomains.add(member.failureDomain());
+          if (!health.isBelowReserve(member.nodeId())) {
+            domainsWithSpace.add(member.failureDomain());
+          }
+        }
+      }
+    }
+    return domainsWithSpace.size() < Math.min(liveDomains.size(), group.replicas().size());
+  }
+
+  /** Returns a placement whose generation is newer than {@code supersededVersion}. */
+  private Placement waitForPlacement(long supersededVersion) {
+    long startNanos = scheduler.getNanoTime();
+    for (int attempt = 0; ; attempt++) {
+      Placement placement = cluster.getPlacement();
+      if (placement.getGenerationVersion() > supersededVersion) {
+        return placement;
+      }
+      if (scheduler.getNanoTime() - startNanos > MAP_TIMEOUT_NANOS) {
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED,
+            supersededVersion == 0
+                ? "The cluster has no placement map: it needs replicaCount=%d registered storage nodes"
+                    .formatted(placement.getMap().replicaCount())
+                : "A storage node refuses generationVersion=%d, and no newer placement map is available"
+                    .formatted(supersededVersion));
+      }
+      if (attempt == 0) {
+        cluster.refreshView();
+      } else {
+        scheduler.sleep(MAP_POLL_INTERVAL);
+      }
+    }
+  }
+
+  private ByteBuffer readRemainder(String name, long offset, int length, ByteBuffer prefix) {
+    if (prefix.remaining() == length) {
+      return prefix;
+    }
+    ByteBuffer content = ByteBuffer.allocate(length).put(prefix);
+    while (content.hasRemaining()) {
+      ObjectRange range =
+          reader.readRange(name, offset + content.position(), content.remaining(), null);
+      if (!range.content().hasRemaining()) {
+        throw createRangeError(name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+      }
+      content.put(range.content());
+    }
+    return content.flip();
+  }
+
+  /**
+   * Runs {@code action} concurrently for each node that is not suspected, and skips those that
+   * fail.
+   */
+  private void runOnLiveNodes(Collection<String> nodeIds, Consumer<String> action) {
+    Deque<CompletableFuture<Empty>> tasks = new ArrayDeque<>();
+    for (String nodeId : nodeIds) {
+      if (tasks.size() == MAX_CONCURRENT_CALL_COUNT) {
+        Futures.join(tasks.removeFirst());
+      }
+      if (cluster.isAlive(nodeId)) {
+        tasks.add(scheduler.submit(() -> runOnNode(nodeId, action)));
+      }
+    }
+    tasks.forEach(Futures::join);
+  }
+
+  private static Empty runOnNode(String nodeId, Consumer<String> action) {
+    try {
+      action.accept(nodeId);
+    } catch (RpcException | FoldlakeException e) {
+      LOG.debug("Skipping storage node {}", nodeId, e);
+    }
+    return new Empty();
+  }
+
+  private static FoldlakeException createRangeError(
+      String name, long offset, int length, String sizeText) {
+    return new FoldlakeException(
+        ErrorCode.DATA_UNAVAILABLE,
+        "Range offset=%d, length=%d is outside object %s%s"
+            .formatted(offset, length, name, sizeText));
+  }
+}

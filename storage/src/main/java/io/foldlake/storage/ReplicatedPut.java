@@ -1,0 +1,292 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.Placement;
+import io.foldlake.cluster.PlacementGroup;
+import io.foldlake.cluster.PlacementMap.Member;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.NodeHealth.Condition;
+import io.foldlake.storage.StorageProtocol.WriteRequest;
+import io.foldlake.storage.StorageProtocol.WriteResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One put under one generation of the placement map, run by one task.
+ *
+ * <p>It uploads to the replicas in parallel and starts a spare for each upload that fails or is
+ * late. It ends with copies in {@code replicaCount} failure domains, or in a majority of that
+ * number once no timely upload remains. An upload is late relative to the last copy that was
+ * completed, so uniformly slow disks delay a put without degrading it.
+ */
+final class ReplicatedPut {
+  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Extends the hedge delay by the transfer time at 40 MB/s. */
+  private static final long HEDGE_NANOS_PER_BYTE = 25;
+
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The local copy needs no interleaving with other traffic, so it takes fewer task switches. */
+  private static final int LOCAL_CHUNK_BYTES = 16 * ObjectFormat.CHUNK_BYTES;
+
+  private final Scheduler scheduler;
+  private final StorageCluster cluster;
+  private final NodeHealth health;
+  private final EncodedObject object;
+  private final Placement placement;
+  private final PlacementGroup group;
+  private final int replicaCount;
+  private final int quorumCount;
+  private final long hedgeDelayNanos;
+  private final List<Member> unusedMembers = new ArrayList<>();
+  private final List<Upload> pendingUploads = new ArrayList<>();
+  private final List<Member> durableMembers = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
+  private long lastCopyNanos;
+  private boolean isFenced;
+  private boolean isDiskFull;
+
+  private static final class Upload {
+    final Member member;
+    final long startNanos;
+    final CompletableFuture<WriteResponse> result = new CompletableFuture<>();
+    boolean isLate;
+    boolean wasOverdue;
+    volatile boolean isCancelled;
+
+    Upload(Member member, long startNanos) {
+      this.member = member;
+      this.startNanos = startNanos;
+    }
+  }
+
+  ReplicatedPut(
+      Scheduler scheduler,
+      StorageCluster cluster,
+      NodeHealth health,
+      EncodedObject object,
+      Placement placement,
+      int groupIndex) {
+    this.scheduler = scheduler;
+    this.cluster = cluster;
+    this.health = health;
+    this.object = object;
+    this.placement = placement;
+    group = placement.getGroup(groupIndex);
+    replicaCount = placement.getMap().replicaCount();
+    quorumCount = replicaCount / 2 + 1;
+    hedgeDelayNanos = HEDGE_DELAY_NANOS + HEDGE_NANOS_PER_BYTE * object.getSizeBytes();
+    unusedMembers.addAll(group.replicas());
+    unusedMembers.addAll(group.spares());
+  }
+
+  /**
+   * Returns true when the object is durable, and false when a holder has a newer generation. Throws
+   * BACKPRESSURE or TEMPORARILY_REFUSED.
+   */
+  boolean writeCopies() {
+    while (true) {
+      collectResults();
+      int copyCount = collectDomains(false).size();
+      if (copyCount >= replicaCount) {
+        break;
+      }
+      if (isFenced) {
+        detachUploads(false);
+        return false;
+      }
+      startUploads();
+      if (copyCount >= quorumCount && collectDomains(true).size() == copyCount) {
+        break;
+      }
+      if (pendingUploads.isEmpty()) {
+        throw new FoldlakeException(
+            isDiskFull ? ErrorCode.BACKPRESSURE : ErrorCode.TEMPORARILY_REFUSED,
+            "Cannot store object %s: copyCount=%d is less than %d of replicaCount=%d; %s"
+                .formatted(
+                    object.getName(),
+                    copyCount,
+                    quorumCount,
+                    replicaCount,
+                    String.join("; ", failures)));
+      }
+      awaitProgress();
+    }
+    detachUploads(true);
+    if (!durableMembers.containsAll(group.replicas())) {
+      durableMembers.forEach(member -> cluster.requestRepair(member.nodeId(), object.getName()));
+    }
+    return true;
+  }
+
+  private void collectResults() {
+    long nowNanos = scheduler.getNanoTime();
+    for (Iterator<Upload> iterator = pendingUploads.iterator(); iterator.hasNext(); ) {
+      Upload upload = iterator.next();
+      if (upload.result.isDone()) {
+        iterator.remove();
+        recordResult(upload, nowNanos);
+      }
+    }
+    for (Upload upload : pendingUploads) {
+      boolean isOverdue = computeRemainingNanos(upload, nowNanos) <= 0;
+      upload.wasOverdue |= isOverdue;
+      upload.isLate =
+          isOverdue || health.getCondition(upload.member.nodeId()).compareTo(Condition.SLOW) >= 0;
+    }
+  }
+
+  private void recordResult(Upload upload, long nowNanos) {
+    String nodeId = upload.member.nodeId();
+    if (upload.result.isCompletedExceptionally()) {
+      Throwable failure = upload.result.exceptionNow();
+      failures.add(nodeId + ": " + StorageCluster.describeFailure(failure));
+      if (StorageCluster.hasErrorCode(failure, ErrorCode.BACKPRESSURE)) {
+        isDiskFull = true;
+        health.recordBelowReserve(nodeId);
+      }
+      return;
+    }
+    WriteResponse response = upload.result.resultNow();
+    if (response.isBelowReserve()) {
+      health.recordBelowReserve(nodeId);
+    }
+    if (response.isFenced()) {
+      isFenced = true;
+    } else {
+      durableMembers.add(upload.member);
+      lastCopyNanos = nowNanos;
+    }
+  }
+
+  /** Returns the time until {@code upload} is late. */
+  private long computeRemainingNanos(Upload upload, long nowNanos) {
+    long elapsedNanos = nowNanos - upload.startNanos;
+    return durableMembers.isEmpty()
+        ? 2 * hedgeDelayNanos - elapsedNanos
+        : hedgeDelayNanos - Math.min(elapsedNanos, nowNanos - lastCopyNanos);
+  }
+
+  /** Returns the failure domains of the durable copies, and optionally of the timely uploads. */
+  private Set<String> collectDomains(boolean includesTimelyUploads) {
+    Set<String> domains = new HashSet<>();
+    durableMembers.forEach(member -> domains.add(member.failureDomain()));
+    for (Upload upload : pendingUploads) {
+      if (includesTimelyUploads && !upload.isLate) {
+        domains.add(upload.member.failureDomain());
+      }
+    }
+    return domains;
+  }
+
+  /**
+   * Starts uploads, on the best nodes first, until enough failure domains are expected to have a
+   * copy.
+   */
+  private void startUploads() {
+    Set<String> expectedDomains = collectDomains(true);
+    for (Condition condition : Condition.values()) {
+      for (Iterator<Member> iterator = unusedMembers.iterator(); iterator.hasNext(); ) {
+        if (expectedDomains.size() >= replicaCount) {
+          return;
+        }
+        Member member = iterator.next();
+        // A node that recovered since its condition's turn is taken in the current one.
+        if (expectedDomains.contains(member.failureDomain())
+            || health.getCondition(member.nodeId()).compareTo(condition) > 0) {
+          continue;
+        }
+        boolean isTimely = condition.compareTo(Condition.SLOW) < 0;
+        if (isTimely
+            || expectedDomains.size() < quorumCount
+            || (condition == Condition.SLOW
+                && health.canDetachUpload(member.nodeId(), getRetainedBytes()))) {
+          iterator.remove();
+          startUpload(member).isLate = !isTimely;
+          if (isTimely) {
+            expectedDomains.add(member.failureDomain());
+          }
+        }
+      }
+    }
+  }
+
+  private Upload startUpload(Member member) {
+    Upload upload = new Upload(member, scheduler.getNanoTime());
+    pendingUploads.add(upload);
+    int chunkBytes =
+        cluster.isLocal(member.nodeId()) ? LOCAL_CHUNK_BYTES : ObjectFormat.CHUNK_BYTES;
+    long uploadId = scheduler.generateRandomLong();
+    sendNextChunk(
+        upload,
+        object
+            .createRequests(member.nodeId(), placement.getGenerationVersion(), uploadId, chunkBytes)
+            .iterator());
+    return upload;
+  }
+
+  private void sendNextChunk(Upload upload, Iterator<WriteRequest> requests) {
+    var _ =
+        cluster
+            .callNode(upload.member.nodeId(), StorageProtocol.WRITE, requests.next(), CHUNK_TIMEOUT)
+            .thenAccept(response -> {
+              if (response.isFenced() || !requests.hasNext()) {
+                upload.result.complete(response);
+              } else if (upload.isCancelled) {
+                throw new RpcException("the upload was cancelled", null);
+              } else {
+                sendNextChunk(upload, requests);
+              }
+            })
+            .exceptionally(failure -> {
+              upload.result.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  /**
+   * Blocks until an upload ends or becomes late, and at most one hedge delay, to notice suspicions.
+   */
+  private void awaitProgress() {
+    long nowNanos = scheduler.getNanoTime();
+    long timeoutNanos = HEDGE_DELAY_NANOS;
+    for (Upload upload : pendingUploads) {
+      if (!upload.isLate) {
+        timeoutNanos = Math.min(timeoutNanos, computeRemainingNanos(upload, nowNanos));
+      }
+    }
+    scheduler.await(
+        CompletableFuture.anyOf(
+            pendingUploads.stream().map(upload -> upload.result).toArray(CompletableFuture[]::new)),
+        Duration.ofNanos(Math.max(timeoutNanos, 1)));
+  }
+
+  /**
+   * Lets the unfinished uploads continue, within each node's memory bound, if {@code isDurable}.
+   */
+  private void detachUploads(boolean isDurable) {
+    int sizeBytes = getRetainedBytes();
+    for (Upload upload : pendingUploads) {
+      String nodeId = upload.member.nodeId();
+      if (isDurable && upload.wasOverdue) {
+        health.recordLateWrite(nodeId);
+      }
+      upload.isCancelled = !isDurable || !health.canDetachUpload(nodeId, sizeBytes);
+      health.addDetachedBytes(nodeId, sizeBytes);
+      var _ = upload.result.whenComplete((_, _) -> health.addDetachedBytes(nodeId, -sizeBytes));
+    }
+  }
+
+  /** Returns the memory charged for an unfinished upload; the minimum bounds their number. */
+  private int getRetainedBytes() {
+    return Math.max(object.getSizeBytes(), 64 << 10);
+  }
+}

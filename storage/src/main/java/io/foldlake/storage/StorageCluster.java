@@ -1,0 +1,144 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.Placement;
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's access to the storage nodes: the current placement, and calls by node id. Thread-safe.
+ */
+final class StorageCluster {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageCluster.class);
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Membership membership;
+  private final String localNodeId;
+  private volatile Placement placement = new Placement(PlacementMap.createEmpty(1));
+  private volatile LocalGroups localGroups = new LocalGroups(0, new int[0]);
+
+  private record LocalGroups(long generationVersion, int[] groupIndexes) {}
+
+  StorageCluster(Scheduler scheduler, Transport transport, Membership membership) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.membership = membership;
+    localNodeId = membership.getLocalNode().nodeId();
+  }
+
+  String getLocalNodeId() {
+    return localNodeId;
+  }
+
+  boolean isLocal(String nodeId) {
+    return nodeId.equals(localNodeId);
+  }
+
+  boolean isAlive(String nodeId) {
+    return isLocal(nodeId) || membership.getView().isAlive(nodeId);
+  }
+
+  Placement getPlacement() {
+    PlacementMap map = membership.getView().placement();
+    Placement current = placement;
+    if (current.getMap().version() != map.version()
+        || current.getMap().replicaCount() != map.replicaCount()) {
+      current = new Placement(map);
+      placement = current;
+    }
+    return current;
+  }
+
+  /** Fetches the latest view, and returns whether the coordinator was reachable. */
+  boolean refreshView() {
+    try {
+      membership.refreshView();
+      return true;
+    } catch (FoldlakeException e) {
+      LOG.debug("Cannot refresh the cluster view", e);
+      return false;
+    }
+  }
+
+  /** Returns the indexes of the groups that have this node as a replica. */
+  int[] getLocalGroupIndexes(Placement currentPlacement) {
+    LocalGroups groups = localGroups;
+    if (groups.generationVersion() != currentPlacement.getGenerationVersion()) {
+      groups =
+          new LocalGroups(
+              currentPlacement.getGenerationVersion(),
+              currentPlacement.computeReplicaGroupIndexes(localNodeId));
+      localGroups = groups;
+    }
+    return groups.groupIndexes();
+  }
+
+  <Q, R> CompletableFuture<R> callNode(
+      String nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    if (isLocal(nodeId)) {
+      return transport.call(transport.getLocalAddress(), method, request, timeout);
+    }
+    NodeInfo node = membership.getView().nodes().get(nodeId);
+    return node == null
+        ? CompletableFuture.failedFuture(new RpcException("the node is not registered", null))
+        : transport.call(node.address(), method, request, timeout);
+  }
+
+  /**
+   * Blocks for the response to a call, and stops waiting when the coordinator suspects the node.
+   */
+  <Q, R> R awaitResponse(String nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    CompletableFuture<R> response = callNode(nodeId, method, request, timeout);
+    while (!scheduler.await(response, Duration.ofMillis(250))) {
+      if (!isAlive(nodeId)) {
+        throw new RpcException("the node is suspected", null);
+      }
+    }
+    return Futures.join(response);
+  }
+
+  /** Asks a holder to restore the replicas of an object. Periodic repair covers a lost request. */
+  void requestRepair(String holderId, String name) {
+    var _ =
+        callNode(
+            holderId,
+            StorageProtocol.REPAIR_OBJECTS,
+            new StorageProtocol.Names(List.of(name)),
+            Duration.ofSeconds(5));
+  }
+
+  /** Throws TEMPORARILY_REFUSED if a request is addressed to another node. */
+  void checkReceiver(String nodeId) {
+    if (!isLocal(nodeId)) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the request for nodeId=%s reached nodeId=%s".formatted(nodeId, localNodeId));
+    }
+  }
+
+  /** Returns the cause of a failed call without its error code. */
+  static String describeFailure(Throwable failure) {
+    Throwable cause = Futures.unwrapFailure(failure);
+    return cause instanceof FoldlakeException typed
+        ? typed.getDetail()
+        : String.valueOf(cause.getMessage());
+  }
+
+  static boolean hasErrorCode(Throwable failure, ErrorCode code) {
+    return Futures.unwrapFailure(failure) instanceof FoldlakeException typed
+        && typed.getCode() == code;
+  }
+}

@@ -1,0 +1,253 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.PlacementGroup;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.ListRequest;
+import io.foldlake.storage.StorageProtocol.Names;
+import io.foldlake.storage.StorageProtocol.ProbeRequest;
+import io.foldlake.storage.StorageProtocol.ProbeResponse;
+import io.foldlake.storage.StorageProtocol.ReadRequest;
+import io.foldlake.storage.StorageProtocol.ReadResponse;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The storage role of a node: it serves the copies on its disk, and repairs and scrubs them. */
+public final class StorageNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
+  private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+  private static final long SCRUB_BYTES_PER_SECOND = 16L << 20;
+  private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
+  private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final String PROBE_PATH = "probe";
+
+  private final Scheduler scheduler;
+  private final Membership membership;
+  private final Disk disk;
+  private final StorageCluster cluster;
+  private final LocalObjects objects;
+  private final DiskSpace space;
+  private final UploadReceiver uploads;
+  private final CopyFetcher fetcher;
+  private final RepairLoop repairLoop;
+  private final Semaphore probePermits = new Semaphore(8);
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+  private interface DiskHandler<Q, R> {
+    R handleRequest(Q request) throws IOException;
+  }
+
+  /** Opens the disk, which no other node may use, and registers the handlers. */
+  public StorageNode(Scheduler scheduler, Transport transport, Membership membership, Disk disk) {
+    this.scheduler = scheduler;
+    this.membership = membership;
+    this.disk = disk;
+    cluster = new StorageCluster(scheduler, transport, membership);
+    objects = new LocalObjects(disk, this::handleDamage);
+    space = new DiskSpace(disk);
+    PlacementFence fence = new PlacementFence(disk);
+    repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);
+    uploads = new UploadReceiver(scheduler, cluster, objects, space, fence, this::handleStoredCopy);
+    fetcher =
+        new CopyFetcher(scheduler, cluster, objects, space, fence, uploads, this::handleStoredCopy);
+
+    registerHandler(transport, StorageProtocol.WRITE, uploads::handleWrite);
+    registerHandler(transport, StorageProtocol.READ, this::handleRead);
+    registerHandler(transport, StorageProtocol.DELETE, this::handleDelete);
+    registerHandler(transport, StorageProtocol.LIST, this::handleList);
+    registerHandler(transport, StorageProtocol.PROBE, this::handleProbe);
+    registerHandler(transport, StorageProtocol.OFFER, fetcher::handleOffer);
+    registerHandler(transport, StorageProtocol.REPAIR_OBJECTS, this::handleRepairObjects);
+    registerHandler(
+        transport,
+        StorageProtocol.REPAIR_ALL,
+        request -> {
+          repairLoop.requestFullPass();
+          return request;
+        });
+  }
+
+  /** Starts repair, scrubbing and status reports. Does not block. */
+  public void start() {
+    membership.addViewListener(_ -> repairLoop.wakeTask());
+    startTask(() -> repairLoop.runPasses(this::reportStatus));
+    startTask(this::scrubCopies);
+    startTask(() -> {
+      do {
+        reportStatus();
+        uploads.abortIdleUploads(false);
+      } while (!scheduler.await(closed, STATUS_INTERVAL));
+    });
+  }
+
+  public StorageStatus getStatus() {
+    return new StorageStatus(
+        space.readFreeBytes(),
+        objects.getUsedBytes(),
+        objects.getObjectCount(),
+        repairLoop.getUnderReplicatedCount(),
+        repairLoop.getRepairedVersion());
+  }
+
+  /** Refuses further requests and tells the background tasks to stop, without waiting for them. */
+  @Override
+  public void close() {
+    closed.complete(null);
+    repairLoop.close();
+    fetcher.close();
+    uploads.abortIdleUploads(true);
+    objects.closeFiles();
+  }
+
+  StorageCluster getCluster() {
+    return cluster;
+  }
+
+  LocalObjects getObjects() {
+    return objects;
+  }
+
+  private <Q, R> void registerHandler(
+      Transport transport, RpcMethod<Q, R> method, DiskHandler<Q, R> handler) {
+    transport.register(
+        method,
+        request -> {
+          if (closed.isDone()) {
+            throw new FoldlakeException(
+                ErrorCode.TEMPORARILY_REFUSED, "the storage node is stopping");
+          }
+          try {
+            return handler.handleRequest(request);
+          } catch (IOException e) {
+            throw new FoldlakeException(
+                ErrorCode.TEMPORARILY_REFUSED, method.name() + " failed: " + e, e);
+          }
+        });
+  }
+
+  private ReadResponse handleRead(ReadRequest request) {
+    if (request.offset() < 0 || request.maxLength() < 0) {
+      throw new FoldlakeException(
+          ErrorCode.INVALID_ARGUMENT,
+          "offset=%d and maxLength=%d must not be negative"
+              .formatted(request.offset(), request.maxLength()));
+    }
+    int maxLength = Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES);
+    ObjectRange range = objects.readRange(request.name(), request.offset(), maxLength);
+    return new ReadResponse(
+        range.objectSizeBytes(), range.content(), ObjectFormat.computeChecksum(range.content()));
+  }
+
+  private Empty handleDelete(Names request) throws IOException {
+    for (String name : request.names()) {
+      objects.deleteObject(name);
+    }
+    return new Empty();
+  }
+
+  private Names handleList(ListRequest request) throws IOException {
+    ObjectName.checkNamespace(request.namespace());
+    return new Names(
+        objects.listNames(request.namespace()).stream()
+            .filter(name -> name.compareTo(request.previousName()) > 0)
+            .sorted()
+            .limit(StorageProtocol.MAX_PAGE_NAME_COUNT)
+            .toList());
+  }
+
+  private ProbeResponse handleProbe(ProbeRequest request) throws IOException {
+    if (request.testsWrite()) {
+      // Probes of a stalled disk would otherwise accumulate, one task and file each.
+      if (!probePermits.tryAcquire()) {
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED, "earlier probes are still writing");
+      }
+      try (Disk.OutputFile file = disk.createFile(PROBE_PATH)) {
+        file.write(ByteBuffer.allocate(ObjectFormat.BLOCK_BYTES));
+        file.sync();
+      } finally {
+        probePermits.release();
+      }
+    }
+    return new ProbeResponse(space.isBelowReserve());
+  }
+
+  private Empty handleRepairObjects(Names request) {
+    request.names().forEach(ObjectName::parseName);
+    request.names().forEach(repairLoop::requestRepair);
+    return new Empty();
+  }
+
+  /** Schedules the transfer and trimming of a new copy that belongs elsewhere. */
+  private void handleStoredCopy(String name) {
+    PlacementGroup group =
+        cluster.getPlacement().getGroup(ObjectName.parseName(name).computeGroupIndex());
+    if (!group.getReplicaIds().contains(cluster.getLocalNodeId())) {
+      repairLoop.requestRepair(name);
+    }
+  }
+
+  private void handleDamage() {
+    repairLoop.wakeTask();
+  }
+
+  private void restoreDamagedCopy(String name) {
+    fetcher.enqueueFetch(name, cluster.getLocalNodeId());
+  }
+
+  private void reportStatus() {
+    membership.setStorageStatus(getStatus());
+  }
+
+  /** Verifies all copies repeatedly, pausing four times as long as each cycle takes. */
+  private void scrubCopies() {
+    RateLimiter rateLimiter = new RateLimiter(scheduler, SCRUB_BYTES_PER_SECOND);
+    Duration pause = FIRST_SCRUB_DELAY;
+    while (true) {
+      try {
+        objects.recountUsage();
+      } catch (IOException e) {
+        LOG.warn("Cannot compute the disk usage: {}", e.toString());
+      }
+      if (scheduler.await(closed, pause)) {
+        return;
+      }
+      long startNanos = scheduler.getNanoTime();
+      try {
+        for (Iterator<String> names = objects.listAllNames().iterator();
+            names.hasNext() && !closed.isDone(); ) {
+          objects.verifyCopy(names.next(), rateLimiter);
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot list the objects to scrub: {}", e.toString());
+      }
+      pause =
+          Duration.ofNanos(
+              Math.max(MIN_SCRUB_PAUSE_NANOS, 4 * (scheduler.getNanoTime() - startNanos)));
+    }
+  }
+
+  private void startTask(Runnable task) {
+    scheduler.execute(() -> {
+      try {
+        task.run();
+      } catch (CancellationException e) {
+        LOG.debug("A storage task ended with its scheduler", e);
+      }
+    });
+  }
+}

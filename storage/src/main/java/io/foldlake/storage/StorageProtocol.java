@@ -1,0 +1,97 @@
+package io.foldlake.storage;
+
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The calls that a storage node serves. Each is idempotent. */
+final class StorageProtocol {
+  /** The most content that one read response carries. */
+  static final int MAX_READ_BYTES = 2 << 20;
+
+  /** The most names in one request. */
+  static final int MAX_BATCH_NAME_COUNT = 4096;
+
+  /** The most names in one page of a listing. */
+  static final int MAX_PAGE_NAME_COUNT = 1 << 16;
+
+  static final RpcMethod<WriteRequest, WriteResponse> WRITE =
+      new RpcMethod<>("storage.write", WriteRequest.class, WriteResponse.class);
+  static final RpcMethod<ReadRequest, ReadResponse> READ =
+      new RpcMethod<>("storage.read", ReadRequest.class, ReadResponse.class);
+  static final RpcMethod<Names, Empty> DELETE =
+      new RpcMethod<>("storage.delete", Names.class, Empty.class);
+  static final RpcMethod<ListRequest, Names> LIST =
+      new RpcMethod<>("storage.list", ListRequest.class, Names.class);
+  static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+      new RpcMethod<>("storage.probe", ProbeRequest.class, ProbeResponse.class);
+
+  /** Asks a replica for the state of its copies. It fetches those that it lacks. */
+  static final RpcMethod<OfferRequest, OfferResponse> OFFER =
+      new RpcMethod<>("storage.offer", OfferRequest.class, OfferResponse.class);
+
+  /** Asks a holder to offer some objects to their replicas. */
+  static final RpcMethod<Names, Empty> REPAIR_OBJECTS =
+      new RpcMethod<>("storage.repairObjects", Names.class, Empty.class);
+
+  /** Asks a holder to offer all its objects to their replicas. */
+  static final RpcMethod<Empty, Empty> REPAIR_ALL =
+      new RpcMethod<>("storage.repairAll", Empty.class, Empty.class);
+
+  private StorageProtocol() {}
+
+  /**
+   * One chunk of an upload. The response to the last chunk means that the object is durable.
+   *
+   * @param nodeId the intended receiver, since an address can pass to another node
+   */
+  record WriteRequest(
+      String nodeId,
+      long generationVersion,
+      long uploadId,
+      String name,
+      int sizeBytes,
+      int payloadOffset,
+      List<ByteBuffer> payload,
+      ByteBuffer checksums) {}
+
+  /** With {@code isFenced}, the request's generation is superseded and the copy does not count. */
+  record WriteResponse(boolean isFenced, boolean isBelowReserve) {}
+
+  record ReadRequest(String name, long offset, int maxLength) {}
+
+  /** {@code checksum} is the CRC32C of {@code content}. */
+  record ReadResponse(int objectSizeBytes, ByteBuffer content, int checksum) {}
+
+  record Names(List<String> names) {}
+
+  /** Requests the sorted names after {@code previousName}. */
+  record ListRequest(String namespace, String previousName) {}
+
+  /** With {@code testsWrite}, the node writes and syncs a file before it answers. */
+  record ProbeRequest(boolean testsWrite) {}
+
+  record ProbeResponse(boolean isBelowReserve) {}
+
+  /** With {@code verifiesContent}, PRESENT means that the copy was read in full and is durable. */
+  record OfferRequest(
+      String nodeId,
+      long generationVersion,
+      String sourceNodeId,
+      List<String> names,
+      boolean verifiesContent) {}
+
+  /** The states of a prefix of the offered names; a verification stops at its time limit. */
+  record OfferResponse(List<CopyState> states) {}
+
+  /** The state of one replica's copy. */
+  enum CopyState {
+    PRESENT,
+    /** A put of the object is in progress. */
+    UPLOADING,
+    /** Missing or damaged. */
+    MISSING,
+    DELETED
+  }
+}

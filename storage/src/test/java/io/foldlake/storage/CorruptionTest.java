@@ -1,0 +1,159 @@
+package io.foldlake.storage;
+
+import static io.foldlake.storage.ReplicatedObjectStoreTest.assertFailure;
+import static io.foldlake.storage.StorageTestCluster.createContent;
+import static io.foldlake.storage.StorageTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CorruptionTest {
+  private static final String NAME = "t/1/a";
+  private static final String OTHER_NAME = "t/1/b";
+  private static final int SIZE_BYTES = 13_000;
+  private static final int BLOCK_BYTES = ObjectFormat.BLOCK_BYTES;
+
+  @TempDir Path directory;
+
+  @Test
+  void writesDocumentedLayout() throws IOException {
+    ByteBuffer file = ByteBuffer.wrap(encodeFile(NAME));
+    ByteBuffer payload = ByteBuffer.allocate(file.limit());
+    for (int blockIndex = 0; file.hasRemaining(); blockIndex++) {
+      ByteBuffer block = file.slice(file.position(), Math.min(4096, file.remaining()) - 4);
+      int expected =
+          ObjectFormat.computeChecksum(block)
+              + ObjectFormat.computeChecksum(StandardCharsets.US_ASCII.encode(NAME))
+              + blockIndex;
+      assertThat(file.position(file.position() + block.limit()).getInt()).isEqualTo(expected);
+      payload.put(block);
+    }
+    assertThat(HexFormat.of().formatHex(payload.array(), 0, 21))
+        .isEqualTo("464c4f42" + "0001" + "0005" + "00000000000032c8" + "742f312f61");
+    assertThat(payload.flip().position(21)).isEqualTo(createContent(NAME, SIZE_BYTES));
+  }
+
+  @Test
+  void detectsBitFlipInEveryByteAndTruncationAtEveryLength() throws IOException {
+    byte[] intact = encodeFile(NAME);
+    Disk disk = new LocalDisk(directory);
+    try (FileChannel file =
+        FileChannel.open(
+            Files.write(directory.resolve("file"), intact), StandardOpenOption.WRITE)) {
+      readFile(disk);
+      for (int offset = 0; offset < intact.length; offset++) {
+        file.write(
+            ByteBuffer.wrap(new byte[] {(byte) (intact[offset] ^ (1 << (offset % 8)))}), offset);
+        assertThatThrownBy(() -> readFile(disk), "flip at %d", offset)
+            .isInstanceOf(IOException.class);
+        file.write(ByteBuffer.wrap(intact, offset, 1), offset);
+      }
+      for (int length = intact.length - 1; length >= 0; length--) {
+        file.truncate(length);
+        assertThatThrownBy(() -> readFile(disk), "length %d", length)
+            .isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @Test
+  void readsPastEachKindOfDamageAndRepairsIt() throws IOException {
+    byte[] intact = encodeFile(NAME);
+    byte[] other = encodeFile(OTHER_NAME);
+    List<byte[]> damagedFiles =
+        List.of(
+            replaceBlock(intact, new byte[intact.length], 1),
+            replaceBlock(intact, other, 1),
+            replaceBlock(intact, intact, 2),
+            Arrays.copyOf(intact, 2 * BLOCK_BYTES),
+            other);
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      TestNode node = cluster.getNode("n0");
+      node.store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
+      cluster.waitForReplication(List.of(NAME));
+      for (byte[] damaged : damagedFiles) {
+        Files.write(node.getFile(NAME), damaged);
+        assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, SIZE_BYTES));
+        cluster.waitForReplication(List.of(NAME));
+        assertThat(node.getFile(NAME)).hasBinaryContent(intact);
+      }
+
+      node.storage.getObjects().trimCopy(NAME);
+      assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, SIZE_BYTES));
+      cluster.waitForReplication(List.of(NAME));
+    }
+  }
+
+  @Test
+  void failsExplicitlyWithoutIntactCopy() throws IOException {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      ObjectStore store = cluster.getNode("n0").store;
+      store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
+      cluster.waitForReplication(List.of(NAME));
+      byte[] damaged = replaceBlock(encodeFile(NAME), encodeFile(OTHER_NAME), 1);
+      for (TestNode node : cluster.nodes.values()) {
+        Files.write(node.getFile(NAME), damaged);
+      }
+
+      assertFailure(() -> store.readObject(NAME), ErrorCode.DATA_UNAVAILABLE, "blockIndex=1");
+      assertThat(store.readRange(NAME, 9000, 100))
+          .isEqualTo(createContent(NAME, SIZE_BYTES).slice(9000, 100));
+      assertThat(cluster.sumUnderReplicatedCounts()).isPositive();
+      store.delete(List.of(NAME));
+      waitUntil("underReplicatedCount is 0", () -> cluster.sumUnderReplicatedCounts() == 0);
+    }
+  }
+
+  @Test
+  void scrubsCopyThatNobodyReads() throws IOException {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      cluster.getNode("n0").store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
+      cluster.waitForReplication(List.of(NAME));
+      byte[] intact = encodeFile(NAME);
+      Path file =
+          Files.write(cluster.getNode("n1").getFile(NAME), Arrays.copyOf(intact, 3 * BLOCK_BYTES));
+
+      waitUntil("the copy is replaced", () -> file.toFile().length() == intact.length);
+      assertThat(file).hasBinaryContent(intact);
+    }
+  }
+
+  private byte[] encodeFile(String name) throws IOException {
+    var request =
+        new EncodedObject(name, List.of(createContent(name, SIZE_BYTES)))
+            .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
+            .getFirst();
+    try (var writer = new ObjectFileWriter(new LocalDisk(directory), "encoded", name, SIZE_BYTES)) {
+      writer.appendPayload(request.payload(), request.checksums());
+      return Files.readAllBytes(directory.resolve("encoded"));
+    }
+  }
+
+  /** Returns {@code file} with its block 1 replaced by a block of {@code source}. */
+  private static byte[] replaceBlock(byte[] file, byte[] source, int sourceBlockIndex) {
+    byte[] damaged = file.clone();
+    System.arraycopy(source, sourceBlockIndex * BLOCK_BYTES, damaged, BLOCK_BYTES, BLOCK_BYTES);
+    return damaged;
+  }
+
+  private static void readFile(Disk disk) throws IOException {
+    try (var reader = new ObjectFileReader(disk, "file", NAME)) {
+      reader.readRange(0, SIZE_BYTES);
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.foldlake.storage;
+
+import static io.foldlake.storage.StorageTestCluster.createContent;
+import static io.foldlake.storage.StorageTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.cluster.Placement;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicatedObjectStoreTest {
+  private static final String NAME = "t/7/object.bin";
+  private static final int SIZE_BYTES = 20_000;
+  private static final List<ByteBuffer> CONTENT = List.of(createContent(NAME, SIZE_BYTES));
+
+  @TempDir Path directory;
+
+  @Test
+  void readsBackRandomRangesOfFragmentedContentOnEveryNode() {
+    SplittableRandom random = new SplittableRandom(1);
+    int firstBlockBytes =
+        ObjectFormat.BLOCK_PAYLOAD_BYTES - new ObjectFormat("t/0/a").getHeaderBytes();
+    int firstChunkBytes = ObjectFormat.CHUNK_BYTES - new ObjectFormat("t/0/a").getHeaderBytes();
+    int[] sizes = {
+      0,
+      1,
+      firstBlockBytes,
+      firstBlockBytes + 1,
+      300_000,
+      firstChunkBytes,
+      firstChunkBytes + 1,
+      20 << 20
+    };
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      for (int index = 0; index < sizes.length; index++) {
+        String name = "t/" + index + "/a";
+        int sizeBytes = sizes[index];
+        ByteBuffer expected = createContent(name, sizeBytes);
+        List<ByteBuffer> parts = new ArrayList<>(List.of(ByteBuffer.allocate(0)));
+        for (int offset = 0; offset < sizeBytes; ) {
+          int length = Math.min(sizeBytes - offset, random.nextInt(1 << random.nextInt(1, 18)));
+          parts.add(
+              random.nextInt(8) == 0
+                  ? ByteBuffer.allocateDirect(length).put(expected.slice(offset, length)).flip()
+                  : expected.duplicate().position(offset).limit(offset + length));
+          offset += length;
+        }
+        cluster.getReplicas(name).getFirst().store.put(name, parts);
+
+        assertThat(parts.stream().mapToInt(ByteBuffer::remaining).sum()).isEqualTo(sizeBytes);
+        for (TestNode node : cluster.nodes.values()) {
+          assertThat(node.store.readObject(name)).isEqualTo(expected);
+          for (int read = 0; read < 10; read++) {
+            int offset = random.nextInt(sizeBytes + 1);
+            int length = Math.min(sizeBytes - offset, random.nextInt(1 << random.nextInt(1, 24)));
+            assertThat(node.store.readRange(name, offset, length))
+                .isEqualTo(expected.slice(offset, length));
+          }
+          assertFailure(
+              () -> node.store.readRange(name, sizeBytes, 1),
+              ErrorCode.DATA_UNAVAILABLE,
+              "outside");
+        }
+      }
+    }
+  }
+
+  @Test
+  void listsAndDeletesAcrossNodes() {
+    try (var cluster = new StorageTestCluster(directory, 6, 3)) {
+      List<String> names = cluster.putObjects("n0", "a", 20, 10);
+      ObjectStore store = cluster.getNode("n1").store;
+      store.put("t2/0/other", CONTENT);
+      assertThat(store.list("t")).isSorted().containsExactlyInAnyOrderElementsOf(names);
+
+      store.readObject(names.getFirst());
+      store.delete(names.subList(0, 15));
+
+      assertThat(store.list("t")).containsExactlyInAnyOrderElementsOf(names.subList(15, 20));
+      assertFailure(
+          () -> store.readObject(names.getFirst()), ErrorCode.DATA_UNAVAILABLE, "no copy");
+      assertFailure(
+          () -> store.put(names.getFirst(), CONTENT), ErrorCode.TEMPORARILY_REFUSED, "was deleted");
+    }
+  }
+
+  @Test
+  void servesSingleNodeAndRejectsMalformedInput() {
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      ObjectStore store = cluster.getNode("n0").store;
+      store.put(NAME, CONTENT);
+      assertThat(store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
+      for (String name :
+          List.of("", "t/a", "../0/a", "t/0/..", "t/-1/a", "t/00/a", "t/4294967296/a", "t/0/a/b")) {
+        assertFailure(() -> store.put(name, CONTENT), ErrorCode.INVALID_ARGUMENT, name);
+        assertFailure(() -> store.readObject(name), ErrorCode.INVALID_ARGUMENT, name);
+      }
+      assertFailure(() -> store.list(".."), ErrorCode.INVALID_ARGUMENT, "namespace");
+      List<ByteBuffer> oversized = Collections.nCopies(513, ByteBuffer.allocate(1 << 20));
+      assertFailure(() -> store.put("t/0/large", oversized), ErrorCode.LIMIT_EXCEEDED, "sizeBytes");
+      assertThat(store.list("t")).containsExactly(NAME);
+    }
+  }
+
+  @Test
+  void choosesPlacementKeysWithLocalReplica() {
+    try (var cluster = new StorageTestCluster(directory, 6, 3)) {
+      ObjectStore store = cluster.getNode("n4").store;
+      for (int index = 0; index < 100; index++) {
+        assertThat(store.getReplicaNodeIds("t", store.chooseLocalPlacementKey("t"))).contains("n4");
+      }
+    }
+  }
+
+  @Test
+  void keepsAcknowledgedObjectsThroughPowerLossOfAllNodes() throws IOException {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      List<String> names = cluster.putObjects("n0", "a", 10, 1_500_000);
+      cluster.nodes.keySet().forEach(cluster::killNode);
+      for (TestNode node : cluster.nodes.values()) {
+        node.disk.dropUnsyncedWrites();
+        cluster.startNode(node.nodeId);
+      }
+      for (String name : names) {
+        assertThat(cluster.getNode("n1").store.readObject(name))
+            .isEqualTo(createContent(name, 1_500_000));
+      }
+    }
+  }
+
+  @Test
+  void hedgesToSpareWhileReplicaIsStalledAndReturnsCopyAfterwards() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      TestNode stalled = cluster.getReplicas(NAME).get(1);
+      stalled.disk.syncGate = new CompletableFuture<>();
+
+      cluster.getReplicas(NAME).getFirst().store.put(NAME, CONTENT);
+
+      waitUntil("the spare has a copy", () -> cluster.listHolders(NAME).size() == 3);
+      assertThat(cluster.listHolders(NAME))
+          .contains(cluster.getNonReplica(NAME))
+          .doesNotContain(stalled);
+      stalled.disk.syncGate.complete(null);
+      cluster.waitForReplication(List.of(NAME));
+    }
+  }
+
+  @Test
+  void waitsForStalledReplicaOfThreeOnlyOnce() {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      TestNode writer = cluster.getNode("n0");
+      cluster.getNode("n2").disk.syncGate = new CompletableFuture<>();
+      NodeHealth health = new NodeHealth(writer.scheduler, writer.storage.getCluster());
+      Placement placement = writer.storage.getCluster().getPlacement();
+
+      new ReplicatedPut(
+              writer.scheduler,
+              writer.storage.getCluster(),
+              health,
+              new EncodedObject(NAME, CONTENT),
+              placement,
+              0)
+          .writeCopies();
+
+      assertThat(health.getCondition("n2")).isEqualTo(NodeHealth.Condition.SLOW);
+      cluster.getNode("n2").disk.syncGate.complete(null);
+      waitUntil(
+          "a probe clears the condition",
+          () -> health.getCondition("n2") == NodeHealth.Condition.HEALTHY);
+    }
+  }
+
+  @Test
+  void reportsDegradedPutWithTwoCopiesAndFailsWithOne() {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      cluster.getNode("n2").close();
+      List<String> names = cluster.putObjects("n0", "a", 12, SIZE_BYTES);
+      waitUntil("each object is counted once", () -> cluster.sumUnderReplicatedCounts() == 12);
+
+      cluster.getNode("n1").disk.failsSyncs = true;
+      assertFailure(
+          () -> cluster.getNode("n0").store.put(NAME, CONTENT),
+          ErrorCode.TEMPORARILY_REFUSED,
+          "copyCount=1");
+      assertThat(cluster.getNode("n1").getFile(NAME)).doesNotExist();
+
+      cluster.getNode("n1").disk.failsSyncs = false;
+      cluster.startNode("n2");
+      cluster.waitForReplication(names);
+      cluster.assertCopiesAreIntact(names, SIZE_BYTES);
+    }
+  }
+
+  @Test
+  void usesSpareForReplicaWhoseWritesFail() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      TestNode failing = cluster.getReplicas(NAME).getFirst();
+      failing.disk.failsWrites = true;
+      failing.store.put(NAME, CONTENT);
+      waitUntil("the spare has a copy", () -> cluster.listHolders(NAME).size() == 3);
+      assertThat(cluster.listHolders(NAME)).doesNotContain(failing);
+      assertThat(failing.store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
+    }
+  }
+
+  @Test
+  void readsPastStalledAndFailingReplicas() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      cluster.getNode("n0").store.put(NAME, CONTENT);
+      cluster.waitForReplication(List.of(NAME));
+      cluster.getReplicas(NAME).get(0).disk.readGate = new CompletableFuture<>();
+      cluster.getReplicas(NAME).get(1).disk.failsReads = true;
+
+      assertThat(cluster.getNonReplica(NAME).store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
+      assertThat(cluster.getReplicas(NAME).get(1).store.readObject(NAME))
+          .isEqualTo(CONTENT.getFirst());
+    }
+  }
+
+  @Test
+  void stopsCommitsAtReserveAndPutsAtFloor() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      ObjectStore store = cluster.getNode("n0").store;
+      cluster.getReplicas(NAME).getFirst().disk.freeBytes = 900L << 20;
+      store.put("t/7/a", CONTENT);
+      assertThat(store.hasSpaceForCommits()).as("a spare can replace one replica").isTrue();
+
+      cluster.nodes.values().forEach(node -> node.disk.freeBytes = 900L << 20);
+      store.put("t/7/b", CONTENT);
+      assertThat(store.hasSpaceForCommits()).isFalse();
+      store.put("t/7/c", CONTENT);
+
+      cluster.nodes.values().forEach(node -> node.disk.freeBytes = 10L << 20);
+      assertFailure(
+          () -> store.put("t/7/d", CONTENT), ErrorCode.BACKPRESSURE, "freeBytes=10485760");
+      assertThat(store.readObject("t/7/c")).isEqualTo(CONTENT.getFirst());
+
+      cluster.nodes.values().forEach(node -> node.disk.freeBytes = 2L << 30);
+      waitUntil("commits are admitted", store::hasSpaceForCommits);
+    }
+  }
+
+  static void assertFailure(Runnable action, ErrorCode expectedCode, String expectedText) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            FoldlakeException.class, e -> assertThat(e.getCode()).isEqualTo(expectedCode))
+        .hasMessageContaining(expectedText);
+  }
+}

@@ -1,0 +1,112 @@
+package io.foldlake.storage;
+
+import static io.foldlake.storage.ReplicatedObjectStoreTest.assertFailure;
+import static io.foldlake.storage.StorageTestCluster.createContent;
+import static io.foldlake.storage.StorageTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.Futures;
+import io.foldlake.storage.StorageProtocol.OfferRequest;
+import io.foldlake.storage.StorageProtocol.WriteRequest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sends one node the duplicated, reordered and damaged requests that a network can deliver. */
+class StorageProtocolTest {
+  private static final String NAME = "t/0/a";
+  private static final ByteBuffer CONTENT = createContent(NAME, 10_000);
+
+  @TempDir Path directory;
+  private StorageTestCluster cluster;
+  private TestNode node;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = new StorageTestCluster(directory, 1, 1);
+    node = cluster.getNode("n0");
+    waitUntil(
+        "the fence is raised", () -> node.storage.getStatus().repairedPlacementVersion() == 1);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void ignoresDuplicateChunks() {
+    List<WriteRequest> chunks = createChunks("n0", CONTENT);
+    for (int index : new int[] {0, 0, 1, 0, 1, 2, 0}) {
+      sendRequest(StorageProtocol.WRITE, chunks.get(index));
+    }
+    assertThat(node.store.readObject(NAME)).isEqualTo(CONTENT);
+    assertThat(node.storage.getStatus().objectCount()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesChunkAfterGap() {
+    List<WriteRequest> chunks = createChunks("n0", CONTENT);
+    sendRequest(StorageProtocol.WRITE, chunks.get(0));
+    assertFailure(
+        () -> sendRequest(StorageProtocol.WRITE, chunks.get(2)),
+        ErrorCode.TEMPORARILY_REFUSED,
+        "payloadOffset");
+    assertThat(directory.resolve("n0/objects/t")).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesContentThatChangedAfterWriterComputedChecksums() {
+    ByteBuffer content = createContent(NAME, 1000);
+    WriteRequest chunk = createChunks("n0", content).getFirst();
+    content.array()[500] ^= 1;
+    assertFailure(
+        () -> sendRequest(StorageProtocol.WRITE, chunk), ErrorCode.TEMPORARILY_REFUSED, "checksum");
+    assertThat(directory.resolve("n0/objects/t")).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesRequestsForOtherNodeOrGeneration() {
+    WriteRequest chunk = createChunks("n9", CONTENT).getFirst();
+    assertFailure(
+        () -> sendRequest(StorageProtocol.WRITE, chunk),
+        ErrorCode.TEMPORARILY_REFUSED,
+        "nodeId=n9");
+    for (long version : new long[] {0, 2}) {
+      OfferRequest offer = new OfferRequest("n0", version, "n1", List.of(NAME), true);
+      assertFailure(
+          () -> sendRequest(StorageProtocol.OFFER, offer),
+          ErrorCode.TEMPORARILY_REFUSED,
+          "generationVersion");
+    }
+  }
+
+  @Test
+  void deletesUnfinishedUploadAtStart() throws IOException {
+    cluster.killNode("n0");
+    Path namespaceDirectory = Files.createDirectories(directory.resolve("n0/objects/t"));
+    Files.write(namespaceDirectory.resolve("tmp-1"), new byte[100]);
+    cluster.startNode("n0");
+    assertThat(namespaceDirectory).isEmptyDirectory();
+  }
+
+  private static List<WriteRequest> createChunks(String nodeId, ByteBuffer content) {
+    return new EncodedObject(NAME, List.of(content))
+        .createRequests(nodeId, 1, 42, ObjectFormat.BLOCK_PAYLOAD_BYTES);
+  }
+
+  private <Q> void sendRequest(RpcMethod<Q, ?> method, Q request) {
+    Futures.join(
+        node.transport.call(
+            node.transport.getLocalAddress(), method, request, Duration.ofSeconds(30)));
+  }
+}

@@ -1,0 +1,97 @@
+package io.foldlake.storage;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.rpc.NettyTransport;
+import io.foldlake.runtime.SystemScheduler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A storage node and a client on a real socket and disk, with a view that the test controls. */
+final class TestNode implements Membership, AutoCloseable {
+  final String nodeId;
+  final Path directory;
+  final SystemScheduler scheduler = new SystemScheduler();
+  final NettyTransport transport = new NettyTransport("127.0.0.1", 0, scheduler);
+  final FaultyDisk disk;
+  final StorageNode storage;
+  final ObjectStore store;
+  volatile boolean isDraining;
+  volatile boolean isStopped;
+
+  /** If set, the node sees this view until it refreshes. */
+  volatile @Nullable ClusterView staleView;
+
+  private final StorageTestCluster cluster;
+  private final String failureDomain;
+  private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
+
+  TestNode(StorageTestCluster cluster, String nodeId, String failureDomain, Path directory) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.failureDomain = failureDomain;
+    this.directory = directory;
+    disk = new FaultyDisk(directory);
+    storage = new StorageNode(scheduler, transport, this, disk);
+    store = new ReplicatedObjectStore(scheduler, transport, this, storage);
+  }
+
+  Path getFile(String name) {
+    ObjectName parsed = ObjectName.parseName(name);
+    return directory.resolve(
+        "objects/%s/%d.%s".formatted(parsed.namespace(), parsed.placementKey(), parsed.suffix()));
+  }
+
+  void notifyListeners() {
+    listeners.forEach(listener -> listener.accept(getView()));
+  }
+
+  @Override
+  public NodeInfo getLocalNode() {
+    return new NodeInfo(
+        nodeId,
+        transport.getLocalAddress(),
+        null,
+        List.of(NodeRole.STORAGE),
+        failureDomain,
+        isDraining);
+  }
+
+  @Override
+  public ClusterView getView() {
+    return Objects.requireNonNullElse(staleView, cluster.getView());
+  }
+
+  @Override
+  public ClusterView refreshView() {
+    staleView = null;
+    return getView();
+  }
+
+  @Override
+  public void addViewListener(Consumer<ClusterView> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void setStorageStatus(StorageStatus status) {
+    cluster.statuses.put(nodeId, status);
+  }
+
+  @Override
+  public void close() {
+    isStopped = true;
+    transport.close();
+    storage.close();
+    disk.syncGate.complete(null);
+    disk.readGate.complete(null);
+    scheduler.close();
+  }
+}
