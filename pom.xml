@@ -228,5 +228,12 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <!-- Paimon and Fluss, for the comparison of foldlake bench. No product module depends on them. -->
+      <id>peers</id>
+      <modules>
+        <module>benchmarks/peers</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

@@ -1,0 +1,52 @@
+package io.foldlake.benchmarks.fluss;
+
+import java.io.File;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.fluss.config.Configuration;
+import org.apache.fluss.server.coordinator.CoordinatorServer;
+import org.apache.fluss.server.tablet.TabletServer;
+import org.apache.fluss.shaded.zookeeper3.org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.fluss.shaded.zookeeper3.org.apache.zookeeper.server.ZooKeeperServer;
+
+/**
+ * A whole Fluss cluster in one process on loopback: ZooKeeper, a coordinator and a tablet server.
+ * Prints the coordinator's port, and ends when standard input closes.
+ */
+public final class FlussServer {
+  private static final String HOST = "127.0.0.1";
+
+  private FlussServer() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path directory = Path.of(arguments[0]);
+    File zooKeeperDirectory = directory.resolve("zookeeper").toFile();
+    ServerCnxnFactory zooKeeper =
+        ServerCnxnFactory.createFactory(new InetSocketAddress(HOST, 0), 100);
+    zooKeeper.startup(new ZooKeeperServer(zooKeeperDirectory, zooKeeperDirectory, 3000));
+    Map<String, String> options =
+        Map.of(
+            "zookeeper.address",
+            HOST + ":" + zooKeeper.getLocalPort(),
+            "bind.listeners",
+            "FLUSS://" + HOST + ":0",
+            "data.dir",
+            directory.resolve("local").toString(),
+            "remote.data.dir",
+            directory.resolve("remote").toString(),
+            "tablet-server.id",
+            "0",
+            "kv.rocksdb.block.cache-size",
+            "512mb",
+            "netty.server.num-worker-threads",
+            "16");
+    CoordinatorServer coordinator = new CoordinatorServer(Configuration.fromMap(options));
+    coordinator.start();
+    new TabletServer(Configuration.fromMap(options)).start();
+    System.out.println(
+        HOST + ":" + coordinator.getRpcServer().getBindEndpoints().getFirst().getPort());
+    System.in.readAllBytes();
+    Runtime.getRuntime().halt(0);
+  }
+}

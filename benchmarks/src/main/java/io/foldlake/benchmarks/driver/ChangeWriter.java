@@ -1,0 +1,171 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.benchmarks.metrics.LatencySeries;
+import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.workload.ChangeGenerator;
+import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.ShipmentBatchBuilder;
+import io.foldlake.benchmarks.workload.Workload;
+import io.foldlake.client.CommitResult;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+
+/**
+ * One open-loop writer. Its commits have a fixed size and fixed send times, staggered among the
+ * writers. A commit that the client's in-flight limit delays keeps its scheduled time, and commits
+ * that are still unsent when the run ends are never generated.
+ */
+final class ChangeWriter {
+  private static final double COMMIT_INTERVAL_SECONDS = 0.05;
+  private static final int MAX_COMMIT_ROW_COUNT = 4096;
+
+  /** The acknowledged commits of all writers of one driver. Thread-safe. */
+  static final class Statistics {
+    final LatencySeries latencies = new LatencySeries();
+    private final long[] changeCounts;
+    private final long[] gapMicros;
+    private final List<KeyEvent> sampledWrites = new ArrayList<>();
+
+    /** The last element of each array stands for the time after the run. */
+    Statistics(int totalSeconds) {
+      changeCounts = new long[totalSeconds + 1];
+      gapMicros = new long[totalSeconds + 1];
+    }
+
+    synchronized long[] getChangeCounts() {
+      return changeCounts.clone();
+    }
+
+    /**
+     * Returns by second the longest time between two acknowledgements of one writer that ended in
+     * it.
+     */
+    synchronized long[] getGapMicros() {
+      return gapMicros.clone();
+    }
+
+    synchronized List<KeyEvent> getSampledWrites() {
+      return List.copyOf(sampledWrites);
+    }
+
+    private synchronized void recordCommit(
+        long nowMicros,
+        long previousMicros,
+        int rowCount,
+        CommitResult result,
+        Map<Long, Long> sampledVersions) {
+      int second = Math.clamp(nowMicros / 1_000_000, 0, changeCounts.length - 1);
+      changeCounts[second] += rowCount;
+      gapMicros[second] = Math.max(gapMicros[second], nowMicros - previousMicros);
+      sampledVersions.forEach((key, version) ->
+          sampledWrites.add(new KeyEvent(key, result.snapshotId(), result.commitIndex(), version)));
+    }
+  }
+
+  private final TrafficContext context;
+  private final Statistics statistics;
+  private final int writerIndex;
+  private final int commitRowCount;
+  private final double microsPerChange;
+  private final LongArrayList scheduledMicros = new LongArrayList();
+  private final LongArrayList snapshotIds = new LongArrayList();
+  private long acknowledgedMicros;
+
+  ChangeWriter(TrafficContext context, Statistics statistics, int writerIndex) {
+    this.context = context;
+    this.statistics = statistics;
+    this.writerIndex = writerIndex;
+    double changesPerSecond =
+        (double) context.workload().traffic().changesPerSecond() / context.workload().writerCount();
+    commitRowCount =
+        Math.clamp(Math.round(changesPerSecond * COMMIT_INTERVAL_SECONDS), 1, MAX_COMMIT_ROW_COUNT);
+    microsPerChange = 1e6 / changesPerSecond;
+  }
+
+  /** Returns when the schedule has ended and every sent commit is acknowledged. */
+  void writeChanges(Table table, BufferAllocator allocator, RunClock clock)
+      throws InterruptedException, ExecutionException {
+    Workload workload = context.workload();
+    ChangeGenerator generator = context.createGenerator(writerIndex);
+    KeySample sample = workload.createKeySample();
+    long endMicros = workload.schedule().getTotalMicros();
+    Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
+    try (TableWriter writer = table.openWriter()) {
+      for (long commitIndex = 0; ; commitIndex++) {
+        double commitPosition =
+            (double) commitIndex + (double) writerIndex / workload.writerCount();
+        long sendMicros = (long) (commitPosition * commitRowCount * microsPerChange);
+        if (Math.max(sendMicros, clock.getElapsedMicros()) >= endMicros) {
+          break;
+        }
+        Map<Long, Long> sampledVersions = new HashMap<>();
+        ShipmentBatchBuilder builder =
+            new ShipmentBatchBuilder(allocator, workload.traffic().seed(), commitRowCount);
+        for (int laterCount = commitRowCount - 1; laterCount >= 0; laterCount--) {
+          generator.generateChange();
+          long version =
+              clock.startEpochMicros() + sendMicros - (long) (laterCount * microsPerChange);
+          builder.appendChange(generator.getKey(), version, generator.isDelete());
+          if (sample.containsKey(generator.getKey())) {
+            sampledVersions.put(
+                generator.getKey(), generator.isDelete() ? KeyEvent.ABSENT : version);
+          }
+        }
+        try (VectorSchemaRoot batch = builder.buildBatch()) {
+          clock.waitUntil(sendMicros);
+          inFlight.addLast(
+              writer
+                  .commitRowsAsync(batch)
+                  .thenAccept(result ->
+                      recordCommit(sendMicros, clock.getElapsedMicros(), result, sampledVersions)));
+        }
+        while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
+          inFlight.removeFirst().get();
+        }
+      }
+      for (CompletableFuture<Void> commit : inFlight) {
+        commit.get();
+      }
+    }
+  }
+
+  private synchronized void recordCommit(
+      long sendMicros, long nowMicros, CommitResult result, Map<Long, Long> sampledVersions) {
+    scheduledMicros.add(sendMicros);
+    snapshotIds.add(result.snapshotId());
+    context.acknowledgedSnapshotId().accumulate(result.snapshotId());
+    statistics.latencies.recordLatency(sendMicros, nowMicros - sendMicros);
+    statistics.recordCommit(nowMicros, acknowledgedMicros, commitRowCount, result, sampledVersions);
+    acknowledgedMicros = nowMicros;
+  }
+
+  /**
+   * Records for each acknowledged commit the time from its scheduled send to the delivery of its
+   * snapshot.
+   *
+   * @param deliveredMicros by snapshot after the base snapshot, when the slowest reader had decoded
+   *     it
+   */
+  synchronized void recordDeliveries(long[] deliveredMicros, LatencySeries deliveries) {
+    for (int i = 0; i < snapshotIds.size(); i++) {
+      int snapshotIndex = (int) (snapshotIds.getLong(i) - context.baseSnapshotId() - 1);
+      if (snapshotIndex < deliveredMicros.length) {
+        deliveries.recordLatency(
+            scheduledMicros.getLong(i),
+            deliveredMicros[snapshotIndex] - scheduledMicros.getLong(i));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.client.ClientOptions;
+import io.foldlake.client.FoldlakeClient;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The clients of one driver. Each kind of traffic has its own, so that it shares no connection with
+ * another kind.
+ */
+public final class Connections implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
+
+  private final List<String> endpoints;
+  private final List<FoldlakeClient> clients = new CopyOnWriteArrayList<>();
+
+  public Connections(List<String> endpoints) {
+    this.endpoints = endpoints;
+  }
+
+  /** Opens a client that spreads its streams over the cluster's gateways. */
+  public FoldlakeClient openClient() {
+    return openClient(ClientOptions.forEndpoints(endpoints));
+  }
+
+  /**
+   * Opens a client for one stream, which knows only three of {@code gateways}, from {@code
+   * firstIndex}.
+   */
+  FoldlakeClient openSmallClient(List<String> gateways, int firstIndex) {
+    List<String> selected =
+        IntStream.range(firstIndex, firstIndex + 3)
+            .mapToObj(index -> gateways.get(index % gateways.size()))
+            .distinct()
+            .toList();
+    return openClient(ClientOptions.forEndpoints(selected).withDiscovery(false));
+  }
+
+  private FoldlakeClient openClient(ClientOptions options) {
+    FoldlakeClient client = FoldlakeClient.connectTo(options);
+    clients.add(client);
+    return client;
+  }
+
+  @Override
+  public void close() {
+    for (FoldlakeClient client : clients) {
+      try {
+        client.close();
+      } catch (IllegalStateException leak) {
+        // Threads that were abandoned at a timeout still hold Arrow memory.
+        LOG.warn("A client was closed while in use: {}", leak.getMessage());
+      }
+    }
+  }
+}

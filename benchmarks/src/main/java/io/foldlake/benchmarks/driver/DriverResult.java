@@ -1,0 +1,92 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.benchmarks.metrics.LatencySeries;
+import io.foldlake.benchmarks.verification.ChangelogAudit;
+import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.verification.KeyHistory;
+import io.foldlake.benchmarks.verification.RowSummary;
+import io.foldlake.benchmarks.verification.Violations;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What one driver observed, or all of them together.
+ *
+ * @param changeCounts acknowledged changes by second; the last element is the time after the run
+ * @param gapMicros by second, the longest time between two acknowledgements of one writer
+ * @param finalRows the summary of the table after the last change
+ * @param cpuSeconds the driver's own CPU time during the measurement
+ * @param clockDriftMicros how far the driver's clock moved against driver 0's during the run
+ */
+record DriverResult(
+    long[] changeCounts,
+    long[] gapMicros,
+    LatencySeries commitLatencies,
+    LatencySeries deliveryLatencies,
+    LatencySeries lookupLatencies,
+    List<Analysts.Scan> scans,
+    List<KeyEvent> sampledWrites,
+    List<KeyEvent> sampledLookups,
+    List<StreamReader.Position> readers,
+    RowSummary finalRows,
+    double cpuSeconds,
+    long clockDriftMicros,
+    List<String> violations) {
+
+  static DriverResult mergeResults(List<DriverResult> parts) {
+    long[] changeCounts = new long[parts.getFirst().changeCounts.length];
+    long[] gapMicros = new long[changeCounts.length];
+    Arrays.setAll(
+        changeCounts, second -> parts.stream().mapToLong(part -> part.changeCounts[second]).sum());
+    Arrays.setAll(
+        gapMicros,
+        second -> parts.stream().mapToLong(part -> part.gapMicros[second]).max().orElseThrow());
+    return new DriverResult(
+        changeCounts,
+        gapMicros,
+        LatencySeries.mergeSeries(parts.stream().map(DriverResult::commitLatencies).toList()),
+        LatencySeries.mergeSeries(parts.stream().map(DriverResult::deliveryLatencies).toList()),
+        LatencySeries.mergeSeries(parts.stream().map(DriverResult::lookupLatencies).toList()),
+        concatenateLists(parts, DriverResult::scans),
+        concatenateLists(parts, DriverResult::sampledWrites),
+        concatenateLists(parts, DriverResult::sampledLookups),
+        concatenateLists(parts, DriverResult::readers),
+        RowSummary.mergeSummaries(parts.stream().map(DriverResult::finalRows).toList()),
+        parts.stream().mapToDouble(DriverResult::cpuSeconds).sum(),
+        parts.stream().mapToLong(part -> Math.abs(part.clockDriftMicros)).max().orElseThrow(),
+        concatenateLists(parts, DriverResult::violations));
+  }
+
+  /**
+   * Compares what readers, lookups and scans returned with each other and with the acknowledged
+   * writes.
+   */
+  List<String> findWrongAnswers(RowSummary base, ChangelogAudit audit) {
+    Violations found = new Violations();
+    for (StreamReader.Position reader : readers) {
+      found.checkEqual(
+          "The fold of reader_index=%d differs from the final snapshot"
+              .formatted(reader.readerIndex()),
+          finalRows.getDigest(reader.projection()),
+          reader.fold());
+    }
+    for (Analysts.Scan scan : scans) {
+      found.checkEqual(
+          "A scan of snapshot_id=%d differs from the fold".formatted(scan.snapshotId()),
+          audit.getScanDigest(scan.snapshotId()),
+          scan.digest());
+    }
+    KeyHistory history = new KeyHistory(base.sampledVersions(), sampledWrites, found);
+    history.checkChangelog(audit.getEvents());
+    history.checkLookups(sampledLookups);
+    history.checkFinalVersions(finalRows.sampledVersions());
+    return Stream.concat(violations.stream(), found.getMessages().stream()).toList();
+  }
+
+  private static <T> List<T> concatenateLists(
+      List<DriverResult> parts, Function<DriverResult, List<T>> getList) {
+    return parts.stream().flatMap(part -> getList.apply(part).stream()).toList();
+  }
+}

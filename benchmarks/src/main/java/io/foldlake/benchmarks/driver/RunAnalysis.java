@@ -1,0 +1,230 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.benchmarks.metrics.LatencySeries;
+import io.foldlake.benchmarks.metrics.Report;
+import io.foldlake.benchmarks.metrics.SampleSeries;
+import io.foldlake.benchmarks.verification.CompactionDebt;
+import io.foldlake.benchmarks.verification.Digest;
+import io.foldlake.benchmarks.verification.Projection;
+import io.foldlake.benchmarks.workload.Schedule;
+import io.foldlake.benchmarks.workload.ShipmentSchema;
+import io.foldlake.benchmarks.workload.Workload;
+import io.foldlake.client.ClusterDescription;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Turns the observations of a run into its report and its time series. */
+final class RunAnalysis {
+  private static final String WRITTEN_BYTES_COUNTER = "disk_written_bytes";
+
+  private final Workload workload;
+  private final Schedule schedule;
+  private final DriverResult result;
+  private final ClusterMonitor monitor;
+  private final int start;
+  private final int end;
+
+  RunAnalysis(Workload workload, DriverResult result, ClusterMonitor monitor) {
+    this.workload = workload;
+    this.result = result;
+    this.monitor = monitor;
+    schedule = workload.schedule();
+    start = schedule.warmupSeconds();
+    end = schedule.getEndSecond();
+  }
+
+  Report createReport(
+      ClusterDescription cluster,
+      int driverCount,
+      double preloadSeconds,
+      double catchUpSecond,
+      List<String> wrongAnswers) {
+    Report report = Report.createReport();
+    report.putValue("profile", workload.profile());
+    report.putValue("seed", workload.traffic().seed());
+    report.putValue("rows", workload.traffic().rowCount());
+    report.putValue("buckets", workload.bucketCount());
+    report.putValue("nodes", cluster.nodes().size());
+    report.putValue("replicas", cluster.replicaCount());
+    report.putValue("drivers", driverCount);
+    report.putValue("writers", workload.writerCount());
+    report.putValue("readers", result.readers().size());
+    report.putValue("duration_seconds", schedule.durationSeconds());
+    report.putNumber("preload_seconds", preloadSeconds);
+    report.putNumber(
+        "preload_rows_per_second", (double) workload.traffic().rowCount() / preloadSeconds);
+    addThroughput(report);
+    report.putLatencies("delivery", result.deliveryLatencies().sumSeconds(start, end));
+    report.putLatencies("commit", result.commitLatencies().sumSeconds(start, end));
+    report.putNumber(
+        "max_commit_gap_ms",
+        (double)
+                Arrays.stream(result.gapMicros(), start, result.gapMicros().length)
+                    .max()
+                    .orElseThrow()
+            / 1000);
+    addAnalysts(report);
+    // By that second the reader has read every change since the start.
+    double catchUpSeconds = catchUpSecond - workload.readers().pauseSeconds();
+    report.putNumber("catch_up_seconds", catchUpSeconds);
+    report.putNumber("catch_up_rate_ratio", catchUpSecond / catchUpSeconds);
+    addStorage(report);
+    report.putNumber(
+        "clock_drift_ms",
+        driverCount == 1 ? Double.NaN : (double) result.clockDriftMicros() / 1000);
+    Map<String, Long> counters = new TreeMap<>();
+    monitor.counters.forEach(
+        (name, series) -> counters.put(name, Math.round(series.getIncrease(start, end))));
+    report.putValue("server_counters", counters);
+    addVerification(report, wrongAnswers);
+    return report;
+  }
+
+  private void addThroughput(Report report) {
+    double changeCount = countChanges(start, end);
+    double cpuSeconds = monitor.cpuSeconds.getIncrease(start, end);
+    report.putValue("offered_changes_per_second", workload.traffic().changesPerSecond());
+    report.putNumber("changes_per_second", changeCount / schedule.durationSeconds());
+    report.putNumber("changes_per_cpu_second", changeCount / cpuSeconds);
+    report.putNumber("server_cores", cpuSeconds / schedule.durationSeconds());
+    report.putNumber("driver_cores", result.cpuSeconds() / schedule.durationSeconds());
+    if (schedule.phaseSeconds() == 0) {
+      return;
+    }
+    double[] phaseCores = new double[4];
+    Arrays.setAll(
+        phaseCores,
+        phase ->
+            monitor.cpuSeconds.getIncrease(
+                    schedule.getPhaseStartSecond(phase), schedule.getPhaseStartSecond(phase + 1))
+                / schedule.phaseSeconds());
+    double firstDifference = phaseCores[1] - phaseCores[0];
+    double secondDifference = phaseCores[2] - phaseCores[3];
+    double analystCores = (firstDifference + secondDifference) / 2;
+    report.putNumber("analyst_cores", analystCores);
+    report.putNumber("analyst_cores_error", Math.abs(firstDifference - secondDifference) / 2);
+    // Measured directly in the two phases without analysts, not derived by subtraction.
+    double unloadedChangeCount =
+        countChanges(schedule.getPhaseStartSecond(0), schedule.getPhaseStartSecond(1))
+            + countChanges(schedule.getPhaseStartSecond(3), schedule.getPhaseStartSecond(4));
+    report.putNumber(
+        "changes_per_cpu_second_without_analysts",
+        unloadedChangeCount / ((phaseCores[0] + phaseCores[3]) * schedule.phaseSeconds()));
+  }
+
+  private void addAnalysts(Report report) {
+    if (workload.analysts() == null) {
+      return;
+    }
+    Histogram lookups = result.lookupLatencies().sumSeconds(start, end);
+    report.putNumber(
+        "lookups_per_second", (double) lookups.getTotalCount() / schedule.durationSeconds());
+    report.putLatencies("lookup", lookups);
+    LatencySeries scanLatencies = new LatencySeries();
+    result
+        .scans()
+        .forEach(scan -> scanLatencies.recordLatency(scan.scheduledMicros(), scan.latencyMicros()));
+    Histogram scans = scanLatencies.sumSeconds(start, end);
+    report.putValue("scan_count", scans.getTotalCount());
+    report.putPercentile("scan_p50_ms", scans, 50);
+    report.putPercentile("scan_max_ms", scans, 100);
+  }
+
+  private void addStorage(Report report) {
+    double writtenBytesPerChange =
+        monitor
+                .counters
+                .getOrDefault(WRITTEN_BYTES_COUNTER, new SampleSeries())
+                .getIncrease(start, end)
+            / countChanges(start, end);
+    double rowCount = monitor.rowCount.getValue(end);
+    report.putNumber("max_sorted_run_count", monitor.maxSortedRunCount.getMax(0, Double.MAX_VALUE));
+    report.putNumber("mean_sorted_run_count", monitor.meanSortedRunCount.getMean(start, end));
+    report.putNumber("deleted_fraction", monitor.deletedFraction.getValue(end));
+    report.putNumber("written_bytes_per_change", writtenBytesPerChange);
+    report.putNumber("write_amplification", writtenBytesPerChange / ShipmentSchema.ROW_BYTES);
+    report.putNumber("data_bytes_per_row", monitor.dataBytes.getValue(end) / rowCount);
+    report.putNumber(
+        "space_amplification",
+        monitor.usedDiskBytes.getValue(end) / (rowCount * ShipmentSchema.ROW_BYTES));
+    report.putNumber("max_used_disk_bytes", monitor.usedDiskBytes.getMax(0, Double.MAX_VALUE));
+    report.putNumber("max_node_rss_bytes", monitor.maxNodeRssBytes.getMax(0, Double.MAX_VALUE));
+    report.putNumber("max_total_rss_bytes", monitor.totalRssBytes.getMax(0, Double.MAX_VALUE));
+  }
+
+  private void addVerification(Report report, List<String> wrongAnswers) {
+    List<String> debtGrowth =
+        CompactionDebt.findGrowth(monitor.meanSortedRunCount, monitor.deletedFraction, start, end);
+    Digest finalDigest = result.finalRows().getDigest(Projection.FULL_ROW);
+    report.putValue("total_change_count", LongStream.of(result.changeCounts()).sum());
+    report.putValue("final_row_count", finalDigest.rowCount());
+    report.putValue("final_charge_cents", finalDigest.chargeCents());
+    report.putValue("checked_write_count", result.sampledWrites().size());
+    report.putValue("checked_lookup_count", result.sampledLookups().size());
+    report.putValue("checked_scan_count", result.scans().size());
+    report.putValue("answers_verified", wrongAnswers.isEmpty());
+    report.putValue("compaction_debt_stable", debtGrowth.isEmpty());
+    report.putValue("verified", wrongAnswers.isEmpty() && debtGrowth.isEmpty());
+    report.putValue(
+        "violations", Stream.concat(wrongAnswers.stream(), debtGrowth.stream()).toList());
+  }
+
+  /**
+   * Returns CSV with one line for each second of the run, warm-up and attribution phases included.
+   */
+  String formatTimeSeries() {
+    StringBuilder csv = new StringBuilder();
+    for (int second = 0; second < schedule.getTotalSeconds(); second++) {
+      Report line = describeSecond(second);
+      if (second == 0) {
+        csv.append(
+            line.fields()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .collect(Collectors.joining(",", "", "\n")));
+      }
+      csv.append(
+          line.fields()
+              .valueStream()
+              .map(value -> value.isNull() ? "" : value.asText())
+              .collect(Collectors.joining(",", "", "\n")));
+    }
+    return csv.toString();
+  }
+
+  private Report describeSecond(int second) {
+    Report line = Report.createReport();
+    Histogram deliveries = result.deliveryLatencies().sumSeconds(second, second + 1);
+    Histogram lookups = result.lookupLatencies().sumSeconds(second, second + 1);
+    line.putValue("second", second);
+    line.putValue(
+        "period", second < start ? "warmup" : second < end ? "measurement" : "attribution");
+    line.putValue("changes", result.changeCounts()[second]);
+    line.putNumber("server_cores", monitor.cpuSeconds.getIncrease(second, second + 1));
+    line.putPercentile("delivery_p50_ms", deliveries, 50);
+    line.putPercentile("delivery_p99_ms", deliveries, 99);
+    line.putPercentile(
+        "commit_p99_ms", result.commitLatencies().sumSeconds(second, second + 1), 99);
+    line.putNumber("max_commit_gap_ms", (double) result.gapMicros()[second] / 1000);
+    line.putValue("lookups", lookups.getTotalCount());
+    line.putPercentile("lookup_p99_ms", lookups, 99);
+    line.putNumber(
+        "max_sorted_run_count", Math.rint(monitor.maxSortedRunCount.getValue(second + 1)));
+    line.putNumber("mean_sorted_run_count", monitor.meanSortedRunCount.getValue(second + 1));
+    line.putNumber("deleted_fraction", monitor.deletedFraction.getValue(second + 1));
+    line.putNumber("used_disk_bytes", monitor.usedDiskBytes.getValue(second + 1));
+    line.putNumber("total_rss_bytes", monitor.totalRssBytes.getValue(second + 1));
+    line.putNumber("reachable_nodes", Math.rint(monitor.nodeCount.getValue(second + 1)));
+    return line;
+  }
+
+  private double countChanges(int startSecond, int endSecond) {
+    return (double) Arrays.stream(result.changeCounts(), startSecond, endSecond).sum();
+  }
+}

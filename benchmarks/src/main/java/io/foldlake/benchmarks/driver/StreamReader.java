@@ -1,0 +1,103 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.verification.ChangelogAudit;
+import io.foldlake.benchmarks.verification.Digest;
+import io.foldlake.benchmarks.verification.Projection;
+import io.foldlake.benchmarks.verification.RowHasher;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.Table;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds the changelog of one projection into a digest, and notes when it has decoded each snapshot.
+ */
+final class StreamReader {
+  private static final Duration END_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  /**
+   * The state of a reader.
+   *
+   * @param snapshotId the last snapshot that it has finished
+   * @param fold the digest of the base snapshot and all changes up to that one
+   */
+  record Position(int readerIndex, Projection projection, long snapshotId, Digest fold) {}
+
+  private final TrafficContext context;
+  private final @Nullable ChangelogAudit audit;
+  private final LongArrayList decodedMicros = new LongArrayList();
+  private volatile Position position;
+  private volatile long endSnapshotId = Long.MAX_VALUE;
+
+  StreamReader(
+      TrafficContext context,
+      int readerIndex,
+      Projection projection,
+      @Nullable ChangelogAudit audit) {
+    this.context = context;
+    this.audit = audit;
+    position =
+        new Position(
+            readerIndex,
+            projection,
+            context.baseSnapshotId(),
+            context.base().getDigest(projection));
+  }
+
+  /** Returns once the snapshot given to {@link #setEndSnapshotId} is finished. */
+  void readChanges(Table table, RunClock clock) {
+    Projection projection = position.projection();
+    RowHasher hasher = new RowHasher(projection);
+    Digest fold = position.fold();
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(context.baseSnapshotId())
+                .withColumns(projection.getColumns()))) {
+      while (reader.getPosition() < endSnapshotId) {
+        ChangelogBatch batch = reader.readBatch(END_CHECK_INTERVAL);
+        if (batch == null) {
+          continue;
+        }
+        if (batch.isEndOfSnapshot()) {
+          recordDecoding(clock.getElapsedMicros());
+        }
+        fold = fold.addDigest(hasher.computeDigest(batch.rows()));
+        if (audit != null) {
+          audit.applyChanges(batch.rows());
+        }
+        if (batch.isEndOfSnapshot()) {
+          if (audit != null) {
+            audit.finishSnapshot(batch.snapshotId());
+          }
+          position = new Position(position.readerIndex(), projection, batch.snapshotId(), fold);
+        }
+      }
+    }
+  }
+
+  void setEndSnapshotId(long snapshotId) {
+    endSnapshotId = snapshotId;
+  }
+
+  Position getPosition() {
+    return position;
+  }
+
+  private synchronized void recordDecoding(long nowMicros) {
+    decodedMicros.add(nowMicros);
+  }
+
+  /**
+   * Returns when the snapshot with that index after the base snapshot was decoded, or {@code
+   * defaultMicros} if it was not.
+   */
+  synchronized long getDecodedMicros(int snapshotIndex, long defaultMicros) {
+    return snapshotIndex < decodedMicros.size()
+        ? decodedMicros.getLong(snapshotIndex)
+        : defaultMicros;
+  }
+}

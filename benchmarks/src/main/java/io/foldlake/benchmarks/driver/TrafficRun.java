@@ -1,0 +1,280 @@
+package io.foldlake.benchmarks.driver;
+
+import io.foldlake.benchmarks.metrics.LatencySeries;
+import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.metrics.SampleSeries;
+import io.foldlake.benchmarks.verification.ChangelogAudit;
+import io.foldlake.benchmarks.verification.Digest;
+import io.foldlake.benchmarks.verification.Projection;
+import io.foldlake.benchmarks.verification.RowSummary;
+import io.foldlake.benchmarks.workload.Workload;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One driver's writers, readers and analysts, from the start of the traffic until its readers have
+ * caught up.
+ */
+final class TrafficRun implements AutoCloseable {
+  /** Exceeds the client's retry timeout, so that a request fails with its own error first. */
+  private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofSeconds(120);
+
+  private static final int CONSUMER_INTERVAL_SECONDS = 5;
+
+  private final TrafficContext context;
+  private final Workload workload;
+  private final DriverId driverId;
+  private final Table table;
+  private final ChangelogAudit audit;
+  private final ChangeWriter.Statistics writeStatistics;
+  private final List<ChangeWriter> writers;
+  private final Analysts analysts;
+  private final List<StreamReader> liveReaders = new ArrayList<>();
+  private final List<StreamReader> pausedReaders = new ArrayList<>();
+  private final Map<String, List<StreamReader>> consumers = new LinkedHashMap<>();
+  private final Map<Integer, FoldlakeClient> analystClients = new HashMap<>();
+  private final FoldlakeClient writerClient;
+  private final FoldlakeClient readerClient;
+  private final FoldlakeClient scanClient;
+  private final TaskGroup tasks = new TaskGroup();
+  private final List<CompletableFuture<Void>> requestTasks = new ArrayList<>();
+  private final List<CompletableFuture<Void>> readerTasks = new ArrayList<>();
+  private final SampleSeries cpuSeconds = new SampleSeries();
+  private volatile double catchUpSecond = Double.NaN;
+
+  /**
+   * Opens the clients and registers the consumers. {@code gateways} are the endpoints that analysts
+   * connect to.
+   */
+  TrafficRun(
+      TrafficContext context,
+      DriverId driverId,
+      Table table,
+      Connections connections,
+      List<String> gateways) {
+    this.context = context;
+    this.driverId = driverId;
+    this.table = table;
+    workload = context.workload();
+    audit =
+        new ChangelogAudit(
+            workload.createKeySample(),
+            context.base(),
+            context.baseSnapshotId(),
+            workload.getScanProjection(),
+            context.violations());
+    ChangeWriter.Statistics statistics =
+        new ChangeWriter.Statistics(workload.schedule().getTotalSeconds());
+    writeStatistics = statistics;
+    writers =
+        driverId.selectIndexes(workload.writerCount()).stream()
+            .map(index -> new ChangeWriter(context, statistics, index))
+            .toList();
+    analysts = new Analysts(context);
+    Workload.Readers readers = workload.readers();
+    int liveCount = readers.fullRowCount() + readers.billingCount();
+    for (int index : driverId.selectIndexes(liveCount)) {
+      liveReaders.add(
+          new StreamReader(
+              context,
+              index,
+              index < readers.fullRowCount() ? Projection.FULL_ROW : Projection.BILLING,
+              index == 0 ? audit : null));
+    }
+    if (readers.pauseSeconds() > 0 && driverId.isLeader()) {
+      pausedReaders.add(
+          new StreamReader(context, liveCount, Projection.FULL_ROW, liveCount == 0 ? audit : null));
+    }
+    consumers.put("live_readers_" + driverId.index(), liveReaders);
+    consumers.put("paused_reader", pausedReaders);
+    consumers.values().removeIf(List::isEmpty);
+    consumers.keySet().forEach(name -> table.setConsumer(name, context.baseSnapshotId()));
+    writerClient = connections.openClient();
+    readerClient = connections.openClient();
+    scanClient = connections.openClient();
+    for (int index :
+        driverId.selectIndexes(
+            workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
+      analystClients.put(index, connections.openSmallClient(gateways, index));
+    }
+  }
+
+  /** Starts every thread. {@code monitor} is null except in driver 0. */
+  void startTraffic(RunClock clock, @Nullable ClusterMonitor monitor, RunListener listener) {
+    Table writerTable = writerClient.openTable(table.getName());
+    Table readerTable = readerClient.openTable(table.getName());
+    for (StreamReader reader : liveReaders) {
+      readerTasks.add(tasks.startTask("reader", () -> reader.readChanges(readerTable, clock)));
+    }
+    for (StreamReader reader : pausedReaders) {
+      readerTasks.add(
+          tasks.startTask(
+              "paused-reader",
+              () -> {
+                clock.waitUntil(workload.readers().pauseSeconds() * 1_000_000L);
+                reader.readChanges(scanClient.openTable(table.getName()), clock);
+              }));
+    }
+    for (ChangeWriter writer : writers) {
+      requestTasks.add(
+          tasks.startTask(
+              "writer",
+              () -> writer.writeChanges(writerTable, writerClient.getAllocator(), clock)));
+    }
+    analystClients.forEach((index, client) ->
+        requestTasks.add(
+            tasks.startTask(
+                "lookups",
+                () ->
+                    analysts.runLookups(client, client.openTable(table.getName()), index, clock))));
+    if (workload.analysts() != null) {
+      requestTasks.add(
+          tasks.startTask(
+              "scans",
+              () -> analysts.runScans(scanClient.openTable(table.getName()), driverId, clock)));
+    }
+    if (monitor != null) {
+      requestTasks.addAll(monitor.startSampling(tasks, clock, workload.schedule()));
+    }
+    requestTasks.add(tasks.startTask("progress", () -> trackProgress(clock, listener)));
+    var _ = tasks.startTask("consumers", () -> advanceConsumers(clock));
+  }
+
+  /** Waits for the end of the schedule and for the last commit, lookup and scan. */
+  void awaitRequests() throws InterruptedException {
+    tasks.awaitTasks(
+        "commits, lookups and scans",
+        requestTasks,
+        REQUEST_DRAIN_TIMEOUT.plusSeconds(workload.schedule().getTotalSeconds()));
+  }
+
+  /**
+   * Waits until every reader has finished a snapshot, for at most the length of the run and a
+   * margin.
+   */
+  void awaitReaders(long endSnapshotId) throws InterruptedException {
+    listReaders().forEach(reader -> reader.setEndSnapshotId(endSnapshotId));
+    tasks.awaitTasks(
+        "the readers",
+        readerTasks,
+        REQUEST_DRAIN_TIMEOUT.plusSeconds(workload.schedule().getTotalSeconds()));
+  }
+
+  /** Stops every thread. */
+  @Override
+  public void close() {
+    tasks.close();
+  }
+
+  void deleteConsumers() {
+    consumers.keySet().forEach(table::deleteConsumer);
+  }
+
+  ChangelogAudit getAudit() {
+    return audit;
+  }
+
+  /** Returns the second at which the paused reader first reached the latest commit, or NaN. */
+  double getCatchUpSecond() {
+    return catchUpSecond;
+  }
+
+  /**
+   * Returns by snapshot when the slowest live reader had decoded it, or {@code nowMicros} if it
+   * never did.
+   */
+  long[] getDeliveredMicros(long endSnapshotId, long nowMicros) {
+    return IntStream.range(
+            0, liveReaders.isEmpty() ? 0 : (int) (endSnapshotId - context.baseSnapshotId()))
+        .mapToLong(index ->
+            liveReaders.stream()
+                .mapToLong(reader -> reader.getDecodedMicros(index, nowMicros))
+                .max()
+                .orElseThrow())
+        .toArray();
+  }
+
+  /** {@code deliveredMicros} covers the live readers of all drivers. */
+  DriverResult createResult(long[] deliveredMicros, RowSummary finalRows, long clockDriftMicros) {
+    LatencySeries deliveries = new LatencySeries();
+    writers.forEach(writer -> writer.recordDeliveries(deliveredMicros, deliveries));
+    return new DriverResult(
+        writeStatistics.getChangeCounts(),
+        writeStatistics.getGapMicros(),
+        writeStatistics.latencies,
+        deliveries,
+        analysts.getLookupLatencies(),
+        analysts.getScans(),
+        writeStatistics.getSampledWrites(),
+        analysts.getSampledLookups(),
+        listReaders().stream().map(StreamReader::getPosition).toList(),
+        finalRows,
+        cpuSeconds.getIncrease(
+            workload.schedule().warmupSeconds(), workload.schedule().getEndSecond()),
+        clockDriftMicros,
+        context.violations().getMessages());
+  }
+
+  private void trackProgress(RunClock clock, RunListener listener)
+      throws InterruptedException, IOException {
+    long previousSnapshotId = Long.MAX_VALUE;
+    for (int second = 0; second <= workload.schedule().getTotalSeconds(); second++) {
+      clock.waitUntil(second * 1_000_000L);
+      cpuSeconds.addSample(
+          (double) clock.getElapsedMicros() / 1e6,
+          (double)
+                  ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+              / 1000);
+      if (second > workload.readers().pauseSeconds()
+          && Double.isNaN(catchUpSecond)
+          && findSlowest(pausedReaders).snapshotId() >= previousSnapshotId) {
+        catchUpSecond = second;
+      }
+      previousSnapshotId = context.acknowledgedSnapshotId().get();
+      StreamReader.Position slowest = findSlowest(liveReaders);
+      listener.reportProgress(
+          new RunListener.Progress(
+              table,
+              second,
+              LongStream.of(writeStatistics.getChangeCounts()).sum(),
+              previousSnapshotId,
+              slowest.snapshotId(),
+              slowest.fold()));
+    }
+  }
+
+  /** Runs until it is interrupted. */
+  private void advanceConsumers(RunClock clock) throws InterruptedException {
+    for (long second = CONSUMER_INTERVAL_SECONDS; ; second += CONSUMER_INTERVAL_SECONDS) {
+      clock.waitUntil(second * 1_000_000);
+      consumers.forEach(
+          (name, readers) -> table.setConsumer(name, findSlowest(readers).snapshotId()));
+    }
+  }
+
+  private StreamReader.Position findSlowest(List<StreamReader> readers) {
+    return readers.stream()
+        .map(StreamReader::getPosition)
+        .min(Comparator.comparingLong(StreamReader.Position::snapshotId))
+        .orElse(
+            new StreamReader.Position(
+                0, Projection.FULL_ROW, context.baseSnapshotId(), Digest.EMPTY));
+  }
+
+  private List<StreamReader> listReaders() {
+    return Stream.concat(liveReaders.stream(), pausedReaders.stream()).toList();
+  }
+}

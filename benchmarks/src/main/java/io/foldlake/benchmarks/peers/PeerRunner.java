@@ -1,0 +1,96 @@
+package io.foldlake.benchmarks.peers;
+
+import io.foldlake.benchmarks.driver.TaskGroup;
+import io.foldlake.benchmarks.metrics.Json;
+import io.foldlake.benchmarks.metrics.Report;
+import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.verification.Violations;
+import io.foldlake.benchmarks.workload.Schedule;
+import io.foldlake.benchmarks.workload.Workload;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+
+/** The main function of a peer's process: preloads, measures, verifies and writes a report. */
+public final class PeerRunner {
+  public static final String WORKLOAD_FILE = "workload.json";
+  public static final String REPORT_FILE = "report.json";
+
+  /** Creates a peer's empty table under a directory. */
+  public interface PeerFactory {
+    PeerSystem createSystem(Workload workload, Path directory) throws Exception;
+  }
+
+  private PeerRunner() {}
+
+  /**
+   * Reads {@link #WORKLOAD_FILE} from the directory, writes {@link #REPORT_FILE} there, and ends
+   * the process.
+   */
+  public static void runAndExit(Path directory, PeerFactory factory) {
+    int exitCode = 0;
+    try {
+      Workload workload =
+          Json.MAPPER.readValue(directory.resolve(WORKLOAD_FILE).toFile(), Workload.class);
+      Report report = measureSystem(workload, factory.createSystem(workload, directory));
+      Json.MAPPER.writeValue(directory.resolve(REPORT_FILE).toFile(), report.fields());
+    } catch (Throwable failure) {
+      LoggerFactory.getLogger(PeerRunner.class).error("The peer failed", failure);
+      exitCode = 1;
+    }
+    for (ProcessHandle child : ProcessHandle.current().children().toList()) {
+      child.destroyForcibly();
+      child.onExit().join();
+    }
+    // The peers' libraries leave threads that are not daemons.
+    Runtime.getRuntime().halt(exitCode);
+  }
+
+  private static Report measureSystem(Workload workload, PeerSystem system) throws Exception {
+    long preloadStartMicros = RunClock.getLocalMicros();
+    system.preloadTable();
+    double preloadSeconds = (double) (RunClock.getLocalMicros() - preloadStartMicros) / 1e6;
+    System.gc();
+    Schedule schedule = workload.schedule();
+    ChangeRouter router =
+        new ChangeRouter(workload, system.getWriterCount(), system.createPartitioner());
+    PeerMeasurements measurements = new PeerMeasurements();
+    RunClock clock = new RunClock(System.currentTimeMillis() * 1000, RunClock.getLocalMicros());
+    try (TaskGroup tasks = new TaskGroup()) {
+      tasks.awaitTasks(
+          "the peer's writers",
+          List.of(
+              tasks.startTask("router", () -> router.routeChanges(clock)),
+              tasks.startTask("peer", () -> system.writeChanges(router, clock, measurements))),
+          PeerSystem.STEP_TIMEOUT.plusSeconds(schedule.getTotalSeconds()));
+    }
+    Violations violations = new Violations();
+    Map<Long, Long> actual = system.readVersions(router.getSampledVersions().keySet());
+    router
+        .getSampledVersions()
+        .forEach((key, version) ->
+            violations.checkEqual(
+                "The last version of key=" + key,
+                version,
+                actual.getOrDefault(key, KeyEvent.ABSENT)));
+
+    int start = schedule.warmupSeconds();
+    int end = schedule.getEndSecond();
+    double changeCount = measurements.changeCounts.getIncrease(start, end);
+    double cpuSeconds = measurements.cpuSeconds.getIncrease(start, end);
+    Report report = Report.createReport();
+    report.putNumber("changes_per_second", changeCount / schedule.durationSeconds());
+    report.putNumber("changes_per_cpu_second", changeCount / cpuSeconds);
+    report.putNumber("server_cores", cpuSeconds / schedule.durationSeconds());
+    report.putLatencies("delivery", measurements.delivery.sumSeconds(start, end));
+    report.putNumber(
+        "written_bytes_per_change",
+        measurements.writtenBytes.getIncrease(start, end) / changeCount);
+    report.putNumber("preload_seconds", preloadSeconds);
+    report.putValue("verified", violations.getMessages().isEmpty());
+    report.putValue("violations", violations.getMessages());
+    return report;
+  }
+}

@@ -1,0 +1,103 @@
+package io.foldlake.benchmarks.verification;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The generator's own record of the sampled keys: their initial versions and every acknowledged
+ * write, ordered by {@code (snapshot_id, commit_index)}. Nothing in it was read from the table.
+ */
+public final class KeyHistory {
+  private final Map<Long, Long> baseVersions;
+  private final Map<Long, List<KeyEvent>> transitions;
+  private final Violations violations;
+
+  /** Takes each commit's last write to each sampled key, in any order. */
+  public KeyHistory(Map<Long, Long> baseVersions, List<KeyEvent> writes, Violations violations) {
+    this.baseVersions = baseVersions;
+    this.violations = violations;
+    transitions = computeTransitions(writes.stream().sorted(KeyEvent.COMMIT_ORDER).toList());
+  }
+
+  /**
+   * Checks that a reader saw each commit's net change to each sampled key, in order, and no other.
+   */
+  public void checkChangelog(List<KeyEvent> events) {
+    Map<Long, List<KeyEvent>> observed = computeTransitions(events);
+    for (long key : unionKeys(transitions, observed)) {
+      List<KeyEvent> expected = transitions.getOrDefault(key, List.of());
+      List<KeyEvent> actual = observed.getOrDefault(key, List.of());
+      int index = Arrays.mismatch(expected.toArray(), actual.toArray());
+      if (index >= 0) {
+        violations.checkEqual(
+            "The changelog differs from the acknowledged writes",
+            index < expected.size() ? expected.get(index) : null,
+            index < actual.size() ? actual.get(index) : null);
+      }
+    }
+  }
+
+  /** Checks lookup results, each at the snapshot that it read. */
+  public void checkLookups(List<KeyEvent> results) {
+    for (KeyEvent result : results) {
+      if (result.version() != getVersion(result.key(), result.snapshotId())) {
+        violations.checkEqual(
+            "A lookup differs from the acknowledged writes, " + result,
+            getVersion(result.key(), result.snapshotId()),
+            result.version());
+      }
+    }
+  }
+
+  /** Checks the sampled keys of the table after all writes. */
+  public void checkFinalVersions(Map<Long, Long> versions) {
+    Set<Long> keys = unionKeys(baseVersions, transitions);
+    keys.addAll(versions.keySet());
+    for (long key : keys) {
+      violations.checkEqual(
+          "The final snapshot differs from the acknowledged writes, key=" + key,
+          getVersion(key, Long.MAX_VALUE),
+          versions.getOrDefault(key, KeyEvent.ABSENT));
+    }
+  }
+
+  private long getVersion(long key, long snapshotId) {
+    List<KeyEvent> events = transitions.getOrDefault(key, List.of());
+    KeyEvent position = new KeyEvent(key, snapshotId, KeyEvent.END_OF_SNAPSHOT, 0);
+    int earlierCount = -Collections.binarySearch(events, position, KeyEvent.COMMIT_ORDER) - 1;
+    return earlierCount == 0
+        ? baseVersions.getOrDefault(key, KeyEvent.ABSENT)
+        : events.get(earlierCount - 1).version();
+  }
+
+  /** Groups events by key, keeping a commit's last event if it changes the key's version. */
+  private Map<Long, List<KeyEvent>> computeTransitions(List<KeyEvent> events) {
+    Map<Long, List<KeyEvent>> result = new HashMap<>();
+    for (KeyEvent event : events) {
+      List<KeyEvent> kept = result.computeIfAbsent(event.key(), _ -> new ArrayList<>());
+      if (!kept.isEmpty() && KeyEvent.COMMIT_ORDER.compare(kept.getLast(), event) == 0) {
+        kept.removeLast();
+      }
+      long previousVersion =
+          kept.isEmpty()
+              ? baseVersions.getOrDefault(event.key(), KeyEvent.ABSENT)
+              : kept.getLast().version();
+      if (event.version() != previousVersion) {
+        kept.add(event);
+      }
+    }
+    return result;
+  }
+
+  private static Set<Long> unionKeys(Map<Long, ?> left, Map<Long, ?> right) {
+    Set<Long> keys = new HashSet<>(left.keySet());
+    keys.addAll(right.keySet());
+    return keys;
+  }
+}

@@ -1,0 +1,39 @@
+package io.foldlake.benchmarks.verification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.benchmarks.metrics.SampleSeries;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class CompactionDebtTest {
+  @Test
+  void acceptsOscillatingRunCounts() {
+    assertThat(findGrowth(second -> 9 + second % 7, second -> second / 300)).isEmpty();
+  }
+
+  @Test
+  void rejectsRisingOrThrottledRunCountsAndRisingDeletedFractions() {
+    assertThat(findGrowth(second -> second / 3, _ -> 0))
+        .singleElement()
+        .asString()
+        .contains("Sorted runs");
+    assertThat(findGrowth(_ -> 30, _ -> 0)).singleElement().asString().contains("Sorted runs");
+    assertThat(findGrowth(_ -> 5, second -> second / 70))
+        .singleElement()
+        .asString()
+        .contains("deleted fraction");
+  }
+
+  private static List<String> findGrowth(
+      DoubleUnaryOperator runCount, DoubleUnaryOperator deletedFraction) {
+    SampleSeries runCounts = new SampleSeries();
+    SampleSeries deletedFractions = new SampleSeries();
+    for (int second = 0; second <= 60; second++) {
+      runCounts.addSample(second, runCount.applyAsDouble(second));
+      deletedFractions.addSample(second, deletedFraction.applyAsDouble(second));
+    }
+    return CompactionDebt.findGrowth(runCounts, deletedFractions, 0, 60);
+  }
+}
