@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.Json;
 import io.foldlake.benchmarks.metrics.RunClock;
-import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.LookupSession;
