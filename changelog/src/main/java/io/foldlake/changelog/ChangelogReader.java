@@ -24,7 +24,7 @@ import org.apache.arrow.vector.ipc.message.ArrowFooter;
  */
 public final class ChangelogReader {
   private static final int TRAILER_BYTES = Integer.BYTES + ChangelogWriter.MAGIC.length;
-  private static final int TAIL_READ_BYTES = 32 << 10;
+  private static final int TAIL_READ_BYTES = 16 << 10;
 
   private final RangeReader file;
   private final ByteBuffer tail;

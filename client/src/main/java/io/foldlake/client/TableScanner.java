@@ -164,6 +164,8 @@ public final class TableScanner implements AutoCloseable {
       return table.encodeRequest(
           "op",
           "scan",
+          "ordered",
+          true,
           "snapshot_id",
           snapshotId,
           "columns",

@@ -3,6 +3,7 @@ package io.foldlake.changelog.arrow;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.FieldNode;
@@ -15,10 +16,11 @@ public record ArrowArray(ArrowType type, int rowCount, boolean hasNulls, List<By
   /**
    * Splits the body of a record batch into one array for each of {@code types}.
    *
-   * @param maxDecompressedBytes the limit of the total size of the buffers that are decompressed
+   * @param reserveBytes receives the size of each buffer before it is decompressed, and throws to
+   *     refuse it
    */
   public static List<ArrowArray> readArrays(
-      RecordBatch header, ByteRange body, List<ArrowType> types, long maxDecompressedBytes) {
+      RecordBatch header, ByteRange body, List<ArrowType> types, LongConsumer reserveBytes) {
     if (header.length() < 0
         || header.length() > Integer.MAX_VALUE
         || header.nodesLength() != types.size()) {
@@ -26,7 +28,7 @@ public record ArrowArray(ArrowType type, int rowCount, boolean hasNulls, List<By
           "malformed record batch: row_count=%d, node_count=%d, field_count=%d",
           header.length(), header.nodesLength(), types.size());
     }
-    List<ByteRange> buffers = readBuffers(header, body, maxDecompressedBytes);
+    List<ByteRange> buffers = readBuffers(header, body, reserveBytes);
     List<ArrowArray> arrays = new ArrayList<>(types.size());
     FieldNode node = new FieldNode();
     int bufferIndex = 0;
@@ -68,11 +70,10 @@ public record ArrowArray(ArrowType type, int rowCount, boolean hasNulls, List<By
   }
 
   private static List<ByteRange> readBuffers(
-      RecordBatch header, ByteRange body, long maxDecompressedBytes) {
+      RecordBatch header, ByteRange body, LongConsumer reserveBytes) {
     BodyCompression compression = header.compression();
     List<ByteRange> buffers = new ArrayList<>();
     Buffer buffer = new Buffer();
-    long remainingBytes = maxDecompressedBytes;
     for (int index = 0; index < header.buffersLength(); index++) {
       header.buffers(buffer, index);
       ByteRange bytes =
@@ -80,8 +81,7 @@ public record ArrowArray(ArrowType type, int rowCount, boolean hasNulls, List<By
               ? ByteRange.EMPTY
               : body.sliceRange(buffer.offset(), buffer.length());
       if (compression != null) {
-        bytes = BufferCompression.decompressBuffer(compression.codec(), bytes, remainingBytes);
-        remainingBytes -= bytes.getLength();
+        bytes = BufferCompression.decompressBuffer(compression.codec(), bytes, reserveBytes);
       }
       buffers.add(bytes);
     }

@@ -43,6 +43,10 @@ public record ArrowField(
     return fields;
   }
 
+  public boolean usesDictionary(long id) {
+    return indexType != null && dictionaryId == id;
+  }
+
   /** Returns the type of the buffers that a record batch holds for this field. */
   public ArrowType getStorageType() {
     return indexType != null ? indexType : type;

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.LongConsumer;
 import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.arrow.flatbuf.CompressionType;
 
@@ -24,6 +25,7 @@ import org.apache.arrow.flatbuf.CompressionType;
 public final class BufferCompression {
   private static final long NOT_COMPRESSED = -1;
   private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
   private static final int MAX_IDLE_CONTEXT_COUNT = 16;
   private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
       new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
@@ -78,11 +80,8 @@ public final class BufferCompression {
         column.nullCount(), ByteBuffer.wrap(Arrays.copyOf(scratch, output.position())), lengths);
   }
 
-  /**
-   * Returns the plain bytes of a buffer. Throws INVALID_ARGUMENT, or LIMIT_EXCEEDED above {@code
-   * maxBytes}.
-   */
-  static ByteRange decompressBuffer(byte codec, ByteRange buffer, long maxBytes) {
+  /** Returns the plain bytes of a buffer, after passing their size to {@code reserveBytes}. */
+  static ByteRange decompressBuffer(byte codec, ByteRange buffer, LongConsumer reserveBytes) {
     if (buffer.getLength() == 0) {
       return buffer;
     }
@@ -95,11 +94,12 @@ public final class BufferCompression {
     if (length == 0) {
       return ByteRange.EMPTY;
     }
-    if (length < 0 || length > maxBytes) {
+    if (length < 0 || length > MAX_DECOMPRESSED_BYTES) {
       throw FoldlakeException.limitExceeded(
-          "a compressed buffer has uncompressed_bytes=%d, but its batch has only remaining_bytes=%d; send smaller batches",
-          length, maxBytes);
+          "a compressed buffer has uncompressed_bytes=%d; limit=%d",
+          length, MAX_DECOMPRESSED_BYTES);
     }
+    reserveBytes.accept(length);
     byte[] plain = new byte[(int) length];
     try {
       int actualLength =

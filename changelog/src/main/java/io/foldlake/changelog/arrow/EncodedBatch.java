@@ -59,7 +59,7 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
       ByteRange buffer = ByteRange.wrapBuffer(column.getBuffer(index));
       buffers.add(
           isCompressed
-              ? BufferCompression.decompressBuffer(CompressionType.ZSTD, buffer, 1 << 30)
+              ? BufferCompression.decompressBuffer(CompressionType.ZSTD, buffer, _ -> {})
               : buffer);
     }
     return new ArrowArray(type, rowCount, column.nullCount() > 0, buffers);

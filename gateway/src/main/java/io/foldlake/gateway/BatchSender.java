@@ -1,0 +1,191 @@
+package io.foldlake.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.ColumnEncoder;
+import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.changelog.arrow.EncodedColumn;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.Columns;
+import io.foldlake.format.RowBatch;
+import io.grpc.Drainable;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.CompositeByteBuf;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.flight.grpc.AddWritableBuffer;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.vector.ipc.message.IpcOption;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the schema and the record batches of one stream. Metadata always travels on a batch, if
+ * need be an empty one, because Arrow C++ ends {@code read_all} at a message without a batch.
+ */
+final class BatchSender {
+  /** Larger batches are split, to stay below the 4 MiB that many gRPC clients accept by default. */
+  private static final int MAX_BATCH_BYTES = 3 << 20;
+
+  /** Up to this size, copying a body costs less than referencing it. */
+  private static final int MAX_COPIED_BYTES = 8 << 10;
+
+  private static final int MAX_FIELD_PREFIX_BYTES = 8;
+
+  private final FlightCall call;
+  private final ByteBufAllocator allocator;
+  private final List<ColumnDefinition> columns;
+
+  /** Sends the schema. */
+  BatchSender(
+      FlightCall call,
+      ByteBufAllocator allocator,
+      List<ColumnDefinition> columns,
+      Map<String, String> schemaMetadata) {
+    this.call = call;
+    this.allocator = allocator;
+    this.columns = columns;
+    ByteBuffer header =
+        MessageSerializer.serializeMetadata(
+            ArrowTypes.toArrowSchema(columns, false, schemaMetadata), IpcOption.DEFAULT);
+    call.sendProtobuf(
+        Flight.FlightData.newBuilder().setDataHeader(ByteString.copyFrom(header)).build());
+  }
+
+  /** Returns metadata with one integer field. */
+  static byte[] encodeMetadata(String name, long value) {
+    return ("{\"" + name + "\":" + value + "}").getBytes(StandardCharsets.UTF_8);
+  }
+
+  static RowBatch createEmptyBatch(List<ColumnDefinition> columns) {
+    return new RowBatch(
+        0, columns.stream().map(column -> Columns.createNulls(column.type(), 0)).toList());
+  }
+
+  void sendMetadata(byte[] metadata) {
+    sendRows(createEmptyBatch(columns), metadata);
+  }
+
+  /** Encodes and sends {@code rows} in one or more batches, with {@code metadata} on the last. */
+  void sendRows(RowBatch rows, byte @Nullable [] metadata) {
+    int sizeBytes = ColumnEncoder.getEncodedBytes(columns, rows);
+    if (sizeBytes > MAX_BATCH_BYTES && rows.rowCount() > 1) {
+      int partCount = Math.min(rows.rowCount(), sizeBytes / (MAX_BATCH_BYTES * 3 / 4) + 1);
+      for (long part = 0; part < partCount; part++) {
+        RowBatch slice =
+            rows.sliceRows(
+                (int) (rows.rowCount() * part / partCount),
+                (int) (rows.rowCount() * (part + 1) / partCount));
+        sendRows(slice, part == partCount - 1 ? metadata : null);
+      }
+    } else {
+      sendUnsplitRows(rows, metadata);
+    }
+  }
+
+  /** Encodes and sends {@code rows} in one batch. */
+  void sendUnsplitRows(RowBatch rows, byte @Nullable [] metadata) {
+    int sizeBytes = ColumnEncoder.getEncodedBytes(columns, rows);
+    ByteBuf memory = allocator.directBuffer(sizeBytes, sizeBytes).writerIndex(sizeBytes);
+    try {
+      sendBatch(ColumnEncoder.encodeBatch(columns, rows, memory.nioBuffer()), memory, metadata);
+    } finally {
+      memory.release();
+    }
+  }
+
+  /**
+   * Sends a batch whose columns are views of {@code memory}, which is retained until they are
+   * written.
+   */
+  void sendBatch(EncodedBatch batch, ByteBuf memory, byte @Nullable [] metadata) {
+    ByteBuffer header = batch.encodeHeader();
+    int bodyBytes = batch.getBodyBytes();
+    boolean isCopied = bodyBytes <= MAX_COPIED_BYTES;
+    ByteBuf message =
+        allocator.directBuffer(
+            3 * MAX_FIELD_PREFIX_BYTES
+                + header.remaining()
+                + (metadata == null ? 0 : metadata.length)
+                + (isCopied ? bodyBytes : 0));
+    try {
+      writeFieldPrefix(message, Flight.FlightData.DATA_HEADER_FIELD_NUMBER, header.remaining());
+      message.writeBytes(header);
+      if (metadata != null) {
+        writeFieldPrefix(message, Flight.FlightData.APP_METADATA_FIELD_NUMBER, metadata.length);
+        message.writeBytes(metadata);
+      }
+      writeFieldPrefix(message, Flight.FlightData.DATA_BODY_FIELD_NUMBER, bodyBytes);
+      if (isCopied) {
+        for (EncodedColumn column : batch.columns()) {
+          message.writeBytes(column.bytes().duplicate());
+        }
+      } else {
+        CompositeByteBuf composite =
+            allocator.compositeDirectBuffer(Integer.MAX_VALUE).addComponent(true, message);
+        message = composite;
+        addBodySlices(composite, batch, memory);
+      }
+      call.sendMessage(new ZeroCopyMessage(message), message.readableBytes());
+    } finally {
+      message.release();
+    }
+  }
+
+  /** Adds one slice of {@code memory} for each run of adjacent columns. */
+  private static void addBodySlices(CompositeByteBuf message, EncodedBatch batch, ByteBuf memory) {
+    long baseAddress = MemorySegment.ofBuffer(memory.nioBuffer()).address();
+    int start = 0;
+    int end = 0;
+    for (EncodedColumn column : batch.columns()) {
+      int offset = Math.toIntExact(MemorySegment.ofBuffer(column.bytes()).address() - baseAddress);
+      if (offset != end) {
+        if (end > start) {
+          message.addComponent(true, memory.retainedSlice(start, end - start));
+        }
+        start = offset;
+      }
+      end = offset + column.bytes().remaining();
+    }
+    message.addComponent(true, memory.retainedSlice(start, end - start));
+  }
+
+  private static void writeFieldPrefix(ByteBuf output, int fieldNumber, int length) {
+    byte[] prefix = new byte[MAX_FIELD_PREFIX_BYTES];
+    CodedOutputStream encoder = CodedOutputStream.newInstance(prefix);
+    try {
+      encoder.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      encoder.writeUInt32NoTag(length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    output.writeBytes(prefix, 0, encoder.getTotalBytesWritten());
+  }
+
+  /** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */
+  private static final class ZeroCopyMessage extends ByteBufInputStream implements Drainable {
+    private final ByteBuf message;
+
+    ZeroCopyMessage(ByteBuf message) {
+      super(message);
+      this.message = message;
+    }
+
+    @Override
+    public int drainTo(OutputStream target) throws IOException {
+      int sizeBytes = message.readableBytes();
+      AddWritableBuffer.add(message, target, true);
+      return sizeBytes;
+    }
+  }
+}

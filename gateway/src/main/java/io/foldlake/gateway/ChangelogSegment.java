@@ -1,0 +1,94 @@
+package io.foldlake.gateway;
+
+import io.foldlake.changelog.ChangelogBatch;
+import io.foldlake.changelog.ChangelogReader;
+import io.foldlake.format.RangeReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The unit in which changelog files are fetched and cached: a small file, or one batch of a large
+ * one. Its rows are in the buckets from {@code firstBucket} to {@code lastBucket} inclusive.
+ *
+ * @param parser returns the batches in a copy of the segment's bytes
+ */
+record ChangelogSegment(
+    Key key,
+    int sizeBytes,
+    int firstBucket,
+    int lastBucket,
+    Supplier<ByteBuffer> fetcher,
+    Function<ByteBuffer, List<ChangelogBatch>> parser) {
+  private static final int MAX_WHOLE_FILE_BYTES = 4 << 20;
+
+  /** Identifies a segment among those of all tables. */
+  record Key(String tableId, long fileId, int firstBatchIndex) {}
+
+  /** The batches of a segment, which are views of {@code memory}. */
+  record Content(ByteBuf memory, List<ChangelogBatch> batches) {}
+
+  /** Returns the segments of a snapshot, in the order in which its changes are sent. Blocks. */
+  static List<ChangelogSegment> listSegments(TableHandle table, long snapshotId) {
+    List<ChangelogSegment> segments = new ArrayList<>();
+    for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
+      int fileBytes = file.file().sizeBytes();
+      RangeReader bytes = table.openChangelogFile(snapshotId, file);
+      if (fileBytes <= MAX_WHOLE_FILE_BYTES) {
+        segments.add(
+            new ChangelogSegment(
+                new Key(table.getTableId(), file.file().id(), 0),
+                fileBytes,
+                file.firstBucket(),
+                file.lastBucket(),
+                () -> bytes.readRange(0, fileBytes),
+                ChangelogSegment::parseFile));
+        continue;
+      }
+      ChangelogReader reader = new ChangelogReader(bytes, fileBytes);
+      for (int index = 0; index < reader.getBatchCount(); index++) {
+        int batchIndex = index;
+        int[] buckets = reader.getBucketRanges(index).buckets();
+        segments.add(
+            new ChangelogSegment(
+                new Key(table.getTableId(), file.file().id(), index),
+                reader.getBatchBytes(index),
+                buckets[0],
+                buckets[buckets.length - 1],
+                () -> reader.readBatchBytes(batchIndex),
+                copy -> List.of(reader.wrapBatch(batchIndex, copy))));
+      }
+    }
+    return segments;
+  }
+
+  boolean intersectsBuckets(BitSet buckets) {
+    int bucket = buckets.nextSetBit(firstBucket);
+    return bucket >= 0 && bucket <= lastBucket;
+  }
+
+  /** Fetches the segment into direct memory, from which sockets send it. Blocks. */
+  Content loadContent(ByteBufAllocator allocator) {
+    ByteBuffer fetched = fetcher.get();
+    ByteBuf memory = allocator.directBuffer(sizeBytes, sizeBytes);
+    try {
+      return new Content(memory, parser.apply(memory.writeBytes(fetched.duplicate()).nioBuffer()));
+    } catch (RuntimeException e) {
+      memory.release();
+      throw e;
+    }
+  }
+
+  private static List<ChangelogBatch> parseFile(ByteBuffer content) {
+    ChangelogReader reader = ChangelogReader.wrapFile(content);
+    return IntStream.range(0, reader.getBatchCount()).mapToObj(reader::readBatch).toList();
+  }
+}

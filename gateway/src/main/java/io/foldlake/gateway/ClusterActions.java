@@ -1,0 +1,96 @@
+package io.foldlake.gateway;
+
+import static io.foldlake.gateway.JsonRequest.buildObject;
+
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.ClusterStatus;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The actions on the cluster and its nodes. Each returns a value that serializes to JSON. */
+final class ClusterActions {
+  private static final StorageStatus NO_STORAGE = new StorageStatus(0, 0, 0, 0, 0);
+
+  private final GatewayContext context;
+
+  ClusterActions(GatewayContext context) {
+    this.context = context;
+  }
+
+  void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
+    actions.put("check_health", this::checkHealth);
+    actions.put("describe_cluster", this::describeCluster);
+    actions.put("describe_node", this::describeNode);
+    actions.put("drain_node", this::drainNode);
+    actions.put("remove_node", this::removeNode);
+  }
+
+  private Object checkHealth(JsonRequest request) {
+    request.allowFields();
+    return buildObject("connected", context.nodes().isConnected());
+  }
+
+  private Object describeCluster(JsonRequest request) {
+    request.allowFields();
+    ClusterStatus status = context.tables().getCoordinator().getClusterStatus();
+    PlacementMap placement = status.view().placement();
+    Map<String, @Nullable Object> reply = new LinkedHashMap<>();
+    reply.put("leader", status.leaderNodeId());
+    reply.put("replica_count", placement.replicaCount());
+    reply.put("placement_version", placement.version());
+    reply.put("rebalancing", placement.generations().size() > 1);
+    reply.put(
+        "under_replicated_count",
+        status.storage().entrySet().stream()
+            .filter(entry -> status.view().isAlive(entry.getKey()))
+            .mapToLong(entry -> entry.getValue().underReplicatedCount())
+            .sum());
+    reply.put(
+        "nodes",
+        status.view().nodes().values().stream().map(node -> describeMember(status, node)).toList());
+    return reply;
+  }
+
+  private static Object describeMember(ClusterStatus status, NodeInfo node) {
+    StorageStatus storage = status.storage().getOrDefault(node.nodeId(), NO_STORAGE);
+    Map<String, @Nullable Object> reply = new LinkedHashMap<>();
+    reply.put("id", node.nodeId());
+    reply.put("address", node.address());
+    reply.put("endpoint", node.endpoint());
+    reply.put(
+        "roles", node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList());
+    reply.put("failure_domain", node.failureDomain());
+    reply.put("alive", status.view().isAlive(node.nodeId()));
+    reply.put("draining", node.isDraining());
+    reply.put("free_bytes", storage.freeBytes());
+    reply.put("used_bytes", storage.usedBytes());
+    reply.put("object_count", storage.objectCount());
+    reply.put("under_replicated_count", storage.underReplicatedCount());
+    return reply;
+  }
+
+  private Object describeNode(JsonRequest request) {
+    return request.allowFields("all").getFlag("all")
+        ? buildObject("nodes", context.nodes().describeAllNodes())
+        : context.nodes().describeLocalNode();
+  }
+
+  private Object drainNode(JsonRequest request) {
+    request.allowFields("node", "cancel");
+    context
+        .tables()
+        .getCoordinator()
+        .setNodeDraining(request.getName("node"), !request.getFlag("cancel"));
+    return Map.of();
+  }
+
+  private Object removeNode(JsonRequest request) {
+    context.tables().getCoordinator().removeNode(request.allowFields("node").getName("node"));
+    return Map.of();
+  }
+}

@@ -1,0 +1,205 @@
+package io.foldlake.gateway;
+
+import com.google.protobuf.ByteString;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.TableHandle;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.apache.arrow.flight.impl.Flight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code commit} and {@code commit_stream}.
+ *
+ * <p>Invariant: an error that ends the call is true of the first unanswered commit. So the failure
+ * of a later commit waits for the earlier replies, and no commit is submitted after a failure.
+ */
+final class CommitReceiver implements CallListener {
+  private static final int MAX_IN_FLIGHT_COUNT = 64;
+
+  private final FlightCall call;
+  private final boolean isStream;
+  private final RowDecoder decoder;
+  private CommitBuilder builder;
+  private boolean isSubmitted;
+  private boolean hasRecordBatch;
+
+  // Guarded by this.
+  private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
+  private long nextReplySequence;
+  private boolean isInputEnded;
+  private @Nullable Throwable inputFailure;
+
+  CommitReceiver(GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
+    request.allowFields("writer_id", "sequence");
+    String writerId = request.findName("writer_id");
+    Long sequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
+    if (isStream || writerId != null || sequence != null) {
+      JsonRequest.requireField("writer_id", writerId);
+      nextReplySequence = JsonRequest.requireField("sequence", sequence);
+    }
+    TableHandle table = context.openTable(request);
+    this.call = call;
+    this.isStream = isStream;
+    this.decoder = new RowDecoder(table.getDefinition().schema(), true, call::reserveBytes);
+    this.builder = table.beginCommit(writerId, nextReplySequence);
+  }
+
+  @Override
+  public void onMessage(ByteRange message) {
+    if (isInputEnded()) {
+      return;
+    }
+    try {
+      FlightData data = FlightData.parseMessage(message);
+      hasRecordBatch |=
+          decoder.decodeMessage(data, changes -> getOpenBuilder().appendChanges(changes));
+      if (data.metadata().getLength() > 0
+          && JsonRequest.parseRequest(FlightData.copyControlBytes(data.metadata()))
+              .allowFields("commit")
+              .getFlag("commit")) {
+        submitCommit(getOpenBuilder());
+      }
+    } catch (RuntimeException e) {
+      // A single commit that is already submitted must not be reported as refused.
+      endInput(
+          isSubmitted && !isStream
+              ? new FoldlakeException(
+                  ErrorCode.COMMIT_UNKNOWN,
+                  "messages follow {\"commit\": true} and were not applied; use op=commit_stream for several commits")
+              : e);
+    }
+  }
+
+  @Override
+  public void onHalfClose() {
+    boolean isComplete = isStream ? !hasRecordBatch : isSubmitted;
+    endInput(
+        isComplete
+            ? null
+            : FoldlakeException.invalidArgument(
+                "the stream ended without the metadata {\"commit\": true}; its rows were discarded"));
+  }
+
+  @Override
+  public boolean isAcceptingInput() {
+    return call.isReady() && !isInputEnded();
+  }
+
+  @Override
+  public synchronized Throwable abortCall(Throwable cause) {
+    isInputEnded = true;
+    inputFailure =
+        unanswered.isEmpty() && (isStream || !isSubmitted)
+            ? cause
+            : new FoldlakeException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "the stream ended while a commit was in flight, because of: " + cause.getMessage());
+    return inputFailure;
+  }
+
+  @Override
+  public void onClose() {
+    builder.close();
+  }
+
+  private CommitBuilder getOpenBuilder() {
+    if (isSubmitted) {
+      if (!isStream) {
+        throw new IllegalStateException("the commit is already submitted");
+      }
+      awaitFreeSlot();
+      CommitBuilder previous = builder;
+      builder = previous.beginNextCommit();
+      previous.close();
+      isSubmitted = false;
+    }
+    return builder;
+  }
+
+  private void awaitFreeSlot() {
+    CompletableFuture<CommitResult> oldest;
+    synchronized (this) {
+      oldest = unanswered.size() >= MAX_IN_FLIGHT_COUNT ? unanswered.peekFirst() : null;
+    }
+    if (oldest != null) {
+      Futures.join(oldest);
+      sendReplies();
+    }
+  }
+
+  private void submitCommit(CommitBuilder commit) {
+    // The placeholder is queued first, so that an abort sees the commit before it can take effect.
+    CompletableFuture<CommitResult> result = new CompletableFuture<>();
+    synchronized (this) {
+      if (isInputEnded || call.isClosed()) {
+        return;
+      }
+      unanswered.addLast(result);
+      isSubmitted = true;
+    }
+    hasRecordBatch = false;
+    BiConsumer<CommitResult, Throwable> complete =
+        (value, failure) -> {
+          var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+          sendReplies();
+        };
+    try {
+      var _ = commit.submitCommit().whenComplete(complete);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+      sendReplies();
+    }
+  }
+
+  private synchronized boolean isInputEnded() {
+    return isInputEnded;
+  }
+
+  private synchronized void endInput(@Nullable Throwable failure) {
+    if (!isInputEnded) {
+      isInputEnded = true;
+      inputFailure = failure;
+      sendReplies();
+    }
+  }
+
+  private synchronized void sendReplies() {
+    while (!unanswered.isEmpty() && unanswered.getFirst().isDone()) {
+      CompletableFuture<CommitResult> result = unanswered.removeFirst();
+      try {
+        call.sendProtobuf(encodeReply(result.join()));
+      } catch (RuntimeException e) {
+        isInputEnded = true;
+        call.failCall(e);
+      }
+    }
+    if (unanswered.isEmpty() && isInputEnded) {
+      if (inputFailure == null) {
+        call.finishCall();
+      } else {
+        call.failCall(inputFailure);
+      }
+    }
+  }
+
+  private Flight.PutResult encodeReply(CommitResult result) {
+    String json =
+        (isStream ? "{\"sequence\":" + nextReplySequence++ + "," : "{")
+            + "\"snapshot_id\":"
+            + result.snapshotId()
+            + ",\"commit_index\":"
+            + result.commitIndex()
+            + ",\"duplicate\":"
+            + result.isDuplicate()
+            + "}";
+    return Flight.PutResult.newBuilder().setAppMetadata(ByteString.copyFromUtf8(json)).build();
+  }
+}

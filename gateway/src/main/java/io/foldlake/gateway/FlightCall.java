@@ -1,0 +1,228 @@
+package io.foldlake.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.MessageLite;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.grpc.HasByteBuffer;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One gRPC call: delivers its messages to a {@link CallListener}, and sends from any thread. */
+final class FlightCall extends ServerCall.Listener<InputStream> {
+  /** The unsent bytes above which the call is not ready for output. */
+  private static final int SEND_BUFFER_BYTES = 1 << 20;
+
+  /** Messages up to this size are copied, and requested ahead to save a thread switch for each. */
+  private static final int SMALL_MESSAGE_BYTES = 16 << 10;
+
+  private static final int SMALL_MESSAGE_PREFETCH_COUNT = 32;
+
+  private final ServerCall<InputStream, InputStream> call;
+  private final GatewayCounters counters;
+  private final ErrorCode defaultErrorCode;
+  private final BiFunction<FlightCall, ByteRange, CallListener> starter;
+  private final InboundMemory.CallAccount memory = InboundMemory.getCurrentAccount();
+  private volatile @Nullable CallListener listener;
+  private volatile boolean isClosed;
+  private boolean hasSentHeaders;
+  private int requestedCount;
+  private int prefetchCount = 1;
+
+  private FlightCall(
+      ServerCall<InputStream, InputStream> call,
+      GatewayCounters counters,
+      ErrorCode defaultErrorCode,
+      BiFunction<FlightCall, ByteRange, CallListener> starter) {
+    this.call = call;
+    this.counters = counters;
+    this.defaultErrorCode = defaultErrorCode;
+    this.starter = starter;
+  }
+
+  /**
+   * Starts to receive a call.
+   *
+   * @param defaultErrorCode the code that is reported for an exception without one
+   * @param starter returns the listener, given the first message
+   */
+  static FlightCall startCall(
+      ServerCall<InputStream, InputStream> call,
+      GatewayContext context,
+      ErrorCode defaultErrorCode,
+      BiFunction<FlightCall, ByteRange, CallListener> starter) {
+    FlightCall started = new FlightCall(call, context.counters(), defaultErrorCode, starter);
+    context.counters().openCalls.increment();
+    call.setOnReadyThreshold(SEND_BUFFER_BYTES);
+    started.memory.setOverflowHandler(started::abortCall);
+    started.requestMessages();
+    return started;
+  }
+
+  boolean isReady() {
+    return call.isReady();
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Accounts for memory until the current message is processed. Throws at a limit. */
+  void reserveBytes(long sizeBytes) {
+    memory.reserveBytes(sizeBytes);
+  }
+
+  /** Lets the transport deliver more messages, if the listener accepts them. */
+  void requestMessages() {
+    if (getListener().isAcceptingInput()) {
+      synchronized (this) {
+        if (!isClosed && requestedCount <= prefetchCount / 2) {
+          call.request(prefetchCount - requestedCount);
+          requestedCount = prefetchCount;
+        }
+      }
+    }
+  }
+
+  void sendProtobuf(MessageLite message) {
+    byte[] bytes = message.toByteArray();
+    sendMessage(new ByteArrayInputStream(bytes), bytes.length);
+  }
+
+  /** Queues a message without blocking; does nothing once the call is closed. */
+  synchronized void sendMessage(InputStream message, int sizeBytes) {
+    if (isClosed) {
+      return;
+    }
+    if (!hasSentHeaders) {
+      hasSentHeaders = true;
+      call.sendHeaders(new Metadata());
+    }
+    call.sendMessage(message);
+    counters.sentBytes.add(sizeBytes);
+  }
+
+  synchronized void finishCall() {
+    if (!isClosed) {
+      isClosed = true;
+      call.close(io.grpc.Status.OK, new Metadata());
+    }
+  }
+
+  /** Ends the call with an error, after the messages that are already queued. */
+  synchronized void failCall(Throwable failure) {
+    if (!isClosed) {
+      isClosed = true;
+      counters.failedCalls.increment();
+      call.close(ErrorStatuses.toStatus(failure, defaultErrorCode), new Metadata());
+    }
+  }
+
+  @Override
+  public void onMessage(InputStream input) {
+    int sizeBytes = 0;
+    try {
+      sizeBytes = input.available();
+      counters.receivedBytes.add(sizeBytes);
+      if (!isClosed) {
+        ByteRange message = wrapMessage(input);
+        if (listener == null) {
+          listener = starter.apply(this, message);
+        }
+        if (!isClosed) {
+          getListener().onMessage(message);
+        }
+      }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      abortCall(e);
+    }
+    memory.releaseMessage(sizeBytes);
+    synchronized (this) {
+      requestedCount--;
+      prefetchCount =
+          sizeBytes <= SMALL_MESSAGE_BYTES
+              ? Math.min(2 * prefetchCount, SMALL_MESSAGE_PREFETCH_COUNT)
+              : 1;
+    }
+    requestMessages();
+  }
+
+  @Override
+  public void onHalfClose() {
+    if (listener == null) {
+      failCall(FoldlakeException.invalidArgument("the call ended without a request"));
+    }
+    notifyListener(CallListener::onHalfClose);
+  }
+
+  @Override
+  public void onReady() {
+    notifyListener(CallListener::onReady);
+    requestMessages();
+  }
+
+  @Override
+  public void onCancel() {
+    onComplete();
+  }
+
+  @Override
+  public void onComplete() {
+    isClosed = true;
+    counters.openCalls.decrement();
+    getListener().onClose();
+  }
+
+  private void notifyListener(Consumer<CallListener> event) {
+    try {
+      if (!isClosed) {
+        event.accept(getListener());
+      }
+    } catch (RuntimeException e) {
+      abortCall(e);
+    }
+  }
+
+  private void abortCall(Throwable cause) {
+    failCall(getListener().abortCall(cause));
+  }
+
+  private CallListener getListener() {
+    return Objects.requireNonNullElse(listener, CallListener.NONE);
+  }
+
+  /**
+   * Returns a view of the transport's buffers, which gRPC keeps from a mark until it closes the
+   * stream.
+   */
+  private static ByteRange wrapMessage(InputStream input) throws IOException {
+    if (input.available() <= SMALL_MESSAGE_BYTES
+        || !(input instanceof HasByteBuffer source
+            && source.byteBufferSupported()
+            && input.markSupported())) {
+      return ByteRange.wrapBuffer(ByteBuffer.wrap(input.readNBytes(input.available())));
+    }
+    input.mark(Integer.MAX_VALUE);
+    List<ByteBuffer> chunks = new ArrayList<>();
+    while (input.available() > 0) {
+      ByteBuffer chunk = requireNonNull(source.getByteBuffer());
+      if (input.skip(chunk.remaining()) != chunk.remaining()) {
+        throw new IOException("cannot skip a received buffer of size=" + chunk.remaining());
+      }
+      chunks.add(chunk);
+    }
+    return ByteRange.wrapBuffers(chunks);
+  }
+}

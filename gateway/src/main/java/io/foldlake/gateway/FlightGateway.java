@@ -1,0 +1,133 @@
+package io.foldlake.gateway;
+
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.TableService;
+import io.grpc.Codec;
+import io.grpc.DecompressorRegistry;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** The Arrow Flight server of one node, which serves the calls of docs/protocol.md. */
+public final class FlightGateway implements AutoCloseable {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int EVENT_LOOP_COUNT = Math.clamp(CORE_COUNT / 2, 1, 8);
+  private static final int RECEIVE_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_CACHE_BYTES = 512 << 20;
+  private static final int PAGE_BYTES = 8192;
+  private static final int CHUNK_ORDER = 10;
+
+  /** Shared by the gateways of one process, because a pool never returns its last chunks. */
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(
+          true, 1, Math.min(EVENT_LOOP_COUNT, 2), PAGE_BYTES, CHUNK_ORDER, 64, 0, false);
+
+  private final GatewayContext context;
+  private final EventLoopGroup eventLoops;
+  private final Server server;
+
+  /**
+   * Binds {@code bindAddress} and starts to serve. Throws UncheckedIOException.
+   *
+   * @param memoryBytes the direct memory for cached changelog files (a quarter) and for messages
+   *     that are being received (the rest, which also limits the size of one message)
+   */
+  public FlightGateway(
+      TableService tables,
+      Scheduler scheduler,
+      InetSocketAddress bindAddress,
+      long memoryBytes,
+      NodeDescriber nodes) {
+    long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
+    GatewayCounters counters = new GatewayCounters();
+    context =
+        new GatewayContext(
+            tables,
+            scheduler,
+            nodes,
+            ALLOCATOR,
+            new ChangelogCache(scheduler, cacheBytes, counters),
+            new Semaphore(2 * CORE_COUNT),
+            counters);
+    boolean hasEpoll = Epoll.isAvailable();
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            EVENT_LOOP_COUNT,
+            new DefaultThreadFactory("foldlake-flight", true),
+            hasEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    server =
+        NettyServerBuilder.forAddress(bindAddress)
+            .bossEventLoopGroup(eventLoops)
+            .workerEventLoopGroup(eventLoops)
+            .channelType(hasEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .withChildOption(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .withChildOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(512, 4096, 256 << 10))
+            .withChildOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(512 << 10, 1 << 20))
+            .flowControlWindow(RECEIVE_WINDOW_BYTES)
+            // InboundMemory enforces the message limit, with a typed error.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
+            .addStreamTracerFactory(new InboundMemory(memoryBytes - cacheBytes))
+            // The size of a gzip message would be unknown until it is inflated.
+            .decompressorRegistry(
+                DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
+            .keepAliveTime(30, TimeUnit.SECONDS)
+            .keepAliveTimeout(60, TimeUnit.SECONDS)
+            .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .executor(scheduler::execute)
+            .addService(new FlightRouter(context).bindService())
+            .build();
+    try {
+      server.start();
+    } catch (IOException e) {
+      stopEventLoops();
+      throw new UncheckedIOException("cannot bind the Flight address=" + bindAddress, e);
+    }
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  public Map<String, Long> getCounters() {
+    return context.counters().getValues();
+  }
+
+  /** Cancels all calls and releases the port. */
+  @Override
+  public void close() {
+    try {
+      server.shutdownNow().awaitTermination(2, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    stopEventLoops();
+    context.changelogCache().clearEntries();
+  }
+
+  private void stopEventLoops() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+}

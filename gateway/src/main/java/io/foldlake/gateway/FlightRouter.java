@@ -1,0 +1,156 @@
+package io.foldlake.gateway;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.server.api.TableHandle;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.impl.FlightServiceGrpc;
+
+/**
+ * Binds the Flight methods to raw gRPC messages and chooses the listener of each call from its
+ * first message. Arrow's own binding is not used, because it copies every batch through vectors.
+ */
+final class FlightRouter {
+  private static final MethodDescriptor.Marshaller<InputStream> RAW_MARSHALLER =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(InputStream message) {
+          return message;
+        }
+
+        @Override
+        public InputStream parse(InputStream message) {
+          return message;
+        }
+      };
+
+  private final GatewayContext context;
+  private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
+  private final ServerServiceDefinition.Builder service =
+      ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME);
+
+  FlightRouter(GatewayContext context) {
+    this.context = context;
+    new TableActions(context).registerActions(actions);
+    new ClusterActions(context).registerActions(actions);
+    addMethod(FlightServiceGrpc.getDoPutMethod(), ErrorCode.COMMIT_UNKNOWN, this::startPut);
+    addMethod(FlightServiceGrpc.getDoActionMethod(), ErrorCode.COMMIT_UNKNOWN, this::runAction);
+    addMethod(FlightServiceGrpc.getDoGetMethod(), ErrorCode.TEMPORARILY_REFUSED, this::startGet);
+    addMethod(
+        FlightServiceGrpc.getDoExchangeMethod(),
+        ErrorCode.TEMPORARILY_REFUSED,
+        this::startExchange);
+    addMethod(
+        FlightServiceGrpc.getGetSchemaMethod(), ErrorCode.TEMPORARILY_REFUSED, this::sendSchema);
+    addMethod(
+        FlightServiceGrpc.getListActionsMethod(), ErrorCode.TEMPORARILY_REFUSED, this::listActions);
+  }
+
+  ServerServiceDefinition bindService() {
+    return service.build();
+  }
+
+  private void addMethod(
+      MethodDescriptor<?, ?> method,
+      ErrorCode defaultErrorCode,
+      BiFunction<FlightCall, ByteRange, CallListener> starter) {
+    service.addMethod(
+        method.toBuilder(RAW_MARSHALLER, RAW_MARSHALLER).build(),
+        (call, _) -> FlightCall.startCall(call, context, defaultErrorCode, starter));
+  }
+
+  private CallListener startPut(FlightCall call, ByteRange message) {
+    JsonRequest request = parseCommand(FlightData.parseMessage(message).descriptor());
+    return switch (request.getChoice("op", "commit", "commit_stream", "create_table")) {
+      case "commit" -> new CommitReceiver(context, call, request, false);
+      case "commit_stream" -> new CommitReceiver(context, call, request, true);
+      default -> new TableCreator(context, call, request);
+    };
+  }
+
+  private CallListener startGet(FlightCall call, ByteRange message) {
+    JsonRequest request =
+        JsonRequest.parseRequest(
+            parseProtobuf(Flight.Ticket.parser(), message).getTicket().toByteArray());
+    MessageSource source =
+        request.getChoice("op", "scan", "changes").equals("scan")
+            ? new ScanSource(context, call, request)
+            : new ChangeSource(context, call, request);
+    StreamPump pump = new StreamPump(call, source, context.scheduler()::execute);
+    pump.wakeUp();
+    return pump;
+  }
+
+  private CallListener startExchange(FlightCall call, ByteRange message) {
+    JsonRequest request = parseCommand(FlightData.parseMessage(message).descriptor());
+    request.getChoice("op", "lookup");
+    return new LookupExchange(context, call, request);
+  }
+
+  private CallListener runAction(FlightCall call, ByteRange message) {
+    Flight.Action action = parseProtobuf(Flight.Action.parser(), message);
+    Function<JsonRequest, Object> handler = actions.get(action.getType());
+    if (handler == null) {
+      throw FoldlakeException.invalidArgument(
+          "unknown action=%s; actions=%s", action.getType(), actions.keySet());
+    }
+    ByteString body = action.getBody().isEmpty() ? ByteString.copyFromUtf8("{}") : action.getBody();
+    byte[] reply =
+        JsonRequest.encodeJson(handler.apply(JsonRequest.parseRequest(body.toByteArray())));
+    call.sendProtobuf(Flight.Result.newBuilder().setBody(ByteString.copyFrom(reply)).build());
+    return finishCall(call);
+  }
+
+  private CallListener sendSchema(FlightCall call, ByteRange message) {
+    TableHandle table = context.openTable(parseCommand(message).allowFields());
+    byte[] schema =
+        ArrowTypes.toArrowSchema(table.getDefinition().schema().columns(), false, Map.of())
+            .serializeAsMessage();
+    call.sendProtobuf(
+        Flight.SchemaResult.newBuilder().setSchema(ByteString.copyFrom(schema)).build());
+    return finishCall(call);
+  }
+
+  private CallListener listActions(FlightCall call, ByteRange unusedMessage) {
+    actions
+        .keySet()
+        .forEach(name -> call.sendProtobuf(Flight.ActionType.newBuilder().setType(name).build()));
+    return finishCall(call);
+  }
+
+  private static CallListener finishCall(FlightCall call) {
+    call.finishCall();
+    return CallListener.NONE;
+  }
+
+  private static JsonRequest parseCommand(ByteRange descriptorBytes) {
+    Flight.FlightDescriptor descriptor =
+        parseProtobuf(Flight.FlightDescriptor.parser(), descriptorBytes);
+    if (descriptor.getType() != Flight.FlightDescriptor.DescriptorType.CMD) {
+      throw FoldlakeException.invalidArgument(
+          "descriptor type=%s; expected a command with a JSON request", descriptor.getType());
+    }
+    return JsonRequest.parseRequest(descriptor.getCmd().toByteArray());
+  }
+
+  private static <T> T parseProtobuf(Parser<T> parser, ByteRange message) {
+    try {
+      return parser.parseFrom(FlightData.copyControlBytes(message));
+    } catch (InvalidProtocolBufferException e) {
+      throw FoldlakeException.invalidArgument("malformed Flight message: %s", e.getMessage());
+    }
+  }
+}

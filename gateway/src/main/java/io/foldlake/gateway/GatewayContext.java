@@ -1,0 +1,26 @@
+package io.foldlake.gateway;
+
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.Semaphore;
+
+/**
+ * What the calls of one gateway share.
+ *
+ * @param scanPermits bounds the number of buckets that are being read at one time
+ */
+record GatewayContext(
+    TableService tables,
+    Scheduler scheduler,
+    NodeDescriber nodes,
+    ByteBufAllocator allocator,
+    ChangelogCache changelogCache,
+    Semaphore scanPermits,
+    GatewayCounters counters) {
+
+  TableHandle openTable(JsonRequest request) {
+    return tables.openTable(request.getName("table"), request.findString("table_id"));
+  }
+}

@@ -1,0 +1,30 @@
+package io.foldlake.gateway;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The counters of one gateway. All are cumulative except for the open calls and the cache size. */
+final class GatewayCounters {
+  private final SortedMap<String, LongAdder> counters = new TreeMap<>();
+
+  final LongAdder openCalls = addCounter("gateway_open_calls");
+  final LongAdder failedCalls = addCounter("gateway_failed_calls");
+  final LongAdder receivedBytes = addCounter("gateway_received_bytes");
+  final LongAdder sentBytes = addCounter("gateway_sent_bytes");
+  final LongAdder scannedRows = addCounter("gateway_scanned_rows");
+  final LongAdder lookedUpKeys = addCounter("gateway_looked_up_keys");
+  final LongAdder sentChanges = addCounter("gateway_sent_changes");
+  final LongAdder fetchedChangelogBytes = addCounter("gateway_fetched_changelog_bytes");
+  final LongAdder cachedChangelogBytes = addCounter("gateway_cached_changelog_bytes");
+
+  SortedMap<String, Long> getValues() {
+    SortedMap<String, Long> values = new TreeMap<>();
+    counters.forEach((name, counter) -> values.put(name, counter.sum()));
+    return values;
+  }
+
+  private LongAdder addCounter(String name) {
+    return counters.computeIfAbsent(name, _ -> new LongAdder());
+  }
+}

@@ -1,0 +1,126 @@
+package io.foldlake.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory of received messages. gRPC assembles a whole message before it delivers it, so
+ * the bytes are counted as they arrive, and a call is ended as soon as it crosses a limit.
+ */
+final class InboundMemory extends ServerStreamTracer.Factory {
+  private static final long MIN_MESSAGE_LIMIT_BYTES = 40 << 20;
+  private static final long MAX_MESSAGE_LIMIT_BYTES = 2000 << 20;
+
+  /** A call that holds at most this much is never refused because of other calls. */
+  private static final long GUARANTEED_BYTES = 1 << 20;
+
+  private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
+
+  private final long maxMessageBytes;
+  private final long maxTotalBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  InboundMemory(long memoryBytes) {
+    maxMessageBytes = Math.clamp(memoryBytes, MIN_MESSAGE_LIMIT_BYTES, MAX_MESSAGE_LIMIT_BYTES);
+    // The margin lets an oversized message reach its own limit while small ones are received.
+    maxTotalBytes = Math.max(memoryBytes, maxMessageBytes + maxMessageBytes / 8);
+  }
+
+  /** Returns the account of the call that the current thread serves. */
+  static CallAccount getCurrentAccount() {
+    return requireNonNull(ACCOUNT.get());
+  }
+
+  @Override
+  public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+    return new CallAccount();
+  }
+
+  /** The memory of one call. Thread-safe. */
+  final class CallAccount extends ServerStreamTracer {
+    private volatile Consumer<FoldlakeException> overflowHandler = _ -> {};
+    private long heldBytes;
+    private long arrivingBytes;
+    private long reservedBytes;
+    private boolean isClosed;
+
+    void setOverflowHandler(Consumer<FoldlakeException> handler) {
+      overflowHandler = handler;
+    }
+
+    /** Adds memory that the current message needs for decompression. Throws at a limit. */
+    synchronized void reserveBytes(long sizeBytes) {
+      reservedBytes += sizeBytes;
+      addBytes(sizeBytes);
+      FoldlakeException overflow = checkLimits(reservedBytes);
+      if (overflow != null) {
+        throw overflow;
+      }
+    }
+
+    synchronized void releaseMessage(long sizeBytes) {
+      addBytes(-sizeBytes - reservedBytes);
+      reservedBytes = 0;
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+      return context.withValue(ACCOUNT, this);
+    }
+
+    @Override
+    public synchronized void inboundMessage(int sequenceNumber) {
+      arrivingBytes = 0;
+    }
+
+    @Override
+    public void inboundWireSize(long sizeBytes) {
+      FoldlakeException overflow;
+      synchronized (this) {
+        arrivingBytes += sizeBytes;
+        addBytes(sizeBytes);
+        overflow = checkLimits(arrivingBytes);
+      }
+      if (overflow != null) {
+        overflowHandler.accept(overflow);
+      }
+    }
+
+    @Override
+    public synchronized void streamClosed(Status status) {
+      addBytes(-heldBytes);
+      isClosed = true;
+    }
+
+    private void addBytes(long sizeBytes) {
+      if (!isClosed) {
+        heldBytes += sizeBytes;
+        totalBytes.addAndGet(sizeBytes);
+      }
+    }
+
+    private @Nullable FoldlakeException checkLimits(long messageBytes) {
+      if (messageBytes > maxMessageBytes) {
+        return FoldlakeException.limitExceeded(
+            "an uncompressed message exceeds max_message_bytes=%d; send the rows in smaller record batches",
+            maxMessageBytes);
+      }
+      if (heldBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes) {
+        return new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the messages that the gateway is receiving exceed limit_bytes=%d; retry, preferably with smaller record batches"
+                .formatted(maxTotalBytes));
+      }
+      return null;
+    }
+  }
+}

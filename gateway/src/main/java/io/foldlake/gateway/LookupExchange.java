@@ -1,0 +1,232 @@
+package io.foldlake.gateway;
+
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.TableHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code lookup}. Request batches are looked up concurrently and answered in order. Keys are
+ * received ahead of the replies, so that a client can write many batches before it reads.
+ */
+final class LookupExchange implements CallListener, MessageSource {
+  private static final int MAX_REQUEST_BYTES = 64 << 20;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final int PART_OVERHEAD_BYTES = 512;
+  private static final int PART_KEY_COUNT = 8192;
+  private static final int MAX_RUNNING_PART_COUNT = 128;
+  private static final int MAX_RUNNING_KEY_COUNT = 4 * PART_KEY_COUNT;
+  private static final ColumnDefinition REQUEST_INDEX =
+      new ColumnDefinition(0, "_request_index", ColumnType.of(ColumnType.Kind.INT32), false);
+
+  /**
+   * Consecutive keys of one request batch.
+   *
+   * @param batchSnapshotId the snapshot of the batch, which its first part determines
+   */
+  private record Part(
+      RowBatch keys, int firstIndex, boolean isLast, CompletableFuture<Long> batchSnapshotId) {
+    long getSizeBytes() {
+      return keys.getSizeBytes() + PART_OVERHEAD_BYTES;
+    }
+  }
+
+  /** A part whose lookup has started. */
+  private record RunningPart(Part part, CompletableFuture<TableHandle.LookupResponse> response) {}
+
+  private final GatewayContext context;
+  private final FlightCall call;
+  private final TableHandle table;
+  private final @Nullable Long snapshotId;
+  private final List<Integer> columnIndexes;
+  private final List<ColumnDefinition> keyColumns;
+  private final RowDecoder decoder;
+  private final BatchSender sender;
+  private final StreamPump pump;
+  private final Queue<Part> queued = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Deque<RunningPart> running = new ArrayDeque<>();
+  private volatile CompletableFuture<?> signal = new CompletableFuture<>();
+  private volatile boolean isInputEnded;
+  private volatile @Nullable RuntimeException inputFailure;
+  private int runningKeyCount;
+
+  LookupExchange(GatewayContext context, FlightCall call, JsonRequest request) {
+    request.allowFields("snapshot_id", "columns");
+    this.context = context;
+    this.call = call;
+    this.snapshotId = request.findSnapshotId("snapshot_id");
+    this.table = context.openTable(request);
+    TableSchema schema = table.getDefinition().schema();
+    this.columnIndexes = request.getProjection(schema);
+    this.keyColumns = schema.getKeyColumns();
+    this.decoder =
+        new RowDecoder(
+            new TableSchema(keyColumns, IntStream.range(0, keyColumns.size()).boxed().toList()),
+            false,
+            call::reserveBytes);
+    List<ColumnDefinition> columns =
+        Stream.concat(columnIndexes.stream().map(schema.columns()::get), Stream.of(REQUEST_INDEX))
+            .toList();
+    this.sender = new BatchSender(call, context.allocator(), columns, Map.of());
+    // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
+    this.pump = new StreamPump(call, this, Runnable::run);
+  }
+
+  @Override
+  public void onMessage(ByteRange message) {
+    if (isInputEnded) {
+      return;
+    }
+    try {
+      receiveKeys(FlightData.parseMessage(message));
+    } catch (RuntimeException e) {
+      inputFailure = e;
+      isInputEnded = true;
+    }
+    signalProgress();
+  }
+
+  @Override
+  public void onHalfClose() {
+    isInputEnded = true;
+    signalProgress();
+  }
+
+  @Override
+  public void onReady() {
+    pump.wakeUp();
+  }
+
+  @Override
+  public void onClose() {
+    pump.wakeUp();
+  }
+
+  @Override
+  public boolean isAcceptingInput() {
+    return queuedBytes.get() < MAX_QUEUED_BYTES;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> sendNext() {
+    // The signal is renewed before the state is examined, so that no event is missed.
+    signal = new CompletableFuture<>();
+    boolean wasInputEnded = isInputEnded;
+    while (!queued.isEmpty()
+        && running.size() < MAX_RUNNING_PART_COUNT
+        && runningKeyCount < MAX_RUNNING_KEY_COUNT) {
+      startLookup(queued.remove());
+    }
+    if (running.isEmpty() && wasInputEnded) {
+      if (inputFailure != null) {
+        throw inputFailure;
+      }
+      return null;
+    }
+    if (running.isEmpty() || !running.getFirst().response().isDone()) {
+      return signal;
+    }
+    RunningPart finished = running.removeFirst();
+    sendReply(finished.part(), Futures.join(finished.response()));
+    runningKeyCount -= finished.part().keys().rowCount();
+    if (queuedBytes.getAndAdd(-finished.part().getSizeBytes()) >= MAX_QUEUED_BYTES) {
+      call.requestMessages();
+    }
+    return READY;
+  }
+
+  @Override
+  public void close() {
+    queued.clear();
+    running.clear();
+  }
+
+  private void receiveKeys(FlightData data) {
+    List<RowBatch> slices = new ArrayList<>();
+    AtomicLong requestBytes = new AtomicLong();
+    boolean isRequest =
+        decoder.decodeMessage(
+            data,
+            batch -> {
+              RowBatch keys = batch.rows();
+              if (requestBytes.addAndGet(keys.getSizeBytes()) > MAX_REQUEST_BYTES) {
+                throw FoldlakeException.limitExceeded(
+                    "the keys of one lookup batch exceed limit_bytes=%d", MAX_REQUEST_BYTES);
+              }
+              for (int from = 0; from < keys.rowCount(); from += PART_KEY_COUNT) {
+                slices.add(keys.sliceRows(from, Math.min(keys.rowCount(), from + PART_KEY_COUNT)));
+              }
+            });
+    if (isRequest && slices.isEmpty()) {
+      slices.add(BatchSender.createEmptyBatch(keyColumns));
+    }
+    CompletableFuture<Long> batchSnapshotId = new CompletableFuture<>();
+    int firstIndex = 0;
+    for (int index = 0; index < slices.size(); index++) {
+      Part part =
+          new Part(slices.get(index), firstIndex, index == slices.size() - 1, batchSnapshotId);
+      firstIndex += part.keys().rowCount();
+      queuedBytes.addAndGet(part.getSizeBytes());
+      queued.add(part);
+    }
+  }
+
+  private void startLookup(Part part) {
+    CompletableFuture<TableHandle.LookupResponse> response =
+        part.firstIndex() == 0
+            ? table.lookUpRows(snapshotId, part.keys())
+            : part.batchSnapshotId().thenCompose(id -> table.lookUpRows(id, part.keys()));
+    running.addLast(new RunningPart(part, response));
+    runningKeyCount += part.keys().rowCount();
+    context.counters().lookedUpKeys.add(part.keys().rowCount());
+    var _ =
+        response.whenComplete((result, _) -> {
+          if (result != null) {
+            part.batchSnapshotId().complete(result.snapshotId());
+          }
+          signal.complete(null);
+        });
+  }
+
+  private void sendReply(Part part, TableHandle.LookupResponse response) {
+    RowBatch rows = response.result().rows();
+    byte[] metadata =
+        part.isLast() ? BatchSender.encodeMetadata("snapshot_id", response.snapshotId()) : null;
+    if (rows.rowCount() > 0) {
+      long[] requestIndexes = new long[rows.rowCount()];
+      Arrays.setAll(
+          requestIndexes,
+          row -> part.firstIndex() + (long) response.result().requestIndexes()[row]);
+      List<Column> columns = new ArrayList<>(rows.selectColumns(columnIndexes).columns());
+      columns.add(new LongColumn(rows.rowCount(), requestIndexes, null));
+      sender.sendRows(new RowBatch(rows.rowCount(), columns), metadata);
+    } else if (metadata != null) {
+      sender.sendMetadata(metadata);
+    }
+  }
+
+  private void signalProgress() {
+    signal.complete(null);
+    pump.wakeUp();
+  }
+}

@@ -1,0 +1,17 @@
+package io.foldlake.gateway;
+
+import java.util.List;
+import java.util.Map;
+
+/** What a gateway reports about node processes. Descriptions are maps that serialize to JSON. */
+public interface NodeDescriber {
+  Map<String, Object> describeLocalNode();
+
+  /** Returns a description of every reachable node. Can block. */
+  List<Map<String, Object>> describeAllNodes();
+
+  /** Returns whether this node has recently reached the coordinator. Does not block. */
+  default boolean isConnected() {
+    return true;
+  }
+}

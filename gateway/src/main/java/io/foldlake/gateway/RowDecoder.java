@@ -1,0 +1,204 @@
+package io.foldlake.gateway;
+
+import io.foldlake.changelog.arrow.ArrowArray;
+import io.foldlake.changelog.arrow.ArrowField;
+import io.foldlake.changelog.arrow.ColumnDecoder;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.Bitmaps;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the Arrow messages of one commit or lookup stream to validated batches of bounded size.
+ * Not thread-safe.
+ */
+final class RowDecoder {
+  /** The limit of the strings and binary values of one row, and so of one decoded batch. */
+  static final int MAX_ROW_BYTES = 32 << 20;
+
+  static final int MAX_KEY_BYTES = 64 << 10;
+  private static final int MAX_DICTIONARY_BYTES = 128 << 20;
+  private static final int MAX_BATCH_ROW_COUNT = 32_768;
+  private static final int TARGET_BATCH_BYTES = 8 << 20;
+  private static final ColumnDefinition OPERATION =
+      new ColumnDefinition(0, "_op", ColumnType.of(ColumnType.Kind.STRING), false);
+
+  /** The source of one column: the index of its field in the stream's schema, and its decoder. */
+  private record Binding(int fieldIndex, ArrowField field, ColumnDecoder decoder) {}
+
+  private final TableSchema schema;
+  private final boolean acceptsOperations;
+  private final LongConsumer reserveBytes;
+  private final BitSet keyColumns = new BitSet();
+
+  /** By column index, with the operation last; null for a column that the stream lacks. */
+  private final @Nullable Binding[] bindings;
+
+  private @Nullable List<ArrowField> fields;
+
+  RowDecoder(TableSchema schema, boolean acceptsOperations, LongConsumer reserveBytes) {
+    this.schema = schema;
+    this.acceptsOperations = acceptsOperations;
+    this.reserveBytes = reserveBytes;
+    this.bindings = new Binding[schema.columns().size() + 1];
+    schema.keyIndexes().forEach(keyColumns::set);
+  }
+
+  /**
+   * Passes the rows of a message to {@code consumer}, in batches that are not empty, and returns
+   * whether it was a record batch. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED.
+   */
+  boolean decodeMessage(FlightData data, Consumer<ChangeBatch> consumer) {
+    IpcMessage message = IpcMessage.parseMessage(data, fields, reserveBytes);
+    switch (message) {
+      case IpcMessage.Absent _ -> {}
+      case IpcMessage.Fields received -> bindFields(received.fields());
+      case IpcMessage.Dictionary dictionary -> loadDictionary(dictionary);
+      case IpcMessage.Rows rows -> decodeRows(rows, data.body().getLength(), consumer);
+    }
+    return message instanceof IpcMessage.Rows;
+  }
+
+  private void bindFields(List<ArrowField> received) {
+    for (int fieldIndex = 0; fieldIndex < received.size(); fieldIndex++) {
+      ArrowField field = received.get(fieldIndex);
+      boolean isOperation = acceptsOperations && field.name().equals(OPERATION.name());
+      int index = isOperation ? bindings.length - 1 : schema.getColumnIndex(field.name());
+      if (bindings[index] != null) {
+        throw FoldlakeException.invalidArgument("column=%s is given twice", field.name());
+      }
+      ColumnDefinition column = isOperation ? OPERATION : schema.columns().get(index);
+      if (keyColumns.get(index)) {
+        column = new ColumnDefinition(column.fieldId(), column.name(), column.type(), false);
+      }
+      bindings[index] = new Binding(fieldIndex, field, new ColumnDecoder(field, column));
+    }
+    fields = received;
+  }
+
+  private void loadDictionary(IpcMessage.Dictionary dictionary) {
+    List<Binding> bound = Arrays.stream(bindings).filter(Objects::nonNull).toList();
+    for (Binding binding : bound) {
+      if (binding.field().usesDictionary(dictionary.id())) {
+        if (!binding.field().type().equals(dictionary.values().type())) {
+          throw FoldlakeException.invalidArgument(
+              "columns of different types share dictionary_id=%d", dictionary.id());
+        }
+        long otherBytes =
+            bound.stream().mapToLong(other -> other.decoder().getDictionaryBytes()).sum()
+                - binding.decoder().getDictionaryBytes();
+        binding
+            .decoder()
+            .loadDictionary(
+                dictionary.values(),
+                dictionary.isDelta(),
+                (int) (MAX_DICTIONARY_BYTES - otherBytes));
+      }
+    }
+  }
+
+  private void decodeRows(IpcMessage.Rows rows, long bodyBytes, Consumer<ChangeBatch> consumer) {
+    long rowBytes = bodyBytes / Math.max(1, rows.rowCount()) + (long) Long.BYTES * bindings.length;
+    int maxRowCount = Math.clamp(TARGET_BATCH_BYTES / rowBytes, 1, MAX_BATCH_ROW_COUNT);
+    int rowCount = maxRowCount;
+    for (int from = 0; from < rows.rowCount(); ) {
+      rowCount = Math.min(rowCount, rows.rowCount() - from);
+      ChangeBatch changes = decodeRange(rows.arrays(), from, rowCount);
+      if (changes != null) {
+        if (changes.rows().rowCount() > 0) {
+          consumer.accept(changes);
+        }
+        from += rowCount;
+        rowCount = Math.min(maxRowCount, 2 * rowCount);
+      } else if (rowCount > 1) {
+        rowCount /= 2;
+      } else {
+        throw FoldlakeException.limitExceeded(
+            "row=%d of a record batch exceeds max_row_bytes=%d", from, MAX_ROW_BYTES);
+      }
+    }
+  }
+
+  /**
+   * Returns the changes in a range of rows, or null if their values exceed {@link #MAX_ROW_BYTES}.
+   */
+  private @Nullable ChangeBatch decodeRange(List<ArrowArray> arrays, int from, int rowCount) {
+    RowOperations operations = RowOperations.createUpserts(rowCount);
+    Binding operationBinding = bindings[bindings.length - 1];
+    if (operationBinding != null) {
+      Column names =
+          operationBinding
+              .decoder()
+              .decodeRows(
+                  arrays.get(operationBinding.fieldIndex()), from, rowCount, null, MAX_ROW_BYTES);
+      if (names == null) {
+        return null;
+      }
+      operations = RowOperations.parseOperations((BytesColumn) names, from);
+    }
+    long[] keyRows = operations.getAppliedRows();
+    long[] valueRows = operations.getUpsertRows();
+    List<Column> columns = new ArrayList<>(schema.columns().size());
+    int remainingBytes = MAX_ROW_BYTES;
+    for (ColumnDefinition definition : schema.columns()) {
+      Binding binding = bindings[columns.size()];
+      long[] usedRows = keyColumns.get(columns.size()) ? keyRows : valueRows;
+      Column column =
+          binding == null
+              ? createMissingColumn(definition, rowCount, usedRows)
+              : binding
+                  .decoder()
+                  .decodeRows(
+                      arrays.get(binding.fieldIndex()), from, rowCount, usedRows, remainingBytes);
+      if (column == null) {
+        return null;
+      }
+      if (column instanceof BytesColumn bytes
+          && definition.type().kind() != ColumnType.Kind.DECIMAL) {
+        remainingBytes -= bytes.offsets()[rowCount];
+      }
+      columns.add(column);
+    }
+    checkKeySizes(columns, from, rowCount);
+    return operations.buildChanges(new RowBatch(rowCount, columns));
+  }
+
+  private static Column createMissingColumn(
+      ColumnDefinition column, int rowCount, long @Nullable [] usedRows) {
+    if (usedRows == null || Bitmaps.countBits(usedRows, rowCount) > 0) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s is missing; a key column is always required, and an upsert needs every column",
+          column.name());
+    }
+    return ColumnDecoder.createNullColumn(column, rowCount, usedRows);
+  }
+
+  private void checkKeySizes(List<Column> columns, int from, int rowCount) {
+    int[] sizes = null;
+    for (int keyIndex : schema.keyIndexes()) {
+      if (columns.get(keyIndex) instanceof BytesColumn bytes) {
+        sizes = sizes == null ? new int[rowCount] : sizes;
+        for (int row = 0; row < rowCount; row++) {
+          sizes[row] += bytes.offsets()[row + 1] - bytes.offsets()[row];
+          if (sizes[row] > MAX_KEY_BYTES) {
+            throw FoldlakeException.limitExceeded(
+                "the key at row=%d exceeds max_key_bytes=%d", from + row, MAX_KEY_BYTES);
+          }
+        }
+      }
+    }
+  }
+}

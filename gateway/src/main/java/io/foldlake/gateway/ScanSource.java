@@ -1,0 +1,163 @@
+package io.foldlake.gateway;
+
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code scan}. A few buckets are read in parallel, each at most one chunk ahead of the
+ * client.
+ */
+final class ScanSource implements MessageSource {
+  private static final int PARALLEL_BUCKET_COUNT = 4;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Batches below this size are concatenated, since each message has a fixed cost. */
+  private static final int SMALL_BATCH_BYTES = 128 << 10;
+
+  /** Consecutive rows of a bucket; {@code remainder} is null after its last row. */
+  private record Chunk(List<RowBatch> batches, @Nullable Iterator<RowBatch> remainder) {}
+
+  /** The chunk of a bucket that is being read or waits to be sent. */
+  private record PendingChunk(int bucket, CompletableFuture<Chunk> result) {}
+
+  private final GatewayContext context;
+  private final List<Integer> columnIndexes;
+  private final List<ColumnFilter> filters;
+  private final Iterator<Integer> unstartedBuckets;
+  private final boolean isOrdered;
+  private final SnapshotReader snapshot;
+  private final BatchSender sender;
+  private final Deque<PendingChunk> pending = new ArrayDeque<>();
+  private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
+  private volatile boolean isClosed;
+
+  ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
+    request.allowFields("snapshot_id", "columns", "filter", "buckets", "ordered");
+    TableHandle table = context.openTable(request);
+    TableSchema schema = table.getDefinition().schema();
+    this.context = context;
+    this.columnIndexes = request.getProjection(schema);
+    this.filters =
+        FilterParser.parseFilters(
+            schema, Objects.requireNonNullElse(request.findArray("filter"), List.of()));
+    this.unstartedBuckets = request.getBuckets(table.getDefinition().bucketCount()).iterator();
+    this.isOrdered = request.getFlag("ordered");
+    this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
+    try {
+      Map<String, String> metadata =
+          Map.of(
+              "snapshot_id",
+              Long.toString(snapshot.getSnapshot().getSnapshotId()),
+              "table_id",
+              table.getTableId());
+      this.sender =
+          new BatchSender(
+              call,
+              context.allocator(),
+              columnIndexes.stream().map(schema.columns()::get).toList(),
+              metadata);
+    } catch (RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> sendNext() {
+    while (pending.size() < PARALLEL_BUCKET_COUNT && unstartedBuckets.hasNext()) {
+      int bucket = unstartedBuckets.next();
+      pending.addLast(
+          startChunk(bucket, () -> snapshot.scanBucket(bucket, columnIndexes, filters)));
+    }
+    if (pending.isEmpty()) {
+      return null;
+    }
+    // The signal is renewed before the chunks are examined, so that no completion is missed.
+    chunkSignal = new CompletableFuture<>();
+    PendingChunk next =
+        pending.stream()
+            .limit(isOrdered ? 1 : pending.size())
+            .filter(chunk -> chunk.result().isDone())
+            .findFirst()
+            .orElse(null);
+    if (next == null) {
+      return chunkSignal;
+    }
+    pending.remove(next);
+    Chunk chunk = Futures.join(next.result());
+    Iterator<RowBatch> remainder = chunk.remainder();
+    if (remainder != null) {
+      Consumer<PendingChunk> enqueue = isOrdered ? pending::addFirst : pending::addLast;
+      enqueue.accept(startChunk(next.bucket(), () -> remainder));
+    }
+    sendChunk(
+        chunk.batches(),
+        isOrdered && remainder == null
+            ? BatchSender.encodeMetadata("end_of_bucket", next.bucket())
+            : null);
+    return READY;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    snapshot.close();
+  }
+
+  private void sendChunk(List<RowBatch> batches, byte @Nullable [] metadata) {
+    if (batches.isEmpty() && metadata != null) {
+      sender.sendMetadata(metadata);
+    }
+    for (int index = 0; index < batches.size(); index++) {
+      sender.sendRows(batches.get(index), index == batches.size() - 1 ? metadata : null);
+      context.counters().scannedRows.add(batches.get(index).rowCount());
+    }
+  }
+
+  private PendingChunk startChunk(int bucket, Supplier<Iterator<RowBatch>> rows) {
+    CompletableFuture<Chunk> result =
+        context
+            .scheduler()
+            .submit(() -> {
+              context.scanPermits().acquireUninterruptibly();
+              try {
+                return isClosed ? new Chunk(List.of(), null) : readChunk(rows.get());
+              } finally {
+                context.scanPermits().release();
+              }
+            });
+    var _ = result.whenComplete((_, _) -> chunkSignal.complete(null));
+    return new PendingChunk(bucket, result);
+  }
+
+  private Chunk readChunk(Iterator<RowBatch> rows) {
+    List<RowBatch> batches = new ArrayList<>();
+    long sizeBytes = 0;
+    while (sizeBytes < CHUNK_BYTES && !isClosed && rows.hasNext()) {
+      RowBatch batch = rows.next();
+      if (batch.rowCount() > 0) {
+        batches.add(batch);
+        sizeBytes += Math.max(batch.getSizeBytes(), batch.rowCount());
+      }
+    }
+    if (batches.size() > 1 && sizeBytes / batches.size() < SMALL_BATCH_BYTES) {
+      batches = List.of(RowBatch.concatenateBatches(batches));
+    }
+    return new Chunk(batches, sizeBytes < CHUNK_BYTES ? null : rows);
+  }
+}

@@ -1,0 +1,228 @@
+package io.foldlake.gateway;
+
+import static io.foldlake.gateway.JsonRequest.buildObject;
+
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriterCommit;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The actions on tables and their consumers. Each returns a value that serializes to JSON. */
+final class TableActions {
+  private static final int MAX_VIOLATION_COUNT = 1000;
+  private static final int PARALLEL_BUCKET_COUNT = 4;
+
+  private final GatewayContext context;
+
+  TableActions(GatewayContext context) {
+    this.context = context;
+  }
+
+  void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
+    actions.put("list_tables", this::listTables);
+    actions.put("describe_table", this::describeTable);
+    actions.put("drop_table", this::dropTable);
+    actions.put("describe_writer", this::describeWriter);
+    actions.put("set_consumer", this::setConsumer);
+    actions.put("list_consumers", this::listConsumers);
+    actions.put("delete_consumer", this::deleteConsumer);
+    actions.put("run_maintenance", this::runMaintenance);
+    actions.put("verify_table", this::verifyTable);
+  }
+
+  private Object listTables(JsonRequest request) {
+    request.allowFields();
+    return buildObject(
+        "tables",
+        getCoordinator().listTables().stream()
+            .sorted(Comparator.comparing(TableState::tableName))
+            .map(state ->
+                buildObject(
+                    "table",
+                    state.tableName(),
+                    "table_id",
+                    state.tableId(),
+                    "snapshot_id",
+                    state.headSnapshotId()))
+            .toList());
+  }
+
+  private Object describeTable(JsonRequest request) {
+    TableHandle table = context.openTable(request.allowFields());
+    TableHandle.TableHead head = table.readHead();
+    TableDefinition definition = head.snapshot().getDefinition();
+    List<BucketState> buckets = head.snapshot().getBuckets();
+    List<Slice> slices =
+        buckets.stream()
+            .flatMap(bucket -> bucket.runs().stream())
+            .flatMap(run -> run.slices().stream())
+            .toList();
+    Map<String, @Nullable Object> reply = new LinkedHashMap<>();
+    reply.put("table", table.getTableName());
+    reply.put("table_id", table.getTableId());
+    reply.put("snapshot_id", head.snapshot().getSnapshotId());
+    reply.put("earliest_snapshot_id", head.state().snapshotFloor());
+    reply.put("earliest_after_snapshot_id", head.state().changelogFloor());
+    reply.put(
+        "max_sorted_run_count",
+        buckets.stream().mapToInt(bucket -> bucket.runs().size()).max().orElse(0));
+    reply.put("sorted_run_count", buckets.stream().mapToLong(bucket -> bucket.runs().size()).sum());
+    reply.put("row_count", buckets.stream().mapToLong(BucketState::liveRowCount).sum());
+    reply.put("stored_row_count", slices.stream().mapToLong(Slice::rowCount).sum());
+    reply.put(
+        "data_bytes",
+        slices.stream().map(Slice::file).distinct().mapToLong(ObjectRef::sizeBytes).sum());
+    reply.put("bucket_count", definition.bucketCount());
+    reply.put(
+        "primary_key",
+        definition.schema().getKeyColumns().stream().map(ColumnDefinition::name).toList());
+    reply.put(
+        "columns",
+        definition.schema().columns().stream().map(TableActions::describeColumn).toList());
+    reply.put("options", definition.options().formatOptions());
+    reply.put("committer", head.state().committerNodeId());
+    reply.put("bucket_owners", table.getBucketOwners());
+    return reply;
+  }
+
+  private static Object describeColumn(ColumnDefinition column) {
+    return buildObject(
+        "name",
+        column.name(),
+        "type",
+        ArrowTypes.formatType(column.type()),
+        "nullable",
+        column.isNullable(),
+        "field_id",
+        column.fieldId());
+  }
+
+  private Object dropTable(JsonRequest request) {
+    getCoordinator().dropTable(context.openTable(request.allowFields()).getTableId());
+    return Map.of();
+  }
+
+  private Object describeWriter(JsonRequest request) {
+    String writerId = request.allowFields("writer_id").getName("writer_id");
+    List<WriterCommit> commits =
+        context.openTable(request).readHead().snapshot().getWriterCommits(writerId);
+    return buildObject("sequence", commits.isEmpty() ? 0 : commits.getLast().sequence());
+  }
+
+  private Object setConsumer(JsonRequest request) {
+    String consumer = request.allowFields("consumer", "snapshot_id").getName("consumer");
+    long snapshotId = request.getSnapshotId("snapshot_id");
+    getCoordinator().setConsumer(context.openTable(request).getTableId(), consumer, snapshotId);
+    return Map.of();
+  }
+
+  private Object listConsumers(JsonRequest request) {
+    TableHandle table = context.openTable(request.allowFields());
+    TableState state = table.readHead().state();
+    return buildObject(
+        "consumers",
+        state.consumers().entrySet().stream()
+            .map(entry -> describeConsumer(table, state, entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  /**
+   * The lag in time is the age of the first unread snapshot, or of the position once that has
+   * expired.
+   */
+  private Object describeConsumer(
+      TableHandle table, TableState state, String name, TableState.ConsumerPosition position) {
+    long lagSnapshots = state.headSnapshotId() - position.snapshotId();
+    boolean isExpired = position.snapshotId() < state.changelogFloor();
+    long lagMillis = 0;
+    if (lagSnapshots > 0) {
+      long sinceMillis =
+          isExpired ? position.updatedAtMillis() : getTimestampMillis(table, position);
+      lagMillis = Math.max(0, context.scheduler().getCurrentTimeMillis() - sinceMillis);
+    }
+    return buildObject(
+        "consumer",
+        name,
+        "snapshot_id",
+        position.snapshotId(),
+        "lag_snapshots",
+        lagSnapshots,
+        "lag_ms",
+        lagMillis,
+        "expired",
+        isExpired);
+  }
+
+  private static long getTimestampMillis(TableHandle table, TableState.ConsumerPosition position) {
+    try {
+      return table.getTimestampMillis(position.snapshotId() + 1);
+    } catch (FoldlakeException e) {
+      // The floor can pass the position after the state was read.
+      if (e.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
+        return position.updatedAtMillis();
+      }
+      throw e;
+    }
+  }
+
+  private Object deleteConsumer(JsonRequest request) {
+    String consumer = request.allowFields("consumer").getName("consumer");
+    getCoordinator().deleteConsumer(context.openTable(request).getTableId(), consumer);
+    return Map.of();
+  }
+
+  private Object runMaintenance(JsonRequest request) {
+    if (request.allowFields("task").getChoice("task", "compact", "expire").equals("compact")) {
+      context.openTable(request).compactTable();
+    } else {
+      context.openTable(request).expireSnapshots();
+    }
+    return Map.of();
+  }
+
+  private Object verifyTable(JsonRequest request) {
+    TableHandle table = context.openTable(request.allowFields("snapshot_id", "buckets"));
+    List<Integer> buckets = request.getBuckets(table.getDefinition().bucketCount());
+    try (SnapshotReader reader = table.openSnapshot(request.findSnapshotId("snapshot_id"))) {
+      List<String> violations =
+          buckets.stream()
+              .gather(java.util.stream.Gatherers.windowFixed(PARALLEL_BUCKET_COUNT))
+              .flatMap(group ->
+                  group.stream()
+                      .map(bucket -> context.scheduler().submit(() -> reader.verifyBucket(bucket)))
+                      .toList()
+                      .stream())
+              .flatMap(result -> Futures.join(result).stream())
+              .limit(MAX_VIOLATION_COUNT)
+              .toList();
+      Snapshot snapshot = reader.getSnapshot();
+      long rowCount =
+          buckets.stream()
+              .mapToLong(bucket -> snapshot.getBuckets().get(bucket).liveRowCount())
+              .sum();
+      return buildObject(
+          "snapshot_id", snapshot.getSnapshotId(), "row_count", rowCount, "violations", violations);
+    }
+  }
+
+  private Coordinator getCoordinator() {
+    return context.tables().getCoordinator();
+  }
+}
