@@ -1,0 +1,92 @@
+package io.foldlake.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The options of a node's JVM. The measurements behind them are in journal/node-jvm.md. */
+public final class JvmOptions {
+  /** Holds more options, separated by white space. They come last, and so take precedence. */
+  public static final String EXTRA_OPTIONS_VARIABLE = "FOLDLAKE_JAVA_OPTIONS";
+
+  private static final Path HUGE_PAGE_SETTING =
+      Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
+  private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
+
+  private JvmOptions() {}
+
+  /** Returns the memory of the machine, or the limit of its container. */
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Returns options that keep the process within the memory limit of {@code config}. */
+  public static List<String> deriveOptions(NodeConfig config) {
+    MemoryPlan plan = config.getMemoryPlan();
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--add-opens=java.base/java.nio=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Xmx" + formatSize(plan.heapBytes()),
+                "-XX:MaxDirectMemorySize=" + formatSize(plan.directBytes()),
+                "-XX:+UseCompactObjectHeaders",
+                // A crash is a failure that the cluster handles; a task that died halfway is not.
+                "-XX:+ExitOnOutOfMemoryError",
+                // A write to the memory-mapped statistics file can stall a safepoint on a busy
+                // disk.
+                "-XX:+PerfDisableSharedMem"));
+    boolean isLinux = System.getProperty("os.name", "").equals("Linux");
+    if (isLinux) {
+      options.add("-XX:TrimNativeHeapInterval=10000");
+    }
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    options.add(
+        "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
+    options.addAll(
+        plan.hasTableRole()
+            ? deriveLargeHeapOptions(plan, coreCount)
+            : List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m"));
+    String extraOptions =
+        Objects.requireNonNullElse(System.getenv(EXTRA_OPTIONS_VARIABLE), "").strip();
+    if (!extraOptions.isEmpty()) {
+      options.addAll(List.of(extraOptions.split("\\s+")));
+    }
+    return options;
+  }
+
+  private static List<String> deriveLargeHeapOptions(MemoryPlan plan, int coreCount) {
+    int threadCount =
+        Math.clamp(plan.heapBytes() >> 29, 1, Math.min(coreCount, MAX_COLLECTOR_THREAD_COUNT));
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "-XX:+UseG1GC",
+                "-Xms" + formatSize(plan.heapBytes()),
+                "-XX:MaxGCPauseMillis=100",
+                "-XX:ParallelGCThreads=" + threadCount,
+                "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
+    if (supportsHugePages()) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  private static boolean supportsHugePages() {
+    try {
+      return !Files.readString(HUGE_PAGE_SETTING).contains("[never]");
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static String formatSize(long bytes) {
+    return (bytes >> 20) + "m";
+  }
+}

@@ -1,0 +1,40 @@
+package io.foldlake.node;
+
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.common.FoldlakeException;
+import java.util.List;
+
+/**
+ * The division of a node's memory limit.
+ *
+ * @param hasTableRole whether the node is a worker or a gateway, and so caches table content
+ * @param gatewayBytes the part of {@code directBytes} for Flight messages and the changelog cache
+ */
+record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes) {
+  private static final long MIB = 1 << 20;
+
+  /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
+  private static final int COLLECTOR_OVERHEAD_PERCENT = 6;
+
+  /** Throws INVALID_ARGUMENT if {@code limitBytes} is too small for {@code roles}. */
+  static MemoryPlan divideLimit(long limitBytes, List<NodeRole> roles) {
+    boolean hasTableRole = roles.contains(NodeRole.WORKER) || roles.contains(NodeRole.GATEWAY);
+    long minLimitBytes = (hasTableRole ? 768 : 256) * MIB;
+    if (limitBytes < minLimitBytes) {
+      throw FoldlakeException.invalidArgument(
+          "memory=%dm is less than the %dm that roles=%s need",
+          limitBytes / MIB, minLimitBytes / MIB, roles);
+    }
+    long gatewayBytes =
+        roles.contains(NodeRole.GATEWAY)
+            ? Math.clamp(limitBytes * 15 / 100, 128 * MIB, 4096 * MIB)
+            : 0;
+    long socketAndDiskBytes = Math.clamp(limitBytes / 10, 32 * MIB, 512 * MIB);
+    // Classes, compiled code, compiler arenas, thread stacks and native compression state.
+    long nativeBytes = (hasTableRole ? 240 : 120) * MIB + limitBytes / 50;
+    long directBytes = gatewayBytes + socketAndDiskBytes;
+    long heapBytes =
+        (limitBytes - directBytes - nativeBytes) * 100 / (100 + COLLECTOR_OVERHEAD_PERCENT);
+    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes);
+  }
+}

@@ -1,0 +1,105 @@
+package io.foldlake.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.cluster.NodeRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NodeConfigTest {
+  private static NodeConfig parseOptions(String options) {
+    return NodeConfig.parseArguments(
+        List.of(("--id n0 --data-dir data --memory 2g " + options).strip().split(" ")));
+  }
+
+  @Test
+  void defaultsToALoopbackNodeWithAllRoles() {
+    assertThat(parseOptions(""))
+        .isEqualTo(
+            new NodeConfig(
+                "n0",
+                Path.of("data"),
+                "127.0.0.1",
+                7400,
+                List.of("127.0.0.1:7401"),
+                List.of(NodeRole.values()),
+                "127.0.0.1",
+                3,
+                2L << 30,
+                false));
+  }
+
+  @Test
+  void argumentsTakePrecedenceOverTheFile(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.properties"),
+            "id=other\nhost=node3 \ncoordinators=node0:7400, node1:7500\n");
+    NodeConfig config = parseOptions("--config=" + file + " --coordinator-override --replicas 2");
+    assertThat(config)
+        .isEqualTo(
+            new NodeConfig(
+                "n0",
+                Path.of("data"),
+                "node3",
+                7400,
+                List.of("node0:7401", "node1:7501"),
+                List.of(NodeRole.STORAGE, NodeRole.WORKER, NodeRole.GATEWAY),
+                "node3",
+                2,
+                2L << 30,
+                true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--prot 1,option=prot",
+    "extra,argument=extra",
+    "--port,option=port",
+    "--port 65535,port=65535",
+    "--id a/b,id=a/b",
+    "--host 0.0.0.0,host=0.0.0.0",
+    "--roles reader,role=reader",
+    "--roles storage,must include coordinator",
+    "--coordinators node0,address=node0",
+    "--replicas 0,replicas=0",
+    "--memory 2,memory=2",
+    "--memory 500m,memory=500m",
+    "--config missing.properties,config=missing.properties"
+  })
+  void refusesInvalidOption(String options, String expectedText) {
+    assertThatThrownBy(() -> parseOptions(options))
+        .hasMessageStartingWith("INVALID_ARGUMENT")
+        .hasMessageContaining(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"768m,gateway", "2g,gateway", "3g,worker", "64g,gateway", "256m,storage"})
+  void leavesRoomOutsideTheHeapAndDirectBuffers(String memory, String role) {
+    NodeConfig config =
+        parseOptions("--coordinators node0:7400 --roles " + role + " --memory " + memory);
+    MemoryPlan plan = config.getMemoryPlan();
+    assertThat(plan.heapBytes()).isGreaterThan(config.memoryLimitBytes() / 3);
+    assertThat(config.memoryLimitBytes() - plan.heapBytes() - plan.directBytes())
+        .isGreaterThan(120L << 20);
+    assertThat(JvmOptions.deriveOptions(config)).contains("-Xmx" + (plan.heapBytes() >> 20) + "m");
+  }
+
+  @Test
+  void dataDirectoryAdmitsOneProcessAndOneNodeId(@TempDir Path directory) throws IOException {
+    try (var _ = DataDirectory.openDirectory(directory, "n0")) {
+      assertThatThrownBy(() -> DataDirectory.openDirectory(directory, "n0"))
+          .hasMessageContaining("in use by pid=" + ProcessHandle.current().pid());
+    }
+    assertThatThrownBy(() -> DataDirectory.openDirectory(directory, "n1"))
+        .hasMessageContaining("id=n0; expected version=1 id=n1");
+    DataDirectory.openDirectory(directory, "n0").close();
+  }
+}
