@@ -42,6 +42,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile ClusterView view = ClusterView.createEmpty();
   private volatile long viewVersion = ViewDelta.NO_VERSION;
   private volatile @Nullable StorageStatus storageStatus;
+  private volatile long answeredAtNanos;
   private volatile boolean isClosed;
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
@@ -69,6 +70,12 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     }
     Futures.join(registration);
     return true;
+  }
+
+  /** Returns whether a coordinator leader has answered a heartbeat within {@code duration}. */
+  public boolean hasReachedLeaderWithin(Duration duration) {
+    return viewVersion != ViewDelta.NO_VERSION
+        && client.getScheduler().getNanoTime() - answeredAtNanos <= duration.toNanos();
   }
 
   @Override
@@ -121,6 +128,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
                 .getConnection()
                 .callLeader(
                     CoordinatorProtocol.HEARTBEAT, this::createHeartbeat, HEARTBEAT_TIMEOUT));
+        answeredAtNanos = client.getScheduler().getNanoTime();
         registration.complete(null);
       } catch (FoldlakeException e) {
         LOG.warn("nodeId={} cannot reach the coordinator: {}", localNode.nodeId(), e.getMessage());

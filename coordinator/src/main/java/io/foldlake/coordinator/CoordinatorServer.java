@@ -1,16 +1,48 @@
 package io.foldlake.coordinator;
 
+import io.foldlake.coordinator.raft.RatisLog;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
+import java.nio.file.Path;
+import java.util.List;
 
 /** The coordinator role of one node: a member of the Raft group and the service in front of it. */
 public final class CoordinatorServer implements AutoCloseable {
   private final CoordinatorService service;
+  private final Runnable overrideRecovery;
   private final Runnable closeLog;
 
-  private CoordinatorServer(CoordinatorService service, Runnable closeLog) {
+  private CoordinatorServer(
+      CoordinatorService service, Runnable overrideRecovery, Runnable closeLog) {
+    this.overrideRecovery = overrideRecovery;
     this.service = service;
     this.closeLog = closeLog;
+  }
+
+  /**
+   * Opens {@code dataDirectory}, which only the coordinator uses, and returns without waiting for a
+   * quorum.
+   *
+   * @param coordinatorAddresses the transport addresses of all coordinators, this node included
+   * @param replicaCount the number of copies of each object in a new cluster
+   */
+  public static CoordinatorServer start(
+      Transport transport,
+      Scheduler scheduler,
+      Path dataDirectory,
+      String nodeId,
+      List<String> coordinatorAddresses,
+      int replicaCount) {
+    RatisLog log = RatisLog.start(transport, scheduler, dataDirectory, coordinatorAddresses);
+    try {
+      return new CoordinatorServer(
+          new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
+          log::overrideRecovery,
+          log::close);
+    } catch (RuntimeException e) {
+      log.close();
+      throw e;
+    }
   }
 
   /** Starts a group of one member whose state is lost when it stops. */
@@ -21,7 +53,17 @@ public final class CoordinatorServer implements AutoCloseable {
     group.electLeader(transport.getLocalAddress());
     return new CoordinatorServer(
         new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
+        () -> {},
         group::deposeLeader);
+  }
+
+  /**
+   * Lets this member, if it still waits for other members' reports in 3 seconds, proceed without
+   * them. Acknowledged entries that only those members hold are lost. It applies to this start
+   * only.
+   */
+  public void overrideRecovery() {
+    overrideRecovery.run();
   }
 
   @Override

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
-  private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PLANNING_INTERVAL = Duration.ofMillis(250);
   private static final Duration FIRST_PLANNING_INTERVAL = Duration.ofMillis(100);
 
   private final Transport transport;

@@ -44,6 +44,7 @@ final class LeaderConnection {
   private List<String> memberAddresses = List.of();
   private CompletableFuture<LeaderInfo> leader = new CompletableFuture<>();
   private @Nullable String clusterId;
+  private long highestTerm;
   private long observedVersion;
   private long observedAtNanos;
 
@@ -188,9 +189,10 @@ final class LeaderConnection {
           clusterId);
       return;
     }
-    if (leader.isDone() && leader.join().term() >= found.term()) {
+    if (found.term() < highestTerm || (found.term() == highestTerm && leader.isDone())) {
       return;
     }
+    highestTerm = found.term();
     clusterId = found.clusterId();
     memberAddresses = found.memberAddresses();
     observeVersion(found.stateVersion());

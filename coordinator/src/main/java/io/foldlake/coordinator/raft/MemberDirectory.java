@@ -1,0 +1,153 @@
+package io.foldlake.coordinator.raft;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.raft.RaftProtocol.DiskStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The locked data directory of one member: its {@link MemberFile} and Ratis's storage. Thread-safe.
+ */
+final class MemberDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
+  private static final int WRITE_PROBE_BYTES = 2 << 20;
+
+  private final Path root;
+  private final FileChannel lockChannel;
+  private volatile MemberFile file;
+
+  /** Throws INVALID_ARGUMENT if another member has locked {@code root}. */
+  MemberDirectory(Path root) throws IOException {
+    this.root = root;
+    Files.createDirectories(root);
+    lockChannel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!acquireLock(lockChannel)) {
+        throw FoldlakeException.invalidArgument(
+            "dataDirectory=%s is in use by another coordinator", root);
+      }
+      file = loadFile();
+    } catch (IOException | RuntimeException e) {
+      lockChannel.close();
+      throw e;
+    }
+  }
+
+  private static boolean acquireLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private MemberFile loadFile() throws IOException {
+    Path path = root.resolve("member");
+    if (!Files.exists(path)) {
+      return MemberFile.createEmpty(hasRaftFiles() ? DiskStatus.INCOMPLETE : DiskStatus.NEW);
+    }
+    try {
+      MemberFile loaded = MemberFile.ENVELOPE.decodeRecord(Files.readAllBytes(path));
+      return Files.isDirectory(getRaftDirectory())
+          ? loaded
+          : loaded.withStatus(DiskStatus.INCOMPLETE);
+    } catch (FoldlakeException e) {
+      LOG.error("Cannot read path={}: {}", path, e.getDetail());
+      return MemberFile.createEmpty(DiskStatus.INCOMPLETE);
+    }
+  }
+
+  Path getRaftDirectory() {
+    return root.resolve("raft");
+  }
+
+  boolean hasRaftFiles() throws IOException {
+    if (!Files.isDirectory(getRaftDirectory())) {
+      return false;
+    }
+    try (Stream<Path> entries = Files.list(getRaftDirectory())) {
+      return entries.findAny().isPresent();
+    }
+  }
+
+  MemberFile getFile() {
+    return file;
+  }
+
+  /** Replaces the member file durably. A member that is still NEW keeps it in memory. */
+  synchronized void updateFile(UnaryOperator<MemberFile> update) {
+    MemberFile updated = update.apply(file);
+    if (updated.status() != DiskStatus.NEW && !updated.equals(file)) {
+      try {
+        Files.createDirectories(getRaftDirectory());
+        writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(updated));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    file = updated;
+  }
+
+  /**
+   * Throws if the disk refuses writes, in which case a failure to open the log is no sign of
+   * corruption.
+   */
+  void checkWritable() throws IOException {
+    Path probe = root.resolve("write-probe");
+    writeAtomically(probe, new byte[WRITE_PROBE_BYTES]);
+    Files.delete(probe);
+  }
+
+  /**
+   * Moves Ratis's storage to a new sibling directory, which is returned. The member becomes
+   * INCOMPLETE.
+   */
+  synchronized Path setLogAside() throws IOException {
+    MemberFile incomplete = file.withStatus(DiskStatus.INCOMPLETE);
+    writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(incomplete));
+    file = incomplete;
+    Path target = createDamagedDirectory();
+    Files.move(getRaftDirectory(), target.resolve("raft"));
+    Files.createDirectories(getRaftDirectory());
+    syncDirectory(root);
+    return target;
+  }
+
+  Path createDamagedDirectory() throws IOException {
+    return Files.createTempDirectory(root, "damaged-");
+  }
+
+  static void writeAtomically(Path path, byte[] bytes) throws IOException {
+    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
+    Files.write(
+        temporary,
+        bytes,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(path.toAbsolutePath().resolveSibling("."));
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

@@ -1,0 +1,96 @@
+package io.foldlake.coordinator.raft;
+
+import io.foldlake.coordinator.raft.RaftProtocol.RaftMessage;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Passes incoming Raft requests through the recovery gate to Ratis. */
+final class RaftMessageHandlers {
+  private interface Handler {
+    MessageLite handleRequest(RatisServer server, byte[] content) throws IOException;
+  }
+
+  private final Transport transport;
+  private final RecoveryGate gate;
+  private final Supplier<RatisServer> requireServer;
+
+  RaftMessageHandlers(Transport transport, RecoveryGate gate, Supplier<RatisServer> requireServer) {
+    this.transport = transport;
+    this.gate = gate;
+    this.requireServer = requireServer;
+  }
+
+  void registerHandlers() {
+    registerHandler(
+        RaftProtocol.REQUEST_VOTE,
+        (server, content) -> {
+          RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
+          gate.checkVote(
+              getSender(request.getServerRequest()),
+              request.getCandidateTerm(),
+              TransportRpc.getLastEntry(request),
+              request.getPreVote());
+          return server.getProtocol().requestVote(request);
+        });
+    registerHandler(
+        RaftProtocol.APPEND_ENTRIES,
+        (server, content) -> {
+          AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
+          checkLeader(server, request.getServerRequest(), request.getLeaderTerm());
+          return server.getProtocol().appendEntries(request);
+        });
+    registerHandler(
+        RaftProtocol.INSTALL_SNAPSHOT,
+        (server, content) -> {
+          InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
+          checkLeader(server, request.getServerRequest(), request.getLeaderTerm());
+          return server.getProtocol().installSnapshot(request);
+        });
+  }
+
+  /** Moves past the term of a leader that the gate refuses, so that Ratis's reply deposes it. */
+  private void checkLeader(RatisServer server, RaftRpcRequestProto header, long term)
+      throws IOException {
+    if (gate.acceptsLeader(getSender(header), term) || server.getInfo().getCurrentTerm() > term) {
+      return;
+    }
+    server.adoptTerm(term + 1);
+    if (server.getInfo().getCurrentTerm() <= term) {
+      throw RecoveryGate.createRefusal(
+          "The member does not follow leader=%s in term=%d".formatted(getSender(header), term));
+    }
+  }
+
+  private void registerHandler(RpcMethod<RaftMessage, RaftMessage> method, Handler handler) {
+    transport.register(
+        method,
+        request -> {
+          long fenceCount = gate.getFenceCount();
+          String clusterId = gate.requireClusterId(request.clusterId());
+          MessageLite reply;
+          try {
+            reply = handler.handleRequest(requireServer.get(), request.content());
+          } catch (IOException e) {
+            throw RecoveryGate.createRefusal(e.toString());
+          }
+          // The report that follows a fence must cover everything acknowledged to the fenced
+          // member.
+          if (gate.getFenceCount() != fenceCount) {
+            throw RecoveryGate.createRefusal("A member was fenced during the request");
+          }
+          return new RaftMessage(clusterId, reply.toByteArray());
+        });
+  }
+
+  private static String getSender(RaftRpcRequestProto header) {
+    return RatisServer.getAddress(RaftPeerId.valueOf(header.getRequestorId()));
+  }
+}

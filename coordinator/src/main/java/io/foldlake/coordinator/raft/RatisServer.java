@@ -1,0 +1,260 @@
+package io.foldlake.coordinator.raft;
+
+import io.foldlake.coordinator.raft.RaftProtocol.Configuration;
+import io.foldlake.coordinator.raft.RaftProtocol.LogPosition;
+import io.foldlake.coordinator.state.LogEntry;
+import io.foldlake.coordinator.state.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a Ratis server, from opening its storage to closing it. */
+final class RatisServer implements AutoCloseable {
+  /** The same in every cluster; {@link RecoveryGate} tells clusters apart. */
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+  private record CachedConfiguration(RaftConfiguration source, Configuration value) {}
+
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RatisStateMachine stateMachine;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private volatile @Nullable CachedConfiguration configuration;
+
+  RatisServer(
+      String address,
+      Path directory,
+      List<String> initialMembers,
+      int snapshotEntryCount,
+      TransportRpc rpc,
+      RatisStateMachine stateMachine)
+      throws IOException {
+    ExitUtils.disableSystemExit();
+    Parameters parameters = new Parameters();
+    parameters.put(TransportRpcType.PARAMETER_KEY, rpc, TransportRpc.class);
+    this.stateMachine = stateMachine;
+    server =
+        RaftServer.newBuilder()
+            .setServerId(createPeerId(address))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, createPeers(initialMembers)))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(createProperties(directory, snapshotEntryCount))
+            .setParameters(parameters)
+            .setStateMachine(stateMachine)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP_ID);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  private static RaftProperties createProperties(Path directory, int snapshotEntryCount) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(300));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(450));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, convertMillis(100));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
+    RaftServerConfigKeys.setStagingTimeout(properties, convertMillis(5_000));
+    // By default Ratis closes itself after a process pause of 60 s.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    // The state machine deduplicates requests, and no call id is used twice.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, convertMillis(1_000));
+    // A commit-index entry would add a second fsync to each write.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("1MB"));
+    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("2049KB"));
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotEntryCount / 2);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotEntryCount / 2);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntryCount);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 1);
+    return properties;
+  }
+
+  private static TimeDuration convertMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Ratis puts the peer id into a JMX name, where a colon is invalid. */
+  private static RaftPeerId createPeerId(String address) {
+    return RaftPeerId.valueOf(address.replace(':', '#'));
+  }
+
+  static String getAddress(RaftPeerId peerId) {
+    return peerId.toString().replace('#', ':');
+  }
+
+  private static List<RaftPeer> createPeers(Collection<String> addresses) {
+    return addresses.stream()
+        .map(address -> RaftPeer.newBuilder().setId(createPeerId(address)).build())
+        .toList();
+  }
+
+  private static List<String> listAddresses(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> getAddress(peer.getId())).sorted().toList();
+  }
+
+  RaftServerProtocol getProtocol() {
+    return server;
+  }
+
+  RatisStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  LogPosition getLastEntry() {
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    if (snapshot != null && (lastEntry == null || lastEntry.getIndex() < snapshot.getIndex())) {
+      lastEntry = snapshot.getTermIndex();
+    }
+    return lastEntry == null
+        ? LogPosition.EMPTY
+        : LogPosition.createPosition(lastEntry.getTerm(), lastEntry.getIndex());
+  }
+
+  /** Returns whether the log is on disk up to {@code index}, or to its end if that is earlier. */
+  boolean hasSyncedEntry(long index) {
+    return Math.max(division.getRaftLog().getFlushIndex(), division.getRaftLog().getSnapshotIndex())
+        >= Math.min(index, getLastEntry().index());
+  }
+
+  Configuration getConfiguration() {
+    RaftConfiguration source = division.getRaftConf();
+    CachedConfiguration cached = configuration;
+    if (cached == null || !cached.source().equals(source)) {
+      cached =
+          new CachedConfiguration(
+              source,
+              new Configuration(
+                  listAddresses(source.getCurrentPeers()),
+                  listAddresses(source.getPreviousPeers())));
+      configuration = cached;
+    }
+    return cached.value();
+  }
+
+  /**
+   * Raises the current term as a vote request does. The request names this member and an empty log.
+   */
+  void adoptTerm(long term) throws IOException {
+    RaftRpcRequestProto.Builder header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(server.getId().toByteString())
+            .setReplyId(server.getId().toByteString());
+    header.getRaftGroupIdBuilder().setId(GROUP_ID.toByteString());
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setCandidateTerm(term)
+            .build());
+  }
+
+  CompletableFuture<Outcome> appendEntry(LogEntry entry) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(GROUP_ID)
+            .setCallId(nextCallId.incrementAndGet())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.encodeEntry())))
+            .build();
+    try {
+      // The server's own method would hand the request to another thread and wait for it.
+      return ((RaftClientAsynchronousProtocol) division)
+          .submitClientRequestAsync(request)
+          .handle((reply, failure) -> {
+            if (failure == null
+                && reply.getMessage() instanceof RatisStateMachine.OutcomeMessage message) {
+              return message.outcome();
+            }
+            throw RecoveryGate.createRefusal(
+                "The entry is not known to be committed: "
+                    + (failure == null ? reply.getException() : failure));
+          });
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(
+          RecoveryGate.createRefusal("The entry was not appended: " + e));
+    }
+  }
+
+  /**
+   * Blocks until the group consists of {@code members}, provided that it consists of {@code
+   * expectedMembers}.
+   */
+  void changeMembers(List<String> expectedMembers, List<String> members) {
+    SetConfigurationRequest.Arguments arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(createPeers(expectedMembers))
+            .setServersInNewConf(createPeers(members))
+            .build();
+    try {
+      RaftClientReply reply =
+          server.setConfiguration(
+              new SetConfigurationRequest(
+                  clientId, server.getId(), GROUP_ID, nextCallId.incrementAndGet(), arguments));
+      if (!reply.isSuccess()) {
+        throw new IOException(reply.getException());
+      }
+    } catch (IOException e) {
+      throw RecoveryGate.createRefusal(
+          "Cannot change the group to members=%s: %s".formatted(members, e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

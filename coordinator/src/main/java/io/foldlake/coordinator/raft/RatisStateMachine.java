@@ -1,0 +1,146 @@
+package io.foldlake.coordinator.raft;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.coordinator.state.LogEntry;
+import io.foldlake.coordinator.state.Outcome;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies Ratis's committed entries to a {@link CoordinatorState} and stores its snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
+
+  /** A reply that never leaves the process, and so is not encoded. */
+  record OutcomeMessage(Outcome outcome) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final CoordinatorState state = new CoordinatorState();
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Runnable leadershipListener;
+  private volatile @Nullable String leaderAddress;
+  private volatile @Nullable String previousLeaderAddress;
+
+  RatisStateMachine(Runnable leadershipListener) {
+    this.leadershipListener = leadershipListener;
+  }
+
+  CoordinatorState getState() {
+    return state;
+  }
+
+  @Nullable String getPreviousLeaderAddress() {
+    return previousLeaderAddress;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot != null) {
+      state.restoreSnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    Outcome outcome =
+        state.applyEntry(
+            LogEntry.decodeEntry(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(new OutcomeMessage(outcome));
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    if (applied.getIndex() < 0) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
+    MemberDirectory.writeAtomically(file.toPath(), state.encodeSnapshot());
+    storage.updateLatestSnapshot(
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), applied));
+    return applied.getIndex();
+  }
+
+  /**
+   * Writes a snapshot from memory if the latest one on disk is damaged, so that a sound one is
+   * sent.
+   */
+  synchronized void repairSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    try {
+      new CoordinatorState().restoreSnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
+    } catch (IOException | FoldlakeException e) {
+      LOG.error(
+          "Replacing the damaged snapshot={}: {}", snapshot.getFile().getPath(), e.toString());
+      takeSnapshot();
+    }
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
+    previousLeaderAddress =
+        RatisServer.getAddress(memberId.getPeerId()).equals(leaderAddress) ? null : leaderAddress;
+    leaderAddress = RatisServer.getAddress(leaderId);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    leadershipListener.run();
+  }
+}

@@ -1,0 +1,200 @@
+package io.foldlake.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.ReplicatedLog;
+import io.foldlake.coordinator.raft.RaftProtocol.LogPosition;
+import io.foldlake.coordinator.raft.RaftProtocol.RaftMessage;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Sends Ratis's requests over the node-to-node transport. Methods block Ratis's own threads. */
+final class TransportRpc implements RaftServerRpc, ServerFactory {
+  /** Longer than the election timeout, so that followers replace a leader that cannot hear them. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(150);
+
+  private final Transport transport;
+  private final RecoveryGate gate;
+  private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+
+  TransportRpc(Transport transport, RecoveryGate gate) {
+    this.transport = transport;
+    this.gate = gate;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    try {
+      gate.checkVote(
+          transport.getLocalAddress(),
+          request.getCandidateTerm(),
+          getLastEntry(request),
+          request.getPreVote());
+    } catch (FoldlakeException e) {
+      throw new IOException(e);
+    }
+    byte[] reply =
+        callPeer(RaftProtocol.REQUEST_VOTE, request.getServerRequest(), request, () -> {});
+    // Ratis discards the vote of a member with an empty log. The gate has already vetted that vote.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  static LogPosition getLastEntry(RequestVoteRequestProto request) {
+    return LogPosition.createPosition(
+        request.getCandidateLastEntry().getTerm(), request.getCandidateLastEntry().getIndex());
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    String address = getReceiver(request.getServerRequest());
+    FollowerInfo follower = requireNonNull(followers.get(address));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            callPeer(
+                RaftProtocol.APPEND_ENTRIES,
+                request.getServerRequest(),
+                request,
+                () -> checkLiveness(address, follower, request.getLeaderTerm())));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower has lost entries. Ratis never resends below its match index, which this
+      // resets.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  /** Keeps Ratis's leader from stepping down while its followers merely wait for their disks. */
+  private void checkLiveness(String address, FollowerInfo follower, long term) {
+    var _ =
+        transport
+            .call(address, ReplicatedLog.REPORT_TERM, new Empty(), LIVENESS_INTERVAL)
+            .thenAccept(report -> {
+              if (report.term() <= term) {
+                follower.updateLastRpcResponseTime();
+              }
+            });
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(RaftProtocol.INSTALL_SNAPSHOT, request.getServerRequest(), request, () -> {}));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("Leadership transfer is disabled: it would bypass the recovery gate");
+  }
+
+  private static String getReceiver(RaftRpcRequestProto header) {
+    return RatisServer.getAddress(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  private byte[] callPeer(
+      RpcMethod<RaftMessage, RaftMessage> method,
+      RaftRpcRequestProto header,
+      MessageLite request,
+      Runnable handleDelay)
+      throws IOException {
+    String address = getReceiver(header);
+    try {
+      CompletableFuture<RaftMessage> reply =
+          transport.call(
+              address,
+              method,
+              new RaftMessage(gate.requireClusterId(null), request.toByteArray()),
+              REQUEST_TIMEOUT);
+      while (true) {
+        try {
+          return reply.get(LIVENESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS).content();
+        } catch (TimeoutException e) {
+          handleDelay.run();
+        }
+      }
+    } catch (ExecutionException | FoldlakeException | CancellationException e) {
+      throw new IOException(
+          "%s to address=%s failed: %s".formatted(method.name(), address, e.getMessage()), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(
+          "%s to address=%s was interrupted".formatted(method.name(), address));
+    }
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    followers.put(RatisServer.getAddress(follower.getId()), follower);
+    return ServerFactory.super.newLogAppender(server, state, follower);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  /** Ratis only displays this address; peers are reached by their ids. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved("transport", 0);
+  }
+
+  // The transport opens, repairs and closes its connections itself.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean shouldReconnect) {}
+
+  @Override
+  public void close() {}
+}

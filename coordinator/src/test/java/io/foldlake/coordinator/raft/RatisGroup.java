@@ -1,0 +1,228 @@
+package io.foldlake.coordinator.raft;
+
+import static io.foldlake.coordinator.TestNetwork.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.coordinator.CoordinatorClient;
+import io.foldlake.coordinator.CoordinatorService;
+import io.foldlake.coordinator.TestNetwork;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Real Ratis members with their services, on a {@link TestNetwork}, and a client that commits to
+ * one table.
+ */
+final class RatisGroup implements AutoCloseable {
+  static final int SNAPSHOT_ENTRY_COUNT = 100;
+
+  /** Ratis registers metrics under the peer id, so concurrent groups need distinct addresses. */
+  private static final AtomicInteger NEXT_PORT = new AtomicInteger();
+
+  private record Member(TestNetwork.Endpoint endpoint, RatisLog log, CoordinatorService service) {}
+
+  final TestNetwork network = new TestNetwork();
+  final List<String> addresses;
+  private final Path root;
+  private final Map<String, Member> members = new ConcurrentHashMap<>();
+  private final TestNetwork.Endpoint clientEndpoint = network.openEndpoint("client");
+  private final CoordinatorClient client;
+  private String tableId;
+  private long headSnapshotId;
+
+  RatisGroup(Path root, int memberCount) {
+    this(root, memberCount, NEXT_PORT.incrementAndGet());
+  }
+
+  private RatisGroup(Path root, int memberCount, int port) {
+    this.root = root;
+    addresses =
+        IntStream.range(0, memberCount).mapToObj(index -> "member" + index + ":" + port).toList();
+    client = new CoordinatorClient(clientEndpoint, clientEndpoint.getScheduler(), addresses);
+  }
+
+  /** Forms a cluster and creates the table. */
+  static RatisGroup formGroup(Path root, int memberCount) {
+    RatisGroup group = new RatisGroup(root, memberCount);
+    group.addresses.forEach(group::startMember);
+    group.awaitRecovery();
+    group.tableId = group.client.createTable("orders", new byte[] {1}).tableId();
+    return group;
+  }
+
+  CoordinatorClient getClient() {
+    return client;
+  }
+
+  CoordinatorClient createLocalClient(String address) {
+    TestNetwork.Endpoint endpoint = members.get(address).endpoint();
+    return new CoordinatorClient(endpoint, endpoint.getScheduler(), addresses);
+  }
+
+  RatisLog getLog(String address) {
+    return members.get(address).log();
+  }
+
+  Path getDirectory(String address) {
+    return root.resolve(address.replace(':', '-'));
+  }
+
+  void startMember(String address) {
+    TestNetwork.Endpoint endpoint = network.openEndpoint(address);
+    List<String> configured =
+        Stream.concat(addresses.stream(), Stream.of(address)).distinct().toList();
+    try {
+      RatisLog log =
+          RatisLog.start(
+              endpoint,
+              endpoint.getScheduler(),
+              getDirectory(address),
+              configured,
+              SNAPSHOT_ENTRY_COUNT);
+      members.put(
+          address,
+          new Member(
+              endpoint,
+              log,
+              new CoordinatorService(endpoint, endpoint.getScheduler(), address, 3, log)));
+    } catch (RuntimeException e) {
+      endpoint.close();
+      throw e;
+    }
+  }
+
+  void stopMember(String address) {
+    Member member = members.remove(address);
+    member.endpoint().disconnect();
+    member.service().close();
+    member.log().close();
+    member.endpoint().close();
+  }
+
+  void stopAllMembers() {
+    members.values().forEach(member -> member.endpoint().disconnect());
+    List.copyOf(members.keySet()).forEach(this::stopMember);
+  }
+
+  void awaitRecovery() {
+    waitUntil(
+        "all running members have recovered",
+        () -> members.values().stream().allMatch(member -> member.log().hasRecovered()));
+    awaitLeader();
+  }
+
+  Optional<String> findLeader() {
+    return members.entrySet().stream()
+        .flatMap(entry ->
+            Stream.ofNullable(entry.getValue().log().getLeadership())
+                .map(leadership -> Map.entry(entry.getKey(), leadership.term())))
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
+  String awaitLeader() {
+    AtomicReference<Optional<String>> leader = new AtomicReference<>();
+    waitUntil("a leader is elected", () -> leader.updateAndGet(_ -> findLeader()).isPresent());
+    return leader.get().orElseThrow();
+  }
+
+  /** Returns the running members, the leader first. */
+  List<String> listMembersLeaderFirst() {
+    String leader = awaitLeader();
+    return Stream.concat(Stream.of(leader), members.keySet().stream().sorted()).distinct().toList();
+  }
+
+  /** Observes the group for several election timeouts. */
+  void assertNoLeader() {
+    for (int index = 0; index < 30; index++) {
+      assertThat(findLeader()).isEmpty();
+      clientEndpoint.getScheduler().sleep(Duration.ofMillis(50));
+    }
+  }
+
+  void commitSnapshots(int count) {
+    for (int index = 0; index < count; index++) {
+      long snapshotId = ++headSnapshotId;
+      assertThat(
+              client
+                  .updateHead(tableId, 0, snapshotId, "manifest-" + snapshotId, 0)
+                  .headSnapshotId())
+          .isEqualTo(snapshotId);
+    }
+  }
+
+  void assertNoCommitLost() {
+    awaitLeader();
+    assertThat(client.getTable(tableId).headSnapshotId()).isEqualTo(headSnapshotId);
+  }
+
+  /**
+   * Shows that {@code address} holds every commit, by leaving it as the only member with the last
+   * one.
+   */
+  void assertMemberHoldsAllCommits(String address) {
+    awaitRecovery();
+    List<String> others = addresses.stream().filter(other -> !other.equals(address)).toList();
+    network.isolateAddress(others.get(0));
+    commitSnapshots(1);
+    network.healLinks();
+    network.isolateAddress(others.get(1));
+    assertNoCommitLost();
+    network.healLinks();
+  }
+
+  Path copyDirectory(String address) throws IOException {
+    Path source = getDirectory(address);
+    Path copy = Files.createTempDirectory(root, "copy").resolve("directory");
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(source.relativize(path)));
+      }
+    }
+    return copy;
+  }
+
+  void removeDirectory(String address) throws IOException {
+    Files.move(
+        getDirectory(address), Files.createTempDirectory(root, "removed").resolve("directory"));
+  }
+
+  void restoreDirectory(String address, Path copy) throws IOException {
+    removeDirectory(address);
+    Files.move(copy, getDirectory(address));
+  }
+
+  List<Path> findFiles(String address, String namePattern) {
+    List<Path> found = new ArrayList<>();
+    // Unlike Files.walk, this tolerates files that a running member deletes.
+    Deque<File> pending = new ArrayDeque<>(List.of(getDirectory(address).toFile()));
+    for (File file = pending.poll(); file != null; file = pending.poll()) {
+      Stream.ofNullable(file.listFiles()).flatMap(Arrays::stream).forEach(pending::add);
+      if (file.getName().matches(namePattern)) {
+        found.add(file.toPath());
+      }
+    }
+    return found.stream().sorted().toList();
+  }
+
+  @Override
+  public void close() {
+    stopAllMembers();
+    clientEndpoint.close();
+  }
+}
