@@ -1,0 +1,45 @@
+package io.foldlake.server;
+
+import io.foldlake.cluster.Membership;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.ObjectStore;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** The services of one node that the table server runs on. */
+public record ServerContext(
+    Scheduler scheduler,
+    Transport transport,
+    Membership membership,
+    Coordinator coordinator,
+    ObjectStore store) {
+  public String getLocalNodeId() {
+    return membership.getLocalNode().nodeId();
+  }
+
+  /**
+   * Calls a node by id. The future fails with {@link RpcException} if the view does not have the
+   * node.
+   */
+  public <Q, R> CompletableFuture<R> callNode(
+      String nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    NodeInfo node =
+        nodeId.equals(getLocalNodeId())
+            ? membership.getLocalNode()
+            : membership.getView().nodes().get(nodeId);
+    return node == null
+        ? CompletableFuture.failedFuture(new RpcException("unknown node=" + nodeId, null))
+        : transport.call(node.address(), method, request, timeout);
+  }
+
+  /** Returns whether the coordinator misses the heartbeats of another node. */
+  public boolean isSuspected(String nodeId) {
+    return !nodeId.equals(getLocalNodeId())
+        && membership.getView().suspectedNodeIds().contains(nodeId);
+  }
+}

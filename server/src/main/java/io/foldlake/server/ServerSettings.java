@@ -1,0 +1,54 @@
+package io.foldlake.server;
+
+import java.time.Duration;
+
+/**
+ * The resource limits of a table server. Nodes derive them from the machine; tests shrink them to
+ * reach rare paths.
+ *
+ * @param cacheBytes heap for cached table content
+ * @param stagingBytes heap for commits that wait for their outcome
+ * @param prepareBytes heap for chunks that are being prepared
+ * @param spillThresholdBytes the size from which a commit is written to spill files
+ * @param maxChunkBytes the staged size at which a chunk is split to bound memory
+ * @param bytesPerOwner the table size that justifies one more owner
+ * @param compactionDelay a pause before each compaction task. Zero by default: it only throttles
+ *     compaction, for tests of backpressure (journal/commit-path.md)
+ */
+public record ServerSettings(
+    int coreCount,
+    long cacheBytes,
+    long stagingBytes,
+    long prepareBytes,
+    long spillThresholdBytes,
+    long maxChunkBytes,
+    long bytesPerOwner,
+    Duration orphanCollectionInterval,
+    Duration compactionDelay) {
+  public static ServerSettings createDefault(long heapBytes, int coreCount) {
+    long maxChunkBytes = Math.clamp(heapBytes / 96, 4L << 20, 32L << 20);
+    return new ServerSettings(
+        coreCount,
+        heapBytes / 2,
+        Math.max(heapBytes / 10, 48L << 20),
+        heapBytes * 3 / 20,
+        maxChunkBytes,
+        maxChunkBytes,
+        128L << 20,
+        Duration.ofMinutes(2),
+        Duration.ZERO);
+  }
+
+  public ServerSettings withCompactionDelay(Duration delay) {
+    return new ServerSettings(
+        coreCount,
+        cacheBytes,
+        stagingBytes,
+        prepareBytes,
+        spillThresholdBytes,
+        maxChunkBytes,
+        bytesPerOwner,
+        orphanCollectionInterval,
+        delay);
+  }
+}

@@ -1,0 +1,69 @@
+package io.foldlake.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.TableMemory;
+import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The tables that this node has opened. */
+public final class TableRegistry {
+  private final ServerContext context;
+  private final TableMemory memory;
+  private final Map<String, LocalTable> tables = new ConcurrentHashMap<>();
+
+  TableRegistry(ServerContext context, TableMemory memory) {
+    this.context = context;
+    this.memory = memory;
+  }
+
+  /** Returns the table, reading its definition from the coordinator on first use. */
+  public LocalTable getTable(String tableId) {
+    LocalTable table = tables.get(tableId);
+    return table != null ? table : getTable(context.coordinator().getTable(tableId));
+  }
+
+  public LocalTable getTable(TableState state) {
+    LocalTable table = tables.get(state.tableId());
+    if (table != null) {
+      return table;
+    }
+    TableDefinition definition = TableDefinition.decodeDefinition(state.definition());
+    SnapshotLog log =
+        new SnapshotLog(
+            state.tableId(),
+            definition,
+            state.createdAtMillis(),
+            context.store(),
+            context.scheduler());
+    TableEngine engine =
+        new TableEngine(state.tableId(), context.store(), memory, context.scheduler());
+    return tables.computeIfAbsent(
+        state.tableId(),
+        id ->
+            new LocalTable(
+                id, state.tableName(), definition, log, engine, new BucketStateCache(log)));
+  }
+
+  /** Releases the tables that were dropped, and returns their ids. Blocks. */
+  List<String> releaseDroppedTables() {
+    // The ids are copied before the view is refreshed, so that a new table is not taken for a
+    // dropped one.
+    SortedSet<String> absentIds = new TreeSet<>(tables.keySet());
+    absentIds.removeAll(context.membership().getView().tables().keySet());
+    if (!absentIds.isEmpty()) {
+      absentIds.removeAll(context.membership().refreshView().tables().keySet());
+    }
+    for (String tableId : absentIds) {
+      requireNonNull(tables.remove(tableId)).engine().releaseMemory();
+    }
+    return List.copyOf(absentIds);
+  }
+}

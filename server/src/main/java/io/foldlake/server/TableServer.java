@@ -1,0 +1,72 @@
+package io.foldlake.server;
+
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.runtime.Disk;
+import io.foldlake.server.access.ClusterTableService;
+import io.foldlake.server.api.TableService;
+import io.foldlake.server.committer.CommitterService;
+import io.foldlake.server.owner.OwnerService;
+import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.TableMemory;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The worker and gateway sides of the table layer on one node. */
+public final class TableServer implements AutoCloseable {
+  private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
+
+  private final ServerCounters counters = new ServerCounters();
+  private final TableRegistry registry;
+  private final ClusterTableService tableService;
+  private final PeriodicTask cleanupTask;
+  private final @Nullable OwnerService owner;
+  private final @Nullable CommitterService committers;
+
+  /**
+   * Starts the roles of the local node. {@code spillDisk} holds only spill files, which are deleted
+   * first.
+   */
+  public TableServer(ServerContext context, Disk spillDisk, ServerSettings settings) {
+    registry = new TableRegistry(context, new TableMemory(settings.cacheBytes()));
+    tableService =
+        new ClusterTableService(
+            context, registry, new StagingArea(context, spillDisk, settings), counters);
+    boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
+    owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
+    committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
+    cleanupTask =
+        new PeriodicTask(
+            context.scheduler(),
+            "release dropped tables",
+            CLEANUP_INTERVAL,
+            this::releaseDroppedTables);
+    cleanupTask.start();
+  }
+
+  public TableService getTableService() {
+    return tableService;
+  }
+
+  public Map<String, Long> getCounters() {
+    return counters.getCounts();
+  }
+
+  private void releaseDroppedTables() {
+    for (String tableId : registry.releaseDroppedTables()) {
+      tableService.releaseTable(tableId);
+      if (owner != null) {
+        owner.releaseTable(tableId);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    cleanupTask.close();
+    tableService.close();
+    if (committers != null) {
+      committers.close();
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.foldlake.server.access;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.format.RangeReader;
+import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.Empty;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's handle of one table. */
+final class ClusterTable implements TableHandle {
+  private static final Duration MAINTENANCE_TIMEOUT = Duration.ofHours(24);
+  private static final Duration MAINTENANCE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAINTENANCE_RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final int MAINTENANCE_ATTEMPT_LIMIT = 50;
+
+  private final ServerContext context;
+  private final LocalTable table;
+  private final HeadTracker headTracker = new HeadTracker();
+  private final CommitterChannel channel;
+  private final SnapshotResolver resolver;
+  private final SnapshotPins pins;
+  private final LookupBatcher lookups;
+  private final StagingCommitBuilder.Target commitTarget;
+
+  ClusterTable(
+      ServerContext context, LocalTable table, StagingArea stagingArea, ServerCounters counters) {
+    this.context = context;
+    this.table = table;
+    channel = new CommitterChannel(context, table, headTracker);
+    resolver = new SnapshotResolver(context.coordinator(), table, headTracker);
+    pins = new SnapshotPins(context, table.tableId());
+    lookups =
+        new LookupBatcher(context.scheduler(), resolver, new LookupRouter(context, table, channel));
+    commitTarget =
+        new StagingCommitBuilder.Target(
+            context.scheduler(), stagingArea, table.definition(), channel, counters);
+  }
+
+  CommitterChannel getChannel() {
+    return channel;
+  }
+
+  @Override
+  public String getTableId() {
+    return table.tableId();
+  }
+
+  @Override
+  public String getTableName() {
+    return table.tableName();
+  }
+
+  @Override
+  public TableDefinition getDefinition() {
+    return table.definition();
+  }
+
+  @Override
+  public TableHead readHead() {
+    return resolver.readHead();
+  }
+
+  @Override
+  public CommitBuilder beginCommit(@Nullable String writerId, long sequence) {
+    return new StagingCommitBuilder(commitTarget, writerId, sequence, null);
+  }
+
+  @Override
+  public SnapshotReader openSnapshot(@Nullable Long snapshotId) {
+    return snapshotId == null
+        ? resolver.retryLatest(() -> openReader(null))
+        : openReader(snapshotId);
+  }
+
+  private SnapshotReader openReader(@Nullable Long requestedId) {
+    TableHead head = resolver.readHead();
+    Snapshot snapshot = resolver.resolveSnapshot(head, requestedId);
+    long snapshotId = snapshot.getSnapshotId();
+    if (head.state().tags().containsValue(snapshotId)) {
+      return new PinnedSnapshotReader(table.engine(), resolver, snapshot, () -> {});
+    }
+    pins.pinSnapshot(snapshotId);
+    return new PinnedSnapshotReader(
+        table.engine(), resolver, snapshot, () -> pins.unpinSnapshot(snapshotId));
+  }
+
+  @Override
+  public CompletableFuture<LookupResponse> lookUpRows(@Nullable Long snapshotId, RowBatch keyRows) {
+    return lookups.lookUpRows(snapshotId, keyRows);
+  }
+
+  @Override
+  public CompletableFuture<Long> awaitSnapshotAfter(long snapshotId) {
+    CompletableFuture<Long> future = headTracker.awaitSnapshotAfter(snapshotId);
+    channel.markInUse();
+    return future;
+  }
+
+  @Override
+  public List<ChangelogFile> getChangelogFiles(long snapshotId) {
+    return resolver.readChangelogFiles(
+        snapshotId - 1,
+        () ->
+            resolver.readThroughHead(
+                head -> table.snapshotLog().getChangelogFiles(head, snapshotId)));
+  }
+
+  @Override
+  public RangeReader openChangelogFile(long snapshotId, ChangelogFile file) {
+    String name = file.file().getName(table.tableId());
+    return (offset, length) ->
+        resolver.readChangelogFiles(
+            snapshotId - 1, () -> context.store().readRange(name, offset, length));
+  }
+
+  @Override
+  public long getTimestampMillis(long snapshotId) {
+    return resolver.readChangelogFiles(
+        snapshotId,
+        () ->
+            resolver.readThroughHead(
+                head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
+  }
+
+  @Override
+  public List<String> getBucketOwners() {
+    channel.markInUse();
+    return channel.getBucketOwners();
+  }
+
+  @Override
+  public void compactTable() {
+    runMaintenance(CommitterProtocol.MaintenanceTask.COMPACT);
+  }
+
+  @Override
+  public void expireSnapshots() {
+    runMaintenance(CommitterProtocol.MaintenanceTask.EXPIRE);
+  }
+
+  /** Asks the committer, and asks again when the committer changes. */
+  private void runMaintenance(CommitterProtocol.MaintenanceTask task) {
+    String reason = "it has no committer";
+    for (int attempt = 0; attempt < MAINTENANCE_ATTEMPT_LIMIT; attempt++) {
+      TableState state = resolver.readState();
+      if (state.committerNodeId() != null) {
+        CompletableFuture<Empty> response =
+            context.callNode(
+                state.committerNodeId(),
+                CommitterProtocol.MAINTAIN,
+                new CommitterProtocol.MaintenanceRequest(table.tableId(), task),
+                MAINTENANCE_TIMEOUT);
+        boolean isDone;
+        do {
+          isDone = context.scheduler().await(response, MAINTENANCE_CHECK_INTERVAL);
+        } while (!isDone && resolver.readState().term() == state.term());
+        if (isDone && !response.isCompletedExceptionally()) {
+          return;
+        }
+        reason = isDone ? response.exceptionNow().getMessage() : "its committer changed";
+      }
+      context.scheduler().sleep(MAINTENANCE_RETRY_INTERVAL);
+    }
+    throw new FoldlakeException(
+        ErrorCode.TEMPORARILY_REFUSED,
+        "task=%s of table=%s did not finish: %s"
+            .formatted(task.name().toLowerCase(Locale.ROOT), table.tableName(), reason));
+  }
+}

@@ -1,0 +1,79 @@
+package io.foldlake.server.access;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.TableRegistry;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves table names through the coordinator and keeps one handle per table id. */
+public final class ClusterTableService implements TableService, AutoCloseable {
+  private final ServerContext context;
+  private final TableRegistry registry;
+  private final StagingArea stagingArea;
+  private final ServerCounters counters;
+  private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
+
+  public ClusterTableService(
+      ServerContext context,
+      TableRegistry registry,
+      StagingArea stagingArea,
+      ServerCounters counters) {
+    this.context = context;
+    this.registry = registry;
+    this.stagingArea = stagingArea;
+    this.counters = counters;
+    context
+        .membership()
+        .addViewListener(
+            view -> tables.values().forEach(table -> table.getChannel().observeView(view)));
+  }
+
+  @Override
+  public TableHandle createTable(String tableName, TableDefinition definition) {
+    return getHandle(context.coordinator().createTable(tableName, definition.encodeDefinition()));
+  }
+
+  @Override
+  public TableHandle openTable(String tableName, @Nullable String tableId) {
+    TableState state = context.coordinator().getTableByName(tableName);
+    if (tableId != null && !tableId.equals(state.tableId())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table=%s with table_id=%s does not exist; the name now has table_id=%s"
+              .formatted(tableName, tableId, state.tableId()));
+    }
+    return getHandle(state);
+  }
+
+  private TableHandle getHandle(TableState state) {
+    LocalTable table = registry.getTable(state);
+    return tables.computeIfAbsent(
+        state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
+  }
+
+  @Override
+  public Coordinator getCoordinator() {
+    return context.coordinator();
+  }
+
+  /** Forgets a dropped table. Handles that remain in use fail with TABLE_NOT_FOUND. */
+  public void releaseTable(String tableId) {
+    tables.remove(tableId);
+  }
+
+  @Override
+  public void close() {
+    tables.values().forEach(table -> table.getChannel().closeChannel());
+  }
+}

@@ -1,0 +1,341 @@
+package io.foldlake.server.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.TableAssignment;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.CommitterProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's link to the committer of one table, kept while the table is in use. It submits
+ * commits in order and receives outcomes, heads and bucket owners. A commit is sent at most once:
+ * when a session ends without its outcome, it is COMMIT_UNKNOWN. Thread-safe.
+ */
+final class CommitterChannel {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitterChannel.class);
+  private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
+  private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
+  private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final ServerContext context;
+  private final Scheduler scheduler;
+  private final LocalTable table;
+  private final HeadTracker head;
+  private final ArrayDeque<SubmittedCommit> unsentCommits = new ArrayDeque<>();
+  private @Nullable Session session;
+  private boolean isRunning;
+  private volatile boolean isClosed;
+  private volatile long lastUseNanos;
+  private volatile List<String> bucketOwners = List.of();
+
+  /** Its mutable fields are guarded by the channel's monitor. */
+  private static final class Session {
+    final String nodeId;
+    final CommitterProtocol.OpenResponse opened;
+    final Map<Long, SubmittedCommit> sentCommits = new LinkedHashMap<>();
+    long submitCount;
+    boolean isSubmitting;
+    @Nullable RuntimeException failure;
+    @Nullable CompletableFuture<?> poll;
+
+    Session(String nodeId, CommitterProtocol.OpenResponse opened) {
+      this.nodeId = nodeId;
+      this.opened = opened;
+    }
+  }
+
+  CommitterChannel(ServerContext context, LocalTable table, HeadTracker head) {
+    this.context = context;
+    this.table = table;
+    this.head = head;
+    scheduler = context.scheduler();
+  }
+
+  void submitCommit(SubmittedCommit commit) {
+    synchronized (this) {
+      unsentCommits.add(commit);
+    }
+    markInUse();
+    sendCommits();
+  }
+
+  /** Connects to the committer if necessary, and keeps the connection for a while. */
+  void markInUse() {
+    lastUseNanos = scheduler.getNanoTime();
+    synchronized (this) {
+      if (isRunning) {
+        return;
+      }
+      isRunning = true;
+    }
+    scheduler.execute(this::runChannel);
+  }
+
+  List<String> getBucketOwners() {
+    return bucketOwners;
+  }
+
+  /** Ends a session whose term is over without waiting for its timeout. */
+  void observeView(ClusterView view) {
+    Session current = getSession();
+    TableAssignment assignment = view.tables().get(table.tableId());
+    if (current != null && assignment != null && assignment.term() > current.opened.term()) {
+      failSession(current, new RpcException("term=" + current.opened.term() + " has ended", null));
+    }
+  }
+
+  void closeChannel() {
+    isClosed = true;
+  }
+
+  private void runChannel() {
+    while (true) {
+      synchronized (this) {
+        if (!isInUse()) {
+          isRunning = false;
+          return;
+        }
+      }
+      try {
+        connectToCommitter(readState());
+      } catch (FoldlakeException e) {
+        // Readers are told as well, so that they move to a gateway that can reach the coordinator.
+        FoldlakeException failure =
+            e.getCode() == ErrorCode.TABLE_NOT_FOUND
+                ? e
+                : new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e);
+        refuseUnsentCommits(0, failure);
+        head.failWaiters(failure);
+        lastUseNanos = scheduler.getNanoTime() - IDLE_TIMEOUT_NANOS;
+      }
+      scheduler.sleep(RECONNECT_INTERVAL);
+    }
+  }
+
+  private synchronized boolean isInUse() {
+    return !unsentCommits.isEmpty()
+        || (session != null && !session.sentCommits.isEmpty())
+        || head.hasWaiters()
+        || (!isClosed && scheduler.getNanoTime() - lastUseNanos < IDLE_TIMEOUT_NANOS);
+  }
+
+  private TableState readState() {
+    if (isClosed) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED, "the gateway closed table=" + table.tableName());
+    }
+    TableState state = context.coordinator().getTable(table.tableId());
+    head.observeState(state);
+    return state;
+  }
+
+  private void connectToCommitter(TableState state) {
+    String nodeId = state.committerNodeId();
+    CommitterProtocol.OpenResponse opened = null;
+    if (nodeId != null && !context.isSuspected(nodeId)) {
+      opened =
+          context
+              .callNode(
+                  nodeId,
+                  CommitterProtocol.OPEN,
+                  new CommitterProtocol.OpenRequest(table.tableId(), context.getLocalNodeId()),
+                  OPEN_TIMEOUT)
+              .exceptionally(_ -> null)
+              .join();
+    }
+    if (nodeId == null || opened == null) {
+      refuseUnsentCommits(
+          QUEUE_TIMEOUT_NANOS,
+          new FoldlakeException(
+              ErrorCode.TEMPORARILY_REFUSED,
+              "the committer=%s of table=%s is not reachable"
+                  .formatted(nodeId, table.tableName())));
+    } else {
+      runSession(new Session(nodeId, opened));
+    }
+  }
+
+  private void runSession(Session current) {
+    synchronized (this) {
+      session = current;
+    }
+    String reason = "the committer stopped";
+    try {
+      sendCommits();
+      pollUntilClosed(current);
+    } catch (FoldlakeException | RpcException e) {
+      reason = e.getMessage();
+      LOG.info(
+          "the session with committer={} of table={} ended: {}",
+          current.nodeId,
+          table.tableName(),
+          reason);
+    } finally {
+      List<SubmittedCommit> commits;
+      synchronized (this) {
+        session = null;
+        commits = List.copyOf(current.sentCommits.values());
+      }
+      FoldlakeException failure =
+          new FoldlakeException(
+              ErrorCode.COMMIT_UNKNOWN,
+              "table=%s: no outcome from committer=%s: %s"
+                  .formatted(table.tableName(), current.nodeId, reason));
+      commits.forEach(commit -> commit.failCommit(failure));
+    }
+  }
+
+  private void pollUntilClosed(Session current) {
+    long outcomeCount = 0;
+    long assignmentVersion = -1;
+    while (true) {
+      CommitterProtocol.PollRequest request =
+          new CommitterProtocol.PollRequest(
+              current.opened.sessionId(), outcomeCount, head.getSnapshotId(), assignmentVersion);
+      CommitterProtocol.PollResponse response = pollCommitter(current, request);
+      outcomeCount += response.outcomes().size();
+      assignmentVersion = response.assignmentVersion();
+      if (!response.bucketOwners().isEmpty()) {
+        bucketOwners = response.bucketOwners();
+      }
+      head.observeHead(response.snapshotId(), response.manifestName());
+      response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));
+      boolean isEmpty =
+          response.outcomes().isEmpty()
+              && response.snapshotId() <= request.snapshotId()
+              && assignmentVersion == request.assignmentVersion();
+      // Silence can also mean that the committer is deposed and cut off together with this gateway.
+      if (response.isClosed() || (isEmpty && readState().term() > current.opened.term())) {
+        return;
+      }
+      synchronized (this) {
+        if (!isInUse()) {
+          session = null;
+          return;
+        }
+      }
+    }
+  }
+
+  private CommitterProtocol.PollResponse pollCommitter(
+      Session current, CommitterProtocol.PollRequest request) {
+    CompletableFuture<CommitterProtocol.PollResponse> poll =
+        context.callNode(current.nodeId, CommitterProtocol.POLL, request, POLL_TIMEOUT).copy();
+    synchronized (this) {
+      current.poll = poll;
+      if (current.failure != null && !poll.isDone()) {
+        throw current.failure;
+      }
+    }
+    return Futures.join(poll);
+  }
+
+  private void deliverOutcome(Session current, CommitterProtocol.CommitOutcome outcome) {
+    SubmittedCommit commit;
+    synchronized (this) {
+      commit = requireNonNull(current.sentCommits.remove(outcome.stageId()));
+    }
+    if (outcome.result() != null) {
+      commit.acknowledgeCommit(outcome.result());
+    } else {
+      commit.failCommit(
+          new FoldlakeException(requireNonNull(outcome.errorCode()), outcome.errorDetail()));
+    }
+  }
+
+  /**
+   * Sends the waiting commits in one message. One message is in flight at a time, which keeps them
+   * in order.
+   */
+  private void sendCommits() {
+    Session current;
+    CommitterProtocol.SubmitRequest request;
+    synchronized (this) {
+      current = session;
+      if (current == null
+          || current.isSubmitting
+          || current.failure != null
+          || unsentCommits.isEmpty()) {
+        return;
+      }
+      current.isSubmitting = true;
+      request =
+          new CommitterProtocol.SubmitRequest(
+              current.opened.sessionId(),
+              current.submitCount++,
+              unsentCommits.stream().map(SubmittedCommit::descriptor).toList());
+      unsentCommits.forEach(
+          commit -> current.sentCommits.put(commit.descriptor().stageId(), commit));
+      unsentCommits.clear();
+    }
+    var _ =
+        context
+            .callNode(current.nodeId, CommitterProtocol.SUBMIT, request, SUBMIT_TIMEOUT)
+            .whenComplete((response, failure) -> {
+              if (failure != null) {
+                failSession(
+                    current,
+                    new RpcException(
+                        "a submission failed: " + Futures.unwrapFailure(failure).getMessage(),
+                        failure));
+              } else {
+                scheduler.schedule(
+                    Duration.ofMillis(response.lingerMillis()),
+                    () -> {
+                      synchronized (this) {
+                        current.isSubmitting = false;
+                      }
+                      sendCommits();
+                    });
+              }
+            });
+  }
+
+  private void failSession(Session current, RpcException failure) {
+    CompletableFuture<?> poll;
+    synchronized (this) {
+      current.failure = failure;
+      poll = current.poll;
+    }
+    if (poll != null) {
+      poll.completeExceptionally(failure);
+    }
+  }
+
+  private void refuseUnsentCommits(long minimumAgeNanos, FoldlakeException failure) {
+    List<SubmittedCommit> commits = new ArrayList<>();
+    synchronized (this) {
+      long nowNanos = scheduler.getNanoTime();
+      while (!unsentCommits.isEmpty()
+          && nowNanos - unsentCommits.getFirst().submitNanos() >= minimumAgeNanos) {
+        commits.add(unsentCommits.removeFirst());
+      }
+    }
+    commits.forEach(commit -> commit.failCommit(failure));
+  }
+
+  private synchronized @Nullable Session getSession() {
+    return session;
+  }
+}

@@ -1,0 +1,80 @@
+package io.foldlake.server.access;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest head of one table that this gateway has heard of, and the readers that wait for a
+ * later one. Thread-safe.
+ */
+final class HeadTracker {
+  private final List<Waiter> waiters = new ArrayList<>();
+  private long snapshotId;
+  private @Nullable String manifestName;
+  private long changelogFloor;
+
+  private record Waiter(long afterSnapshotId, CompletableFuture<Long> future) {}
+
+  void observeState(TableState state) {
+    synchronized (this) {
+      changelogFloor = Math.max(changelogFloor, state.changelogFloor());
+    }
+    observeHead(state.headSnapshotId(), state.headManifest());
+  }
+
+  void observeHead(long headSnapshotId, @Nullable String headManifest) {
+    List<Waiter> reached;
+    synchronized (this) {
+      if (headSnapshotId <= snapshotId) {
+        return;
+      }
+      snapshotId = headSnapshotId;
+      manifestName = headManifest;
+      reached =
+          waiters.stream().filter(waiter -> waiter.afterSnapshotId() < headSnapshotId).toList();
+      waiters.removeIf(waiter -> waiter.afterSnapshotId() < headSnapshotId);
+    }
+    reached.forEach(waiter -> waiter.future().complete(headSnapshotId));
+  }
+
+  synchronized CompletableFuture<Long> awaitSnapshotAfter(long afterSnapshotId) {
+    if (snapshotId > afterSnapshotId) {
+      return CompletableFuture.completedFuture(snapshotId);
+    }
+    Waiter waiter = new Waiter(afterSnapshotId, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.future();
+  }
+
+  /** Forgets cancelled waiters and returns whether any remain. */
+  synchronized boolean hasWaiters() {
+    waiters.removeIf(waiter -> waiter.future().isDone());
+    return !waiters.isEmpty();
+  }
+
+  void failWaiters(FoldlakeException failure) {
+    List<Waiter> failed;
+    synchronized (this) {
+      failed = List.copyOf(waiters);
+      waiters.clear();
+    }
+    failed.forEach(waiter -> waiter.future().completeExceptionally(failure));
+  }
+
+  synchronized long getSnapshotId() {
+    return snapshotId;
+  }
+
+  synchronized @Nullable String getManifestName() {
+    return manifestName;
+  }
+
+  /** Returns a lower bound of the changelog floor. */
+  synchronized long getChangelogFloor() {
+    return changelogFloor;
+  }
+}

@@ -1,0 +1,142 @@
+package io.foldlake.server.access;
+
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends keys to the owners of their buckets. If an owner fails or is slow, the gateway reads the
+ * files itself.
+ */
+final class LookupRouter {
+  private static final Duration OWNER_TIMEOUT = Duration.ofMillis(200);
+  private static final long OWNER_NANOS_PER_KEY = 200_000;
+
+  private final ServerContext context;
+  private final LocalTable table;
+  private final CommitterChannel channel;
+
+  /** For each key, the index of its source batch, or -1 if it has no row, and its row there. */
+  record FoundRows(long snapshotId, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
+    TableEngine.LookupResult selectKeys(int firstKey, int keyCount) {
+      int[] keys =
+          IntStream.range(0, keyCount).filter(key -> sourceIndexes[firstKey + key] >= 0).toArray();
+      int[] keySources = new int[keys.length];
+      int[] keyRows = new int[keys.length];
+      for (int index = 0; index < keys.length; index++) {
+        keySources[index] = sourceIndexes[firstKey + keys[index]];
+        keyRows[index] = rowIndexes[firstKey + keys[index]];
+      }
+      return new TableEngine.LookupResult(
+          RowBatch.gatherRows(sources, keySources, keyRows, keys.length), keys);
+    }
+  }
+
+  /** The keys for one node. */
+  private static final class Part {
+    final BitSet buckets = new BitSet();
+    final IntStream.Builder keyIndexes = IntStream.builder();
+  }
+
+  private record Call(
+      int[] keyIndexes,
+      RowBatch keyRows,
+      @Nullable CompletableFuture<TableEngine.LookupResult> response) {}
+
+  LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
+    this.context = context;
+    this.table = table;
+    this.channel = channel;
+  }
+
+  FoundRows lookUpRows(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
+    List<Call> calls = new ArrayList<>();
+    partitionKeys(snapshot.getDefinition(), keyRows)
+        .forEach((nodeId, part) -> {
+          int[] keyIndexes = part.keyIndexes.build().toArray();
+          RowBatch partKeys = keyRows.selectRows(keyIndexes, 0, keyIndexes.length);
+          if (nodeId.equals(context.getLocalNodeId()) || context.isSuspected(nodeId)) {
+            calls.addFirst(new Call(keyIndexes, partKeys, null));
+          } else {
+            OwnerProtocol.LookupRequest request =
+                new OwnerProtocol.LookupRequest(
+                    table.tableId(),
+                    BucketVersions.describeBuckets(head, snapshot, part.buckets),
+                    partKeys);
+            calls.addLast(
+                new Call(
+                    keyIndexes,
+                    partKeys,
+                    context.callNode(
+                        nodeId,
+                        OwnerProtocol.LOOK_UP,
+                        request,
+                        OWNER_TIMEOUT.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
+          }
+        });
+    FoundRows found =
+        new FoundRows(
+            snapshot.getSnapshotId(),
+            new ArrayList<>(),
+            new int[keyRows.rowCount()],
+            new int[keyRows.rowCount()]);
+    Arrays.fill(found.sourceIndexes(), -1);
+    for (Call call : calls) {
+      TableEngine.LookupResult result =
+          call.response() == null ? null : call.response().exceptionally(_ -> null).join();
+      if (result == null) {
+        result =
+            table
+                .engine()
+                .lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, call.keyRows());
+      }
+      for (int row = 0; row < result.rows().rowCount(); row++) {
+        int key = call.keyIndexes()[result.requestIndexes()[row]];
+        found.sourceIndexes()[key] = found.sources().size();
+        found.rowIndexes()[key] = row;
+      }
+      found.sources().add(result.rows());
+    }
+    return found;
+  }
+
+  private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
+    channel.markInUse();
+    List<String> owners = channel.getBucketOwners();
+    SortedMap<String, Part> parts = new TreeMap<>();
+    if (keyRows.rowCount() == 0) {
+      parts.put(context.getLocalNodeId(), new Part());
+    }
+    @Nullable Part[] partsByBucket = new Part[definition.bucketCount()];
+    long[] hashes = KeyColumn.encodeKeys(definition.schema(), keyRows).computeHashes();
+    for (int key = 0; key < keyRows.rowCount(); key++) {
+      int bucket = KeyColumn.getBucket(hashes[key], definition.bucketCount());
+      Part part = partsByBucket[bucket];
+      if (part == null) {
+        part =
+            parts.computeIfAbsent(
+                owners.isEmpty() ? context.getLocalNodeId() : owners.get(bucket), _ -> new Part());
+        part.buckets.set(bucket);
+        partsByBucket[bucket] = part;
+      }
+      part.keyIndexes.add(key);
+    }
+    return parts;
+  }
+}

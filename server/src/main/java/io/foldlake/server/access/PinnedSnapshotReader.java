@@ -1,0 +1,73 @@
+package io.foldlake.server.access;
+
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.RowBatch;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** Reads one snapshot on the gateway, from its cache or the file service. */
+final class PinnedSnapshotReader implements SnapshotReader {
+  private final TableEngine engine;
+  private final SnapshotResolver resolver;
+  private final Snapshot snapshot;
+  private final Runnable unpinSnapshot;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  PinnedSnapshotReader(
+      TableEngine engine, SnapshotResolver resolver, Snapshot snapshot, Runnable unpinSnapshot) {
+    this.engine = engine;
+    this.resolver = resolver;
+    this.snapshot = snapshot;
+    this.unpinSnapshot = unpinSnapshot;
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public Iterator<RowBatch> scanBucket(
+      int bucket, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    Iterator<RowBatch> batches =
+        readFiles(() ->
+            engine.scanBucket(
+                snapshot.getDefinition(),
+                snapshot.getBuckets().get(bucket),
+                columnIndexes,
+                filters));
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return readFiles(batches::hasNext);
+      }
+
+      @Override
+      public RowBatch next() {
+        return readFiles(batches::next);
+      }
+    };
+  }
+
+  @Override
+  public List<String> verifyBucket(int bucket) {
+    return readFiles(
+        () -> engine.verifyBucket(snapshot.getDefinition(), snapshot.getBuckets().get(bucket)));
+  }
+
+  private <T> T readFiles(Supplier<T> read) {
+    return resolver.readSnapshotFiles(snapshot.getSnapshotId(), read);
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed.getAndSet(true)) {
+      unpinSnapshot.run();
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.foldlake.server.access;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the snapshots of one table, and tells an expired position from a missing file. */
+final class SnapshotResolver {
+  private static final int HEAD_READ_LIMIT = 3;
+
+  private final Coordinator coordinator;
+  private final LocalTable table;
+  private final HeadTracker headTracker;
+
+  SnapshotResolver(Coordinator coordinator, LocalTable table, HeadTracker headTracker) {
+    this.coordinator = coordinator;
+    this.table = table;
+    this.headTracker = headTracker;
+  }
+
+  TableState readState() {
+    TableState state = coordinator.getTable(table.tableId());
+    headTracker.observeState(state);
+    return state;
+  }
+
+  TableHandle.TableHead readHead() {
+    return retryLatest(() -> {
+      TableState state = readState();
+      return new TableHandle.TableHead(
+          state,
+          readSnapshotFiles(
+              state.headSnapshotId(),
+              () -> table.snapshotLog().loadSnapshot(state.headManifest())));
+    });
+  }
+
+  /**
+   * Repeats a read of the latest snapshot when that snapshot was superseded and expired meanwhile.
+   */
+  <T> T retryLatest(Supplier<T> read) {
+    for (int readCount = 1; ; readCount++) {
+      try {
+        return read.get();
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+          throw e;
+        }
+        if (readCount == HEAD_READ_LIMIT) {
+          throw new FoldlakeException(
+              ErrorCode.TEMPORARILY_REFUSED,
+              "the latest snapshot keeps expiring before it is read: " + e.getDetail(),
+              e);
+        }
+      }
+    }
+  }
+
+  /** Returns the snapshot with that id, or the head for null. */
+  Snapshot resolveSnapshot(TableHandle.TableHead head, @Nullable Long snapshotId) {
+    if (snapshotId == null) {
+      return head.snapshot();
+    }
+    checkSnapshotRetained(head.state(), snapshotId);
+    return readSnapshotFiles(
+        snapshotId, () -> table.snapshotLog().loadEarlierSnapshot(head.snapshot(), snapshotId));
+  }
+
+  /** Runs a read of the data or manifests of a snapshot. */
+  <T> T readSnapshotFiles(long snapshotId, Supplier<T> read) {
+    return translateMissingFile(read, state -> checkSnapshotRetained(state, snapshotId));
+  }
+
+  /** Runs a read of the changes that follow {@code afterSnapshotId}. */
+  <T> T readChangelogFiles(long afterSnapshotId, Supplier<T> read) {
+    checkChangelogRetained(headTracker.getChangelogFloor(), afterSnapshotId);
+    return translateMissingFile(
+        read, state -> checkChangelogRetained(state.changelogFloor(), afterSnapshotId));
+  }
+
+  /**
+   * Runs a read through the latest known head, and through a fresh one if the files of the known
+   * head are gone.
+   */
+  <T> T readThroughHead(Function<Snapshot, T> read) {
+    String manifestName = headTracker.getManifestName();
+    try {
+      return read.apply(table.snapshotLog().loadSnapshot(manifestName));
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+        throw e;
+      }
+      return read.apply(readHead().snapshot());
+    }
+  }
+
+  private <T> T translateMissingFile(Supplier<T> read, Consumer<TableState> checkRetained) {
+    try {
+      return read.get();
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+        checkRetained.accept(readState());
+      }
+      throw e;
+    }
+  }
+
+  private void checkSnapshotRetained(TableState state, long snapshotId) {
+    if (snapshotId < 0) {
+      throw FoldlakeException.invalidArgument("snapshot_id=%d is negative", snapshotId);
+    }
+    if (snapshotId > state.headSnapshotId()) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "table=%s snapshot_id=%d is after the latest snapshot_id=%d"
+              .formatted(table.tableName(), snapshotId, state.headSnapshotId()));
+    }
+    if (snapshotId < state.snapshotFloor() && !state.tags().containsValue(snapshotId)) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "table=%s snapshot_id=%d is before earliest_snapshot_id=%d"
+              .formatted(table.tableName(), snapshotId, state.snapshotFloor()));
+    }
+  }
+
+  private void checkChangelogRetained(long changelogFloor, long afterSnapshotId) {
+    if (afterSnapshotId < changelogFloor) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_EXPIRED,
+          "table=%s after_snapshot_id=%d is before earliest_after_snapshot_id=%d; restart from a scan"
+              .formatted(table.tableName(), afterSnapshotId, changelogFloor));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.foldlake.server.access;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.staging.StagedCommit;
+import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Stages one commit and hands it to the table's channel. */
+final class StagingCommitBuilder implements CommitBuilder {
+  private final Target target;
+  private final @Nullable String writerId;
+  private final long sequence;
+  private final @Nullable Long previousContentHash;
+  private final StagedCommit staged;
+  private CommitterProtocol.@Nullable CommitDescriptor descriptor;
+  private boolean isFinished;
+
+  /** Where the commits of one table go. */
+  record Target(
+      Scheduler scheduler,
+      StagingArea stagingArea,
+      TableDefinition definition,
+      CommitterChannel channel,
+      ServerCounters counters) {}
+
+  StagingCommitBuilder(
+      Target target, @Nullable String writerId, long sequence, @Nullable Long previousContentHash) {
+    if (writerId != null && sequence < 1) {
+      throw FoldlakeException.invalidArgument(
+          "sequence=%d of writer_id=%s must be at least 1", sequence, writerId);
+    }
+    this.target = target;
+    this.writerId = writerId;
+    this.sequence = sequence;
+    this.previousContentHash = previousContentHash;
+    staged = target.stagingArea().beginCommit(target.definition());
+  }
+
+  @Override
+  public void appendChanges(ChangeBatch changes) {
+    checkNotFinished();
+    staged.appendChanges(changes);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> submitCommit() {
+    checkNotFinished();
+    isFinished = true;
+    descriptor = staged.sealCommit(writerId, sequence, previousContentHash);
+    CompletableFuture<CommitResult> outcome = new CompletableFuture<>();
+    target.counters().addCount("submitted_rows", staged.getRowCount());
+    target
+        .channel()
+        .submitCommit(
+            new SubmittedCommit(staged, descriptor, target.scheduler().getNanoTime(), outcome));
+    return outcome;
+  }
+
+  @Override
+  public CommitBuilder beginNextCommit() {
+    return new StagingCommitBuilder(
+        target, requireNonNull(writerId), sequence + 1, requireNonNull(descriptor).contentHash());
+  }
+
+  @Override
+  public void close() {
+    if (!isFinished) {
+      isFinished = true;
+      staged.releaseCommit();
+    }
+  }
+
+  private void checkNotFinished() {
+    if (isFinished) {
+      throw new IllegalStateException(
+          "the commit with sequence=" + sequence + " is already submitted or closed");
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.foldlake.server.access;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.staging.StagedCommit;
+import java.util.concurrent.CompletableFuture;
+
+/** A commit that waits on its gateway for its outcome, which also releases its staged rows. */
+record SubmittedCommit(
+    StagedCommit staged,
+    CommitterProtocol.CommitDescriptor descriptor,
+    long submitNanos,
+    CompletableFuture<CommitResult> outcome) {
+  void acknowledgeCommit(CommitResult result) {
+    staged.releaseCommit();
+    outcome.complete(result);
+  }
+
+  void failCommit(FoldlakeException failure) {
+    staged.releaseCommit();
+    outcome.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,42 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Snapshot;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Bounds compaction debt. A snapshot adds at most one run to a bucket, and a bucket takes commits
+ * only while it has fewer than {@code max_sorted_runs}, so no snapshot exceeds the bound. From
+ * three quarters of it, each further run lengthens the pause between the bucket's commits.
+ */
+final class AdmissionControl {
+  private static final long PAUSE_PER_RUN_NANOS = CommitQueue.GROUP_INTERVAL_NANOS;
+
+  private final long[] lastCommitNanos;
+
+  AdmissionControl(int bucketCount, long nowNanos) {
+    lastCommitNanos = new long[bucketCount];
+    Arrays.fill(lastCommitNanos, nowNanos - Duration.ofHours(1).toNanos());
+  }
+
+  /** Returns the buckets that cannot take a commit now. */
+  BitSet findDelayedBuckets(Snapshot head, long nowNanos) {
+    int maxRunCount = head.getDefinition().options().maxSortedRuns();
+    BitSet buckets = new BitSet();
+    for (BucketState state : head.getBuckets()) {
+      int runCount = state.runs().size();
+      int excessCount = runCount - maxRunCount * 3 / 4 + 1;
+      if (runCount >= maxRunCount
+          || nowNanos - lastCommitNanos[state.bucket()] < excessCount * PAUSE_PER_RUN_NANOS) {
+        buckets.set(state.bucket());
+      }
+    }
+    return buckets;
+  }
+
+  void recordCommits(BitSet buckets, long closeNanos) {
+    buckets.stream().forEach(bucket -> lastCommitNanos[bucket] = closeNanos);
+  }
+}

@@ -1,0 +1,193 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.WriterCommit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits that one attempt applies to a base snapshot, chosen from the pending ones by writer
+ * sequence and admission. Commits that are neither chosen nor answered stay pending.
+ */
+final class CommitGroup {
+  private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_COMMIT_COUNT = 20_000;
+
+  private final String tableName;
+  private final Snapshot base;
+  private final Limits limits;
+  private final SortedMap<String, List<PendingCommit>> commitsByGateway = new TreeMap<>();
+  private final Map<String, PendingCommit> lastCommitByWriter = new HashMap<>();
+  private final Set<String> deferredWriters = new HashSet<>();
+  private final Set<String> delayedWriters = new HashSet<>();
+  private final List<Runnable> historyAnswers = new ArrayList<>();
+  private final BitSet buckets = new BitSet();
+  private long sizeBytes;
+  private int commitCount;
+
+  /** What restricts a group at one instant. */
+  record Limits(BitSet delayedBuckets, boolean hasDiskSpace, long maxSizeBytes, long nowNanos) {}
+
+  CommitGroup(String tableName, Snapshot base, Limits limits, List<PendingCommit> pendingCommits) {
+    this.tableName = tableName;
+    this.base = base;
+    this.limits = limits;
+    for (PendingCommit commit : pendingCommits) {
+      String writerId = commit.getDescriptor().writerId();
+      if (writerId == null) {
+        admitCommit(commit);
+      } else {
+        sequenceCommit(commit, writerId);
+      }
+    }
+  }
+
+  /** Returns the commits in commit order; those of one gateway are consecutive. */
+  List<PendingCommit> getCommits() {
+    return commitsByGateway.values().stream().flatMap(List::stream).toList();
+  }
+
+  BitSet getBuckets() {
+    return buckets;
+  }
+
+  /**
+   * Returns the answers that follow from the base's writer history. They are true only if the base
+   * is still the head.
+   */
+  List<Runnable> getHistoryAnswers() {
+    return historyAnswers;
+  }
+
+  private void sequenceCommit(PendingCommit commit, String writerId) {
+    CommitterProtocol.CommitDescriptor descriptor = commit.getDescriptor();
+    PendingCommit admitted = lastCommitByWriter.get(writerId);
+    if (admitted != null
+        && descriptor.sequence() == admitted.getDescriptor().sequence() + 1
+        && commit.getGatewayNodeId().equals(admitted.getGatewayNodeId())) {
+      admitSuccessor(commit, writerId, admitted.getDescriptor().contentHash());
+      return;
+    }
+    Optional<WriterCommit> lastCommit = base.getLastWriterCommit(writerId);
+    long lastSequence = lastCommit.map(WriterCommit::sequence).orElse(0L);
+    if (descriptor.sequence() <= lastSequence) {
+      List<WriterCommit> history = base.getWriterCommits(writerId);
+      historyAnswers.add(() -> answerRepetition(commit, history));
+    } else if (admitted != null) {
+      // A repetition of an admitted commit, or a successor from another gateway, waits for this
+      // group's outcome.
+      deferredWriters.add(writerId);
+    } else if (descriptor.sequence() == lastSequence + 1) {
+      admitSuccessor(commit, writerId, lastCommit.map(WriterCommit::contentHash).orElse(null));
+    } else if (delayedWriters.contains(writerId)) {
+      delayCommit(commit, "an earlier sequence of writer_id=" + writerId + " is delayed");
+    } else if (!deferredWriters.contains(writerId)) {
+      historyAnswers.add(() ->
+          failSequence(commit, ErrorCode.SEQUENCE_GAP, "expected sequence=" + (lastSequence + 1)));
+    }
+  }
+
+  private void admitSuccessor(
+      PendingCommit commit, String writerId, @Nullable Long previousContentHash) {
+    Long expectedHash = commit.getDescriptor().previousContentHash();
+    if (expectedHash != null && !expectedHash.equals(previousContentHash)) {
+      failSequence(
+          commit,
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the preceding commit of its stream was not published");
+    } else if (admitCommit(commit)) {
+      lastCommitByWriter.put(writerId, commit);
+    } else {
+      deferredWriters.add(writerId);
+    }
+  }
+
+  private boolean admitCommit(PendingCommit commit) {
+    if (!limits.hasDiskSpace()) {
+      delayCommit(commit, "free disk space is at the reserve for compaction");
+      return false;
+    }
+    if (commit.getBuckets().intersects(limits.delayedBuckets())) {
+      int bucket =
+          commit.getBuckets().stream()
+              .filter(limits.delayedBuckets()::get)
+              .findFirst()
+              .orElseThrow();
+      delayCommit(
+          commit,
+          "compaction is behind: bucket="
+              + bucket
+              + " has sorted_run_count="
+              + base.getBuckets().get(bucket).runs().size()
+              + " of max_sorted_runs="
+              + base.getDefinition().options().maxSortedRuns());
+      return false;
+    }
+    if (sizeBytes >= limits.maxSizeBytes() || commitCount == MAX_COMMIT_COUNT) {
+      return false;
+    }
+    commitsByGateway.computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>()).add(commit);
+    buckets.or(commit.getBuckets());
+    sizeBytes += commit.getDescriptor().sizeBytes();
+    commitCount++;
+    return true;
+  }
+
+  private void delayCommit(PendingCommit commit, String reason) {
+    String writerId = commit.getDescriptor().writerId();
+    if (writerId != null) {
+      delayedWriters.add(writerId);
+    }
+    if (commit.recordDelay(limits.nowNanos()) >= BACKPRESSURE_TIMEOUT.toNanos()) {
+      commit.failCommit(
+          ErrorCode.BACKPRESSURE,
+          "table=%s delayed the commit for timeout=%d ms: %s"
+              .formatted(tableName, BACKPRESSURE_TIMEOUT.toMillis(), reason));
+    }
+  }
+
+  private void answerRepetition(PendingCommit commit, List<WriterCommit> history) {
+    long index = commit.getDescriptor().sequence() - history.getFirst().sequence();
+    if (index < 0) {
+      failSequence(
+          commit,
+          ErrorCode.SEQUENCE_TOO_OLD,
+          "the earliest sequence that can be repeated is " + history.getFirst().sequence());
+      return;
+    }
+    WriterCommit original = history.get((int) index);
+    if (original.contentHash() == commit.getDescriptor().contentHash()) {
+      commit.acknowledgeCommit(
+          new CommitResult(original.snapshotId(), original.commitIndex(), true));
+    } else {
+      failSequence(
+          commit,
+          ErrorCode.SEQUENCE_REUSED,
+          "it was committed with other rows in snapshot_id=" + original.snapshotId());
+    }
+  }
+
+  private void failSequence(PendingCommit commit, ErrorCode code, String reason) {
+    commit.failCommit(
+        code,
+        "table=%s writer_id=%s sequence=%d: %s"
+            .formatted(
+                tableName,
+                commit.getDescriptor().writerId(),
+                commit.getDescriptor().sequence(),
+                reason));
+  }
+}

@@ -1,0 +1,431 @@
+package io.foldlake.server.committer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.SnapshotDelta;
+import io.foldlake.table.metadata.WriterCommit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders and publishes the commits of one table during one term.
+ *
+ * <p>The only commit point is the conditional head update. A commit is refused only if no head
+ * update that contains it can still take effect. When the outcome of an update is unknown, its
+ * commits get COMMIT_UNKNOWN and the committer stops, so that its successor fences the update by
+ * raising the term before it reads the head.
+ *
+ * <p>One task runs {@link #runCommitter} and owns all state that is not volatile or synchronized.
+ */
+final class Committer {
+  private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long INSTALL_DELAY_NANOS = CommitQueue.GROUP_INTERVAL_NANOS * 3 / 2;
+  private static final int GROUP_CHUNKS_PER_OWNER = 8;
+
+  private final ServerContext context;
+  private final Scheduler scheduler;
+  private final LocalTable table;
+  private final ServerSettings settings;
+  private final ServerCounters counters;
+  private final long term;
+  private final CommitQueue queue;
+  private final AdmissionControl admission;
+  private final OwnerAssignment assignment;
+  private final CompactionTracker compactions;
+  private final TableMaintenance maintenance;
+  private final List<GatewaySession> sessions = new CopyOnWriteArrayList<>();
+  private final Queue<CompletableFuture<Empty>> compactionRequests = new ConcurrentLinkedQueue<>();
+  private final List<FullCompaction> fullCompactions = new ArrayList<>();
+  private final List<PendingCommit> pendingCommits = new ArrayList<>();
+  private final AtomicReference<TableState> latestState;
+  private volatile PublishedHead publishedHead;
+  private volatile CompletableFuture<Void> wakeup = new CompletableFuture<>();
+  private volatile boolean isStopping;
+  private long retryNanos;
+
+  /** What gateways are told. */
+  record PublishedHead(Snapshot snapshot, long assignmentVersion, List<String> bucketOwners) {}
+
+  /**
+   * {@code state} is the result of the term's raise, and {@code head} the snapshot that it names.
+   */
+  Committer(
+      ServerContext context,
+      LocalTable table,
+      ServerSettings settings,
+      ServerCounters counters,
+      TableState state,
+      Snapshot head) {
+    this.context = context;
+    this.table = table;
+    this.settings = settings;
+    this.counters = counters;
+    scheduler = context.scheduler();
+    term = state.term();
+    latestState = new AtomicReference<>(state);
+    publishedHead = new PublishedHead(head, 0, List.of());
+    retryNanos = scheduler.getNanoTime();
+    queue = new CommitQueue(retryNanos);
+    admission = new AdmissionControl(table.definition().bucketCount(), retryNanos);
+    assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
+    compactions = new CompactionTracker(context, this::wakeUp);
+    maintenance =
+        new TableMaintenance(
+            context,
+            table,
+            settings,
+            state,
+            head,
+            compactions::getMinimumEpoch,
+            this::observeState);
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  PublishedHead getPublishedHead() {
+    return publishedHead;
+  }
+
+  void addSession(GatewaySession session) {
+    sessions.add(session);
+  }
+
+  void removeSession(GatewaySession session) {
+    sessions.remove(session);
+  }
+
+  /** Queues commits and returns the gateway's linger time in milliseconds. */
+  int enqueueCommits(GatewaySession session, List<CommitterProtocol.CommitDescriptor> descriptors) {
+    long nowNanos = scheduler.getNanoTime();
+    List<PendingCommit> commits =
+        descriptors.stream().map(descriptor -> new PendingCommit(session, descriptor)).toList();
+    if (!queue.addCommits(commits, nowNanos)) {
+      refuseAfterStop(commits);
+      session.answerPoll();
+    }
+    wakeUp();
+    return queue.getLingerMillis(nowNanos);
+  }
+
+  void recordFinishedCompaction(String ownerNodeId) {
+    compactions.recordFinishedCompaction(ownerNodeId);
+  }
+
+  /** Blocks until the task is done. */
+  void runMaintenance(CommitterProtocol.MaintenanceTask task) {
+    if (task == CommitterProtocol.MaintenanceTask.EXPIRE) {
+      maintenance.expireAndCollect();
+      return;
+    }
+    CompletableFuture<Empty> completion = new CompletableFuture<>();
+    compactionRequests.add(completion);
+    wakeUp();
+    while (!scheduler.await(completion, Duration.ofNanos(MAX_WAIT_NANOS))) {
+      if (isStopping) {
+        throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, describeStop());
+      }
+    }
+  }
+
+  void wakeUp() {
+    wakeup.complete(null);
+  }
+
+  void stopCommitter() {
+    isStopping = true;
+    wakeUp();
+  }
+
+  /** Runs until the committer is stopped, deposed, or cannot tell the outcome of a head update. */
+  void runCommitter() {
+    maintenance.start();
+    try {
+      while (!isStopping) {
+        runIteration();
+      }
+    } catch (FoldlakeException | CancellationException e) {
+      LOG.info("{}: {}", describeStop(), e.getMessage());
+    } catch (RuntimeException e) {
+      LOG.error(describeStop(), e);
+    } finally {
+      isStopping = true;
+      maintenance.close();
+      refuseAfterStop(pendingCommits);
+      refuseAfterStop(queue.closeQueue());
+      sessions.forEach(GatewaySession::closeSession);
+    }
+  }
+
+  private void runIteration() {
+    CompletableFuture<Void> currentWakeup = new CompletableFuture<>();
+    wakeup = currentWakeup;
+    Snapshot head = publishedHead.snapshot();
+    assignment.updateAssignment(head);
+    publishHead(head);
+    for (var request = compactionRequests.poll();
+        request != null;
+        request = compactionRequests.poll()) {
+      fullCompactions.add(new FullCompaction(head, request));
+    }
+    fullCompactions.removeIf(request -> request.completeIfDone(head));
+    compactions.sendAssignments(
+        getLatestState(), head, assignment.getBucketsByOwner(), !fullCompactions.isEmpty());
+    long waitNanos = getNanosUntilAttempt();
+    if (waitNanos > 0) {
+      scheduler.await(currentWakeup, Duration.ofNanos(Math.min(waitNanos, MAX_WAIT_NANOS)));
+    } else {
+      runAttempt(head);
+      pendingCommits.removeIf(PendingCommit::isResolved);
+    }
+  }
+
+  private long getNanosUntilAttempt() {
+    long nowNanos = scheduler.getNanoTime();
+    long waitNanos =
+        pendingCommits.isEmpty() ? queue.getNanosUntilClose(nowNanos, getMaxGroupBytes()) : 0;
+    if (compactions.hasFinishedCompactions()) {
+      // While commits keep coming, their snapshots install the compactions.
+      waitNanos =
+          Math.min(
+              waitNanos,
+              fullCompactions.isEmpty()
+                  ? queue.getLastCloseNanos() + INSTALL_DELAY_NANOS - nowNanos
+                  : 0);
+    }
+    return Math.max(waitNanos, retryNanos - nowNanos);
+  }
+
+  private long getMaxGroupBytes() {
+    return settings.maxChunkBytes()
+        * GROUP_CHUNKS_PER_OWNER
+        * assignment.getBucketsByOwner().size();
+  }
+
+  private void runAttempt(Snapshot head) {
+    long closeNanos = scheduler.getNanoTime();
+    pendingCommits.addAll(queue.takeArrivals(closeNanos));
+    refuseCommits(
+        commit -> context.isSuspected(commit.getGatewayNodeId()),
+        "its gateway is suspected to have failed");
+    CommitGroup.Limits limits =
+        new CommitGroup.Limits(
+            admission.findDelayedBuckets(head, closeNanos),
+            context.store().hasSpaceForCommits(),
+            getMaxGroupBytes(),
+            closeNanos);
+    CommitGroup group = new CommitGroup(table.tableName(), head, limits, pendingCommits);
+    if (!group.getHistoryAnswers().isEmpty()) {
+      // A linearizable read that shows this term proves that no other committer has extended the
+      // history.
+      observeState(context.coordinator().getTable(table.tableId()));
+      if (isStopping) {
+        return;
+      }
+      group.getHistoryAnswers().forEach(Runnable::run);
+      sessions.forEach(GatewaySession::answerPoll);
+    }
+    List<PendingCommit> commits = group.getCommits();
+    if (commits.isEmpty() && !pendingCommits.stream().allMatch(PendingCommit::isResolved)) {
+      retryNanos = closeNanos + RETRY_INTERVAL_NANOS;
+      counters.addCount("delayed_groups", 1);
+    }
+    SnapshotLog.WrittenSnapshot written;
+    try {
+      written = writeSnapshot(head, group, commits);
+    } catch (FoldlakeException e) {
+      ErrorCode code =
+          e.getCode() == ErrorCode.BACKPRESSURE
+              ? ErrorCode.BACKPRESSURE
+              : ErrorCode.TEMPORARILY_REFUSED;
+      commits.forEach(commit ->
+          commit.failCommit(
+              code,
+              "table=%s could not write the commit: %s"
+                  .formatted(table.tableName(), e.getDetail())));
+      retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
+      return;
+    }
+    if (written != null && updateHead(written, commits)) {
+      admission.recordCommits(group.getBuckets(), closeNanos);
+      fullCompactions.forEach(request -> request.recordCommits(group.getBuckets()));
+      counters.addCount("snapshots", 1);
+      counters.addCount("commits", commits.size());
+      counters.addCount("snapshot_us", (scheduler.getNanoTime() - closeNanos) / 1000);
+    }
+  }
+
+  /**
+   * Prepares the group and writes its manifest. Returns null if there is nothing to publish, or a
+   * commit was lost.
+   */
+  private SnapshotLog.@Nullable WrittenSnapshot writeSnapshot(
+      Snapshot head, CommitGroup group, List<PendingCommit> commits) {
+    BitSet buckets = (BitSet) group.getBuckets().clone();
+    compactions
+        .takeFinishedOwners()
+        .forEach(nodeId ->
+            buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
+    TableState state = getLatestState();
+    long startNanos = scheduler.getNanoTime();
+    PrepareRound.Result result =
+        new PrepareRound(context, assignment, state, head, commits)
+            .prepareBuckets(buckets, this::isStopping);
+    assignment.recordPrepareTime(scheduler.getNanoTime() - startNanos);
+    counters.addCount("prepare_us", (scheduler.getNanoTime() - startNanos) / 1000);
+    if (!result.lostStageIds().isEmpty()) {
+      Set<Long> lostStageIds = new HashSet<>(result.lostStageIds());
+      refuseCommits(
+          commit -> lostStageIds.contains(commit.getDescriptor().stageId()),
+          "an owner could not fetch its rows from the gateway");
+      return null;
+    }
+    if (commits.isEmpty() && result.buckets().isEmpty()) {
+      return null;
+    }
+    List<WriterCommit> writerCommits = new ArrayList<>();
+    for (int index = 0; index < commits.size(); index++) {
+      CommitterProtocol.CommitDescriptor commit = commits.get(index).getDescriptor();
+      if (commit.writerId() != null) {
+        writerCommits.add(
+            new WriterCommit(
+                commit.writerId(),
+                commit.sequence(),
+                commit.contentHash(),
+                head.getSnapshotId() + 1,
+                index));
+      }
+    }
+    SnapshotDelta delta =
+        new SnapshotDelta(
+            Math.max(scheduler.getCurrentTimeMillis(), head.getTimestampMillis()),
+            result.buckets(),
+            result.changelogFiles(),
+            writerCommits);
+    return table.snapshotLog().writeSnapshot(head, delta, state.collectionEpoch());
+  }
+
+  /**
+   * Returns whether the snapshot was published. If it certainly was not, its commits stay pending.
+   */
+  private boolean updateHead(SnapshotLog.WrittenSnapshot written, List<PendingCommit> commits) {
+    Snapshot snapshot = written.snapshot();
+    String manifestName = requireNonNull(snapshot.getManifestName());
+    TableState state;
+    try {
+      state =
+          context
+              .coordinator()
+              .updateHead(
+                  table.tableId(),
+                  term,
+                  snapshot.getSnapshotId(),
+                  manifestName,
+                  written.minimumEpoch());
+    } catch (RuntimeException e) {
+      reportUnknownOutcome(commits, String.valueOf(e.getMessage()));
+      throw e;
+    }
+    observeState(state);
+    if (manifestName.equals(state.headManifest())) {
+      publishedHead =
+          new PublishedHead(snapshot, assignment.getVersion(), assignment.getBucketOwners());
+      for (int index = 0; index < commits.size(); index++) {
+        commits
+            .get(index)
+            .acknowledgeCommit(new CommitResult(snapshot.getSnapshotId(), index, false));
+      }
+      return true;
+    }
+    if (state.headSnapshotId() >= snapshot.getSnapshotId()) {
+      reportUnknownOutcome(
+          commits, "another committer moved the head to snapshot_id=" + state.headSnapshotId());
+      isStopping = true;
+    }
+    // Otherwise the term or the orphan floor refused the update, and both only rise.
+    retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
+    return false;
+  }
+
+  private void reportUnknownOutcome(List<PendingCommit> commits, String reason) {
+    commits.forEach(commit ->
+        commit.failCommit(
+            ErrorCode.COMMIT_UNKNOWN,
+            "table=%s: the head update has no known outcome: %s"
+                .formatted(table.tableName(), reason)));
+  }
+
+  private void publishHead(Snapshot head) {
+    publishedHead = new PublishedHead(head, assignment.getVersion(), assignment.getBucketOwners());
+    sessions.forEach(GatewaySession::answerPoll);
+  }
+
+  /**
+   * Keeps the state with the highest collection epoch, and stops the committer when its term has
+   * ended.
+   */
+  private void observeState(TableState state) {
+    if (state.term() != term) {
+      stopCommitter();
+    } else {
+      latestState.updateAndGet(
+          latest -> state.collectionEpoch() >= latest.collectionEpoch() ? state : latest);
+    }
+  }
+
+  private TableState getLatestState() {
+    return requireNonNull(latestState.get());
+  }
+
+  private void refuseCommits(Predicate<PendingCommit> condition, String reason) {
+    pendingCommits.stream()
+        .filter(condition)
+        .forEach(commit ->
+            commit.failCommit(
+                ErrorCode.TEMPORARILY_REFUSED,
+                "table=%s did not apply the commit: %s".formatted(table.tableName(), reason)));
+    pendingCommits.removeIf(PendingCommit::isResolved);
+  }
+
+  private void refuseAfterStop(List<PendingCommit> commits) {
+    commits.forEach(commit -> commit.failCommit(ErrorCode.TEMPORARILY_REFUSED, describeStop()));
+  }
+
+  private String describeStop() {
+    return "the committer of table=%s term=%d stopped".formatted(table.tableName(), term);
+  }
+}

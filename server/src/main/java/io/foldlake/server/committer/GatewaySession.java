@@ -1,0 +1,126 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.protocol.CommitterProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gateway's connection to one committer. It outlives the committer until its outcomes are
+ * delivered. Thread-safe.
+ */
+final class GatewaySession {
+  private final Scheduler scheduler;
+  private final Committer committer;
+  private final String gatewayNodeId;
+  private final List<CommitterProtocol.CommitOutcome> outcomes = new ArrayList<>();
+  private long firstOutcomeNumber;
+  private long nextSubmitNumber;
+  private long lastPollNanos;
+  private boolean isClosed;
+  private @Nullable HeldPoll heldPoll;
+
+  private record HeldPoll(
+      CommitterProtocol.PollRequest request,
+      CompletableFuture<CommitterProtocol.PollResponse> response,
+      Runnable cancelTimer) {}
+
+  GatewaySession(Scheduler scheduler, Committer committer, String gatewayNodeId) {
+    this.scheduler = scheduler;
+    this.committer = committer;
+    this.gatewayNodeId = gatewayNodeId;
+    lastPollNanos = scheduler.getNanoTime();
+  }
+
+  String getGatewayNodeId() {
+    return gatewayNodeId;
+  }
+
+  Committer getCommitter() {
+    return committer;
+  }
+
+  /** Queues the commits, unless the request is a repetition. */
+  CommitterProtocol.SubmitResponse submitCommits(CommitterProtocol.SubmitRequest request) {
+    synchronized (this) {
+      if (request.submitNumber() != nextSubmitNumber) {
+        return new CommitterProtocol.SubmitResponse(0);
+      }
+      nextSubmitNumber++;
+    }
+    return new CommitterProtocol.SubmitResponse(committer.enqueueCommits(this, request.commits()));
+  }
+
+  CompletableFuture<CommitterProtocol.PollResponse> pollOutcomes(
+      CommitterProtocol.PollRequest request) {
+    CompletableFuture<CommitterProtocol.PollResponse> response = new CompletableFuture<>();
+    // A repeated or late poll is answered separately, so that it cannot displace the current one.
+    Runnable cancelTimer =
+        scheduler.schedule(
+            CommitterProtocol.POLL_HOLD_TIME, () -> response.complete(buildResponse(request)));
+    synchronized (this) {
+      lastPollNanos = scheduler.getNanoTime();
+      if (request.outcomeCount() > firstOutcomeNumber) {
+        outcomes.subList(0, (int) (request.outcomeCount() - firstOutcomeNumber)).clear();
+        firstOutcomeNumber = request.outcomeCount();
+      }
+      if (heldPoll == null
+          || heldPoll.response().isDone()
+          || request.snapshotId() > heldPoll.request().snapshotId()
+          || request.outcomeCount() > heldPoll.request().outcomeCount()) {
+        heldPoll = new HeldPoll(request, response, cancelTimer);
+      }
+    }
+    answerPoll();
+    return response;
+  }
+
+  synchronized void addOutcome(CommitterProtocol.CommitOutcome outcome) {
+    outcomes.add(outcome);
+  }
+
+  /** Marks the end of the outcomes. */
+  void closeSession() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    answerPoll();
+  }
+
+  /** Answers the held poll if there is anything that the gateway does not have. */
+  void answerPoll() {
+    HeldPoll poll;
+    synchronized (this) {
+      poll = heldPoll;
+      Committer.PublishedHead head = committer.getPublishedHead();
+      if (poll == null
+          || (outcomes.isEmpty()
+              && !isClosed
+              && head.snapshot().getSnapshotId() <= poll.request().snapshotId()
+              && head.assignmentVersion() == poll.request().assignmentVersion())) {
+        return;
+      }
+      heldPoll = null;
+    }
+    poll.cancelTimer().run();
+    poll.response().complete(buildResponse(poll.request()));
+  }
+
+  private synchronized CommitterProtocol.PollResponse buildResponse(
+      CommitterProtocol.PollRequest request) {
+    Committer.PublishedHead head = committer.getPublishedHead();
+    return new CommitterProtocol.PollResponse(
+        request.outcomeCount() == firstOutcomeNumber ? List.copyOf(outcomes) : List.of(),
+        head.snapshot().getSnapshotId(),
+        head.snapshot().getManifestName(),
+        head.assignmentVersion(),
+        head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
+        isClosed);
+  }
+
+  synchronized long getLastPollNanos() {
+    return lastPollNanos;
+  }
+}

@@ -1,0 +1,154 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The current owner of each bucket of one table. Only the committer's task uses it. */
+final class OwnerAssignment {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerAssignment.class);
+
+  /**
+   * How long a worker stays without buckets after it failed or was suspected, so that buckets do
+   * not move back and forth.
+   */
+  private static final long EXCLUSION_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final long SLOW_PREPARE_NANOS = 2 * CommitQueue.GROUP_INTERVAL_NANOS;
+  private static final int SLOW_PREPARE_LIMIT = 5;
+  private static final int FETCH_FAILURE_LIMIT = 3;
+  private static final long SIZE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final ServerContext context;
+  private final LocalTable table;
+  private final long bytesPerOwner;
+  private final SortedMap<String, Long> excludedUntilNanos = new TreeMap<>();
+  private final Map<String, Integer> fetchFailureCounts = new HashMap<>();
+  private @Nullable Inputs inputs;
+  private List<String> bucketOwners = List.of();
+  private SortedMap<String, BitSet> bucketsByOwner = new TreeMap<>();
+  private long version;
+  private int ownerCount = 1;
+  private int slowPrepareCount;
+  private long nextSizeCheckNanos;
+
+  private record Inputs(ClusterView view, List<String> excludedNodeIds, int ownerCount) {}
+
+  OwnerAssignment(ServerContext context, LocalTable table, long bytesPerOwner) {
+    this.context = context;
+    this.table = table;
+    this.bytesPerOwner = bytesPerOwner;
+    nextSizeCheckNanos = context.scheduler().getNanoTime();
+  }
+
+  List<String> getBucketOwners() {
+    return bucketOwners;
+  }
+
+  SortedMap<String, BitSet> getBucketsByOwner() {
+    return bucketsByOwner;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  /** Brings the assignment up to date with the view, the exclusions and the size of the table. */
+  void updateAssignment(Snapshot head) {
+    long nowNanos = context.scheduler().getNanoTime();
+    ClusterView view = context.membership().getView();
+    view.suspectedNodeIds().forEach(this::excludeWorker);
+    excludedUntilNanos.values().removeIf(untilNanos -> nowNanos - untilNanos >= 0);
+    if (nowNanos - nextSizeCheckNanos >= 0) {
+      nextSizeCheckNanos = nowNanos + SIZE_CHECK_INTERVAL_NANOS;
+      long sizeBytes =
+          head.getBuckets().stream()
+              .flatMap(bucket -> bucket.runs().stream())
+              .flatMap(run -> run.slices().stream())
+              .mapToLong(Slice::decodedBytes)
+              .sum();
+      while (ownerCount < table.definition().bucketCount()
+          && sizeBytes > ownerCount * bytesPerOwner) {
+        ownerCount *= 2;
+      }
+    }
+    Inputs newInputs = new Inputs(view, List.copyOf(excludedUntilNanos.keySet()), ownerCount);
+    if (!newInputs.equals(inputs)) {
+      inputs = newInputs;
+      setBucketOwners(computeOwners(view));
+    }
+  }
+
+  private List<String> computeOwners(ClusterView view) {
+    int bucketCount = table.definition().bucketCount();
+    List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
+    if (excludedUntilNanos.keySet().containsAll(workers)) {
+      return Collections.nCopies(bucketCount, context.getLocalNodeId());
+    }
+    List<List<String>> replicas =
+        IntStream.range(0, bucketCount)
+            .mapToObj(bucket -> context.store().getReplicaNodeIds(table.tableId(), bucket))
+            .toList();
+    return OwnerPlacement.assignBuckets(
+        workers,
+        worker -> !excludedUntilNanos.containsKey(worker),
+        Math.min(ownerCount, bucketCount),
+        replicas);
+  }
+
+  private void setBucketOwners(List<String> owners) {
+    if (!owners.equals(bucketOwners)) {
+      bucketOwners = owners;
+      bucketsByOwner = new TreeMap<>();
+      for (int bucket = 0; bucket < owners.size(); bucket++) {
+        bucketsByOwner.computeIfAbsent(owners.get(bucket), _ -> new BitSet()).set(bucket);
+      }
+      version++;
+      LOG.info(
+          "table={} has ownerCount={}; excluded workers={}",
+          table.tableName(),
+          bucketsByOwner.size(),
+          excludedUntilNanos.keySet());
+    }
+  }
+
+  void excludeWorker(String nodeId) {
+    excludedUntilNanos.put(nodeId, context.scheduler().getNanoTime() + EXCLUSION_NANOS);
+  }
+
+  /**
+   * Excludes an owner that repeatedly cannot reach a gateway, which happens in a partial partition.
+   */
+  void recordFetch(String nodeId, boolean isGatewayUnreachable) {
+    if (!isGatewayUnreachable) {
+      fetchFailureCounts.remove(nodeId);
+    } else if (fetchFailureCounts.merge(nodeId, 1, Integer::sum) >= FETCH_FAILURE_LIMIT) {
+      fetchFailureCounts.remove(nodeId);
+      excludeWorker(nodeId);
+    }
+  }
+
+  /** Doubles the number of owners when consecutive prepares are slow. */
+  void recordPrepareTime(long prepareNanos) {
+    slowPrepareCount = prepareNanos > SLOW_PREPARE_NANOS ? slowPrepareCount + 1 : 0;
+    if (slowPrepareCount == SLOW_PREPARE_LIMIT) {
+      slowPrepareCount = 0;
+      ownerCount = Math.min(2 * ownerCount, TableDefinition.MAX_BUCKET_COUNT);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.protocol.CommitterProtocol;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A submitted commit. It gets exactly one outcome, from the committer's task. */
+final class PendingCommit {
+  private final GatewaySession session;
+  private final CommitterProtocol.CommitDescriptor descriptor;
+  private final BitSet buckets;
+  private @Nullable Long delayedSinceNanos;
+  private boolean isResolved;
+
+  PendingCommit(GatewaySession session, CommitterProtocol.CommitDescriptor descriptor) {
+    this.session = session;
+    this.descriptor = descriptor;
+    buckets = BitSet.valueOf(descriptor.buckets());
+  }
+
+  String getGatewayNodeId() {
+    return session.getGatewayNodeId();
+  }
+
+  CommitterProtocol.CommitDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  BitSet getBuckets() {
+    return buckets;
+  }
+
+  boolean isResolved() {
+    return isResolved;
+  }
+
+  /** Records that backpressure delays the commit, and returns for how long it has. */
+  long recordDelay(long nowNanos) {
+    if (delayedSinceNanos == null) {
+      delayedSinceNanos = nowNanos;
+    }
+    return nowNanos - delayedSinceNanos;
+  }
+
+  void acknowledgeCommit(CommitResult result) {
+    resolveCommit(new CommitterProtocol.CommitOutcome(descriptor.stageId(), result, null, ""));
+  }
+
+  void failCommit(ErrorCode code, String detail) {
+    resolveCommit(new CommitterProtocol.CommitOutcome(descriptor.stageId(), null, code, detail));
+  }
+
+  private void resolveCommit(CommitterProtocol.CommitOutcome outcome) {
+    if (!isResolved) {
+      isResolved = true;
+      session.addOutcome(outcome);
+    }
+  }
+}

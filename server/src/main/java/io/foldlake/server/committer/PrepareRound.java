@@ -1,0 +1,262 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.server.protocol.KeyPosition;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The prepare step of one attempt. The buckets of an owner that fails, is suspected or does not
+ * answer a probe go to other workers. Exactly one whole result is taken for each bucket; the others
+ * become orphans.
+ */
+final class PrepareRound {
+  private static final Logger LOG = LoggerFactory.getLogger(PrepareRound.class);
+  private static final Duration PREPARE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
+  private static final int PROBE_FAILURE_LIMIT = 2;
+  private static final int REASSIGNMENT_LIMIT = 3;
+
+  private final ServerContext context;
+  private final OwnerAssignment assignment;
+  private final TableState state;
+  private final Snapshot base;
+  private final List<PendingCommit> commits;
+  private final List<SizeSample> samples;
+  private final List<OwnerCall> calls = new ArrayList<>();
+
+  /** The combined results of the owners, or the commits whose rows are lost. */
+  record Result(
+      List<BucketDelta> buckets, List<ChangelogFile> changelogFiles, List<Long> lostStageIds) {}
+
+  private static final class OwnerCall {
+    final String nodeId;
+    final BitSet buckets;
+    final long requestId;
+    final int reassignmentCount;
+    final CompletableFuture<OwnerProtocol.PrepareResponse> response;
+    long lastProbeNanos;
+    int probeFailureCount;
+    @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
+
+    OwnerCall(
+        String nodeId,
+        BitSet buckets,
+        long requestId,
+        int reassignmentCount,
+        CompletableFuture<OwnerProtocol.PrepareResponse> response) {
+      this.nodeId = nodeId;
+      this.buckets = buckets;
+      this.requestId = requestId;
+      this.reassignmentCount = reassignmentCount;
+      this.response = response;
+    }
+  }
+
+  PrepareRound(
+      ServerContext context,
+      OwnerAssignment assignment,
+      TableState state,
+      Snapshot base,
+      List<PendingCommit> commits) {
+    this.context = context;
+    this.assignment = assignment;
+    this.state = state;
+    this.base = base;
+    this.commits = commits;
+    samples = estimateSizes();
+  }
+
+  /**
+   * Prepares {@code buckets}, with all other buckets of their owners. Throws TEMPORARILY_REFUSED or
+   * BACKPRESSURE.
+   */
+  Result prepareBuckets(BitSet buckets, BooleanSupplier isCancelled) {
+    assignment
+        .getBucketsByOwner()
+        .forEach((nodeId, ownedBuckets) -> {
+          if (ownedBuckets.intersects(buckets)) {
+            callOwner(nodeId, ownedBuckets, 0);
+          }
+        });
+    List<BucketDelta> deltas = new ArrayList<>();
+    List<ChangelogFile> changelogFiles = new ArrayList<>();
+    while (!calls.isEmpty()) {
+      if (isCancelled.getAsBoolean()) {
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED, "the committer of term=" + state.term() + " stopped");
+      }
+      context
+          .scheduler()
+          .await(
+              CompletableFuture.anyOf(
+                  calls.stream().map(call -> call.response).toArray(CompletableFuture[]::new)),
+              CHECK_INTERVAL);
+      for (OwnerCall call : List.copyOf(calls)) {
+        if (call.response.isDone() && !call.response.isCompletedExceptionally()) {
+          calls.remove(call);
+          OwnerProtocol.PrepareResponse response = Futures.join(call.response);
+          assignment.recordFetch(call.nodeId, response.isGatewayUnreachable());
+          if (!response.lostStageIds().isEmpty()) {
+            return new Result(List.of(), List.of(), response.lostStageIds());
+          }
+          deltas.addAll(response.buckets());
+          changelogFiles.addAll(response.changelogFiles());
+        } else if (call.response.isCompletedExceptionally()) {
+          reassignBuckets(call, call.response.exceptionNow());
+        } else if (isUnresponsive(call)) {
+          reassignBuckets(call, new RpcException("it does not respond", null));
+        }
+      }
+    }
+    deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
+    changelogFiles.sort(Comparator.comparingInt(ChangelogFile::firstBucket));
+    return new Result(deltas, changelogFiles, List.of());
+  }
+
+  /**
+   * Tells a slow owner from a failed one by probes, since the time of a prepare depends on its size
+   * and on caches.
+   */
+  private boolean isUnresponsive(OwnerCall call) {
+    long nowNanos = context.scheduler().getNanoTime();
+    if (call.probe != null && call.probe.isDone()) {
+      boolean isRunning =
+          !call.probe.isCompletedExceptionally() && Futures.join(call.probe).isRunning();
+      call.probeFailureCount = isRunning ? 0 : call.probeFailureCount + 1;
+      call.probe = null;
+    }
+    if (call.probe == null && nowNanos - call.lastProbeNanos >= PROBE_INTERVAL_NANOS) {
+      call.lastProbeNanos = nowNanos;
+      call.probe =
+          context.callNode(
+              call.nodeId,
+              OwnerProtocol.PROBE,
+              new OwnerProtocol.ProbeRequest(call.requestId),
+              PROBE_TIMEOUT);
+    }
+    return call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId);
+  }
+
+  private void reassignBuckets(OwnerCall call, Throwable failure) {
+    calls.remove(call);
+    LOG.info(
+        "owner={} did not prepare snapshotId={} of table={}: {}",
+        call.nodeId,
+        base.getSnapshotId() + 1,
+        state.tableName(),
+        failure.getMessage());
+    if (failure instanceof FoldlakeException refusal
+        && refusal.getCode() == ErrorCode.BACKPRESSURE) {
+      throw refusal;
+    }
+    assignment.excludeWorker(call.nodeId);
+    assignment.updateAssignment(base);
+    if (call.reassignmentCount == REASSIGNMENT_LIMIT) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "owner=%s failed: %s".formatted(call.nodeId, failure.getMessage()),
+          failure);
+    }
+    assignment
+        .getBucketsByOwner()
+        .forEach((nodeId, ownedBuckets) -> {
+          BitSet buckets = (BitSet) ownedBuckets.clone();
+          buckets.and(call.buckets);
+          if (!buckets.isEmpty()) {
+            callOwner(nodeId, buckets, call.reassignmentCount + 1);
+          }
+        });
+  }
+
+  private void callOwner(String nodeId, BitSet buckets, int reassignmentCount) {
+    long requestId = context.scheduler().generateRandomLong();
+    OwnerProtocol.PrepareRequest request =
+        new OwnerProtocol.PrepareRequest(
+            requestId,
+            state.tableId(),
+            BucketVersions.describeBuckets(base, base, buckets),
+            state.collectionEpoch(),
+            listStageGroups(buckets),
+            samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList());
+    OwnerCall call =
+        new OwnerCall(
+            nodeId,
+            buckets,
+            requestId,
+            reassignmentCount,
+            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT));
+    call.lastProbeNanos = context.scheduler().getNanoTime();
+    calls.add(call);
+  }
+
+  private List<OwnerProtocol.StageGroup> listStageGroups(BitSet buckets) {
+    Map<String, List<Integer>> indexesByGateway = new LinkedHashMap<>();
+    for (int index = 0; index < commits.size(); index++) {
+      if (commits.get(index).getBuckets().intersects(buckets)) {
+        indexesByGateway
+            .computeIfAbsent(commits.get(index).getGatewayNodeId(), _ -> new ArrayList<>())
+            .add(index);
+      }
+    }
+    return indexesByGateway.entrySet().stream()
+        .map(entry ->
+            new OwnerProtocol.StageGroup(
+                entry.getKey(),
+                entry.getValue().stream()
+                    .mapToLong(index -> commits.get(index).getDescriptor().stageId())
+                    .toArray(),
+                entry.getValue().stream().mapToInt(Integer::intValue).toArray()))
+        .toList();
+  }
+
+  /**
+   * Takes the samples of spilled commits, and spreads every other commit evenly over its buckets.
+   */
+  private List<SizeSample> estimateSizes() {
+    long[] bucketBytes = new long[base.getBuckets().size()];
+    List<SizeSample> estimates = new ArrayList<>();
+    for (PendingCommit commit : commits) {
+      BitSet buckets = commit.getBuckets();
+      estimates.addAll(commit.getDescriptor().samples());
+      if (commit.getDescriptor().samples().isEmpty() && !buckets.isEmpty()) {
+        long shareBytes = commit.getDescriptor().sizeBytes() / buckets.cardinality() + 1;
+        for (int bucket = buckets.nextSetBit(0);
+            bucket >= 0;
+            bucket = buckets.nextSetBit(bucket + 1)) {
+          bucketBytes[bucket] += shareBytes;
+        }
+      }
+    }
+    for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
+      if (bucketBytes[bucket] > 0) {
+        estimates.add(new SizeSample(KeyPosition.atBucketStart(bucket), bucketBytes[bucket]));
+      }
+    }
+    estimates.sort(SizeSample.ORDER);
+    return estimates;
+  }
+}

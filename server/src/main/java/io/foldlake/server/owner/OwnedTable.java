@@ -1,0 +1,100 @@
+package io.foldlake.server.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.BucketState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the compactions of the buckets of one table that this node owns, and reports finished ones
+ * to the committer.
+ */
+final class OwnedTable {
+  private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ServerContext context;
+  private final LocalTable table;
+  private final CompactionRunner runner;
+  private final ReentrantLock planningLock = new ReentrantLock();
+  private final PriorityQueue<Long> runningEpochs = new PriorityQueue<>();
+  private volatile OwnerProtocol.@Nullable AssignRequest latestRequest;
+  private final AtomicBoolean isCommitterNotified = new AtomicBoolean();
+
+  OwnedTable(ServerContext context, LocalTable table, CompactionRunner runner) {
+    this.context = context;
+    this.table = table;
+    this.runner = runner;
+  }
+
+  OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
+    planningLock.lock();
+    try {
+      if (isNewerRequest(request)) {
+        latestRequest = request;
+        planCompactions(request);
+      }
+    } finally {
+      planningLock.unlock();
+    }
+    isCommitterNotified.set(false);
+    TableEngine engine = table.engine();
+    synchronized (runningEpochs) {
+      return new OwnerProtocol.AssignResponse(
+          engine.hasFinishedCompactions(),
+          engine.hasPendingCompactions(),
+          Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()));
+    }
+  }
+
+  private boolean isNewerRequest(OwnerProtocol.AssignRequest request) {
+    OwnerProtocol.AssignRequest latest = latestRequest;
+    return latest == null
+        || request.term() > latest.term()
+        || (request.term() == latest.term() && request.requestNumber() > latest.requestNumber());
+  }
+
+  private void planCompactions(OwnerProtocol.AssignRequest request) {
+    List<BucketState> states =
+        List.copyOf(table.bucketStates().resolveStates(request.buckets()).values());
+    for (TableEngine.CompactionTask task :
+        table
+            .engine()
+            .planCompactions(
+                table.definition(),
+                states,
+                request.epoch(),
+                request.orphanFloor(),
+                request.isFullCompaction())) {
+      synchronized (runningEpochs) {
+        runningEpochs.add(request.epoch());
+      }
+      runner.submitTask(table.tableName(), task, () -> finishTask(request.epoch()));
+    }
+  }
+
+  private void finishTask(long epoch) {
+    synchronized (runningEpochs) {
+      runningEpochs.remove(epoch);
+    }
+    if (table.engine().hasFinishedCompactions() && !isCommitterNotified.getAndSet(true)) {
+      // A lost notice only delays the installation until the committer's next assignment.
+      var _ =
+          context.callNode(
+              requireNonNull(latestRequest).committerNodeId(),
+              CommitterProtocol.NOTIFY_COMPACTION,
+              new CommitterProtocol.CompactionNotice(table.tableId(), context.getLocalNodeId()),
+              NOTICE_TIMEOUT);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.foldlake.server.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.rpc.Transport;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.TableRegistry;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.BucketState;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The bucket owner role of a worker: it prepares, compacts and looks up whatever buckets it is
+ * asked to.
+ */
+public final class OwnerService {
+  private final ServerContext context;
+  private final TableRegistry registry;
+  private final ServerCounters counters;
+  private final Preparer preparer;
+  private final CompactionRunner compactionRunner;
+  private final Map<String, OwnedTable> ownedTables = new ConcurrentHashMap<>();
+  private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
+
+  public OwnerService(
+      ServerContext context,
+      TableRegistry registry,
+      ServerSettings settings,
+      ServerCounters counters) {
+    this.context = context;
+    this.registry = registry;
+    this.counters = counters;
+    preparer = new Preparer(context, settings, counters);
+    compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
+    Transport transport = context.transport();
+    transport.register(OwnerProtocol.PREPARE, this::prepareBuckets);
+    transport.registerAsync(
+        OwnerProtocol.PROBE,
+        request ->
+            CompletableFuture.completedFuture(
+                new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
+    transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
+    transport.register(OwnerProtocol.LOOK_UP, this::lookUpRows);
+  }
+
+  private OwnerProtocol.PrepareResponse prepareBuckets(OwnerProtocol.PrepareRequest request) {
+    runningRequestIds.add(request.requestId());
+    try {
+      return preparer.prepareBuckets(registry.getTable(request.tableId()), request);
+    } finally {
+      runningRequestIds.remove(request.requestId());
+    }
+  }
+
+  private OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
+    LocalTable table = registry.getTable(request.tableId());
+    return ownedTables
+        .computeIfAbsent(request.tableId(), _ -> new OwnedTable(context, table, compactionRunner))
+        .assignBuckets(request);
+  }
+
+  private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {
+    LocalTable table = registry.getTable(request.tableId());
+    SortedMap<Integer, BucketState> states = table.bucketStates().resolveStates(request.buckets());
+    counters.addCount("owner_lookup_keys", request.keyRows().rowCount());
+    return table
+        .engine()
+        .lookUpRows(
+            table.definition(), bucket -> requireNonNull(states.get(bucket)), request.keyRows());
+  }
+
+  public void releaseTable(String tableId) {
+    ownedTables.remove(tableId);
+  }
+}

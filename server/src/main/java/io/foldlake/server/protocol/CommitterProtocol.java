@@ -1,0 +1,101 @@
+package io.foldlake.server.protocol;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.server.api.CommitResult;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that a committer serves. A gateway submits commits in a session, which belongs to one
+ * term. The committer takes each submission once, and delivers outcomes and new heads in answers to
+ * polls.
+ */
+public final class CommitterProtocol {
+  public static final RpcMethod<OpenRequest, OpenResponse> OPEN =
+      new RpcMethod<>("committer.open", OpenRequest.class, OpenResponse.class);
+  public static final RpcMethod<SubmitRequest, SubmitResponse> SUBMIT =
+      new RpcMethod<>("committer.submit", SubmitRequest.class, SubmitResponse.class);
+  public static final RpcMethod<PollRequest, PollResponse> POLL =
+      new RpcMethod<>("committer.poll", PollRequest.class, PollResponse.class);
+  public static final RpcMethod<CompactionNotice, Empty> NOTIFY_COMPACTION =
+      new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
+  public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =
+      new RpcMethod<>("committer.maintain", MaintenanceRequest.class, Empty.class);
+
+  /** How long a poll is held when there is nothing to report. */
+  public static final Duration POLL_HOLD_TIME = Duration.ofMillis(700);
+
+  private CommitterProtocol() {}
+
+  /** Opens a session. */
+  public record OpenRequest(String tableId, String gatewayNodeId) {}
+
+  /** A new session. */
+  public record OpenResponse(long sessionId, long term) {}
+
+  /**
+   * What the committer knows of a staged commit.
+   *
+   * @param previousContentHash if set, the hash that the writer's preceding sequence must have
+   * @param buckets the bit set of the buckets that have rows
+   * @param samples for a spilled commit, the distribution of its rows; else none
+   */
+  public record CommitDescriptor(
+      long stageId,
+      @Nullable String writerId,
+      long sequence,
+      long contentHash,
+      @Nullable Long previousContentHash,
+      long sizeBytes,
+      long[] buckets,
+      List<SizeSample> samples) {}
+
+  /** Commits in order. {@code submitNumber} starts at 0 and rises by 1 after each answer. */
+  public record SubmitRequest(long sessionId, long submitNumber, List<CommitDescriptor> commits) {}
+
+  /**
+   * Tells the gateway how long it can collect commits before its next submission without missing a
+   * group.
+   */
+  public record SubmitResponse(int lingerMillis) {}
+
+  /** States what the gateway has already received. */
+  public record PollRequest(
+      long sessionId, long outcomeCount, long snapshotId, long assignmentVersion) {}
+
+  /** Either the result of a commit or its error. */
+  public record CommitOutcome(
+      long stageId,
+      @Nullable CommitResult result,
+      @Nullable ErrorCode errorCode,
+      String errorDetail) {}
+
+  /**
+   * The outcomes after the requested count, and the published head.
+   *
+   * @param bucketOwners node ids by bucket; empty if the gateway has {@code assignmentVersion}
+   * @param isClosed whether the committer has stopped and no outcome follows
+   */
+  public record PollResponse(
+      List<CommitOutcome> outcomes,
+      long snapshotId,
+      @Nullable String manifestName,
+      long assignmentVersion,
+      List<String> bucketOwners,
+      boolean isClosed) {}
+
+  /** Reports that an owner has a compaction to install. */
+  public record CompactionNotice(String tableId, String ownerNodeId) {}
+
+  /** A task that runs on request as well as by itself. */
+  public enum MaintenanceTask {
+    COMPACT,
+    EXPIRE
+  }
+
+  /** Asks for a task, and is answered when it is done. */
+  public record MaintenanceRequest(String tableId, MaintenanceTask task) {}
+}

@@ -1,0 +1,85 @@
+package io.foldlake.server.protocol;
+
+import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.BucketDelta;
+import io.foldlake.table.metadata.ChangelogFile;
+import java.util.List;
+
+/**
+ * The calls that a bucket owner serves. Each names its inputs by version, so any worker can serve
+ * it.
+ */
+public final class OwnerProtocol {
+  public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE =
+      new RpcMethod<>("owner.prepare", PrepareRequest.class, PrepareResponse.class);
+  public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
+      new RpcMethod<>("owner.probe", ProbeRequest.class, ProbeResponse.class);
+  public static final RpcMethod<AssignRequest, AssignResponse> ASSIGN =
+      new RpcMethod<>("owner.assign", AssignRequest.class, AssignResponse.class);
+  public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP =
+      new RpcMethod<>("owner.lookUp", LookupRequest.class, TableEngine.LookupResult.class);
+
+  private OwnerProtocol() {}
+
+  /** Consecutive commits of an attempt that one gateway holds. */
+  public record StageGroup(String gatewayNodeId, long[] stageIds, int[] commitIndexes) {}
+
+  /**
+   * Asks an owner to apply commits to {@code base}.
+   *
+   * @param stageGroups in commit order
+   * @param samples in position order
+   */
+  public record PrepareRequest(
+      long requestId,
+      String tableId,
+      BucketVersions base,
+      long epoch,
+      List<StageGroup> stageGroups,
+      List<SizeSample> samples) {}
+
+  /**
+   * The owner's result, which is empty if any commit could not be fetched.
+   *
+   * @param isGatewayUnreachable whether a commit was lost because its gateway did not answer
+   */
+  public record PrepareResponse(
+      List<BucketDelta> buckets,
+      List<ChangelogFile> changelogFiles,
+      List<Long> lostStageIds,
+      boolean isGatewayUnreachable) {}
+
+  /** Asks whether a prepare request is still being served. */
+  public record ProbeRequest(long requestId) {}
+
+  /** The answer to a probe. */
+  public record ProbeResponse(boolean isRunning) {}
+
+  /**
+   * Tells an owner all its buckets and their published versions, so that it plans their
+   * compactions.
+   *
+   * @param requestNumber orders the requests of one term
+   */
+  public record AssignRequest(
+      String tableId,
+      String committerNodeId,
+      long term,
+      long requestNumber,
+      BucketVersions buckets,
+      long epoch,
+      long orphanFloor,
+      boolean isFullCompaction) {}
+
+  /**
+   * The state of the owner's compactions; {@code minimumEpoch} is the least epoch of those that
+   * have not finished.
+   */
+  public record AssignResponse(
+      boolean hasFinishedCompactions, boolean hasPendingCompactions, long minimumEpoch) {}
+
+  /** Asks for the rows of keys, all of which are in {@code buckets}. */
+  public record LookupRequest(String tableId, BucketVersions buckets, RowBatch keyRows) {}
+}

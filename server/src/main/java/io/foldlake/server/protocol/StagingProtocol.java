@@ -1,0 +1,27 @@
+package io.foldlake.server.protocol;
+
+import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The call by which an owner pulls its part of staged commits from a gateway. */
+public final class StagingProtocol {
+  public static final RpcMethod<FetchRequest, FetchResponse> FETCH =
+      new RpcMethod<>("staging.fetch", FetchRequest.class, FetchResponse.class);
+
+  private StagingProtocol() {}
+
+  /** Asks for the rows in {@code [from, to)} of the buckets in the bit set {@code buckets}. */
+  public record FetchRequest(long[] stageIds, long[] buckets, KeyPosition from, KeyPosition to) {}
+
+  /**
+   * The selected rows, in the order of the request.
+   *
+   * @param rows null when no row is selected or a commit is lost
+   * @param rowCounts for each requested commit
+   * @param lostStageIds the commits that the gateway no longer has
+   */
+  public record FetchResponse(
+      @Nullable RowBatch rows, long[] deletes, int[] rowCounts, List<Long> lostStageIds) {}
+}

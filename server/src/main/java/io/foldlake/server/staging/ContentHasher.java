@@ -1,0 +1,84 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.Column;
+import io.foldlake.format.LongColumn;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * Computes the hash of a commit's rows, which does not depend on batch boundaries. Manifests store
+ * it.
+ */
+final class ContentHasher {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long NULL_MARKER = 0x632BE59BD9B4E019L;
+
+  private final Map<Integer, ByteChecksums> checksumsByColumn = new TreeMap<>();
+  private long rowsHash;
+
+  /** Two checksums with different polynomials over all bytes of one column. */
+  private record ByteChecksums(CRC32C first, CRC32 second) {}
+
+  void addChanges(ChangeBatch changes) {
+    int rowCount = changes.rows().rowCount();
+    long[] rowHashes = new long[rowCount];
+    changes.deletes().stream().forEach(row -> rowHashes[row] = 1);
+    List<Column> columns = changes.rows().columns();
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      switch (column) {
+        case LongColumn longs -> mixValues(rowHashes, longs.values());
+        case BytesColumn bytes -> {
+          mixLengths(rowHashes, bytes.offsets());
+          ByteChecksums checksums =
+              checksumsByColumn.computeIfAbsent(
+                  index, _ -> new ByteChecksums(new CRC32C(), new CRC32()));
+          checksums.first().update(bytes.data(), 0, bytes.offsets()[rowCount]);
+          checksums.second().update(bytes.data(), 0, bytes.offsets()[rowCount]);
+        }
+      }
+      if (column.validity() != null) {
+        for (int row = 0; row < rowCount; row++) {
+          rowHashes[row] += column.isNull(row) ? NULL_MARKER : 0;
+        }
+      }
+    }
+    long hash = rowsHash;
+    for (long rowHash : rowHashes) {
+      hash = mixValue(hash, rowHash) + 1;
+    }
+    rowsHash = hash;
+  }
+
+  long getHash() {
+    long hash = rowsHash;
+    for (ByteChecksums checksums : checksumsByColumn.values()) {
+      hash = mixValue(hash, checksums.first().getValue() << 32 | checksums.second().getValue());
+    }
+    return hash;
+  }
+
+  private static void mixValues(long[] rowHashes, long[] values) {
+    for (int row = 0; row < rowHashes.length; row++) {
+      rowHashes[row] = mixValue(rowHashes[row], values[row]);
+    }
+  }
+
+  private static void mixLengths(long[] rowHashes, int[] offsets) {
+    for (int row = 0; row < rowHashes.length; row++) {
+      rowHashes[row] = mixValue(rowHashes[row], offsets[row + 1] - offsets[row]);
+    }
+  }
+
+  private static long mixValue(long hash, long value) {
+    long mixed = hash ^ value;
+    mixed = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
+    mixed = (mixed ^ (mixed >>> 29)) * MULTIPLIER;
+    return mixed ^ (mixed >>> 32);
+  }
+}

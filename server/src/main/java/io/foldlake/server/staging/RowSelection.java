@@ -1,0 +1,103 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.server.protocol.KeyPosition;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Collects the rows of staged blocks that are in a bucket set and a position range. */
+final class RowSelection {
+  private final KeyPosition from;
+  private final KeyPosition to;
+  private final BitSet buckets;
+  private final byte[] bucketFlags;
+  private final List<RowBatch> sources = new ArrayList<>();
+  private final BitSet deletes = new BitSet();
+  private int[] sourceIndexes = new int[1024];
+  private int[] rowIndexes = new int[1024];
+  private int rowCount;
+  private int sourceRowCount;
+
+  RowSelection(BitSet requestedBuckets, KeyPosition from, KeyPosition to) {
+    this.from = from;
+    this.to = to;
+    buckets = new BitSet();
+    buckets.set(from.bucket(), to.key().length == 0 ? to.bucket() : to.bucket() + 1);
+    buckets.and(requestedBuckets);
+    bucketFlags = new byte[TableDefinition.MAX_BUCKET_COUNT];
+    buckets.stream().forEach(bucket -> bucketFlags[bucket] = 1);
+  }
+
+  /** Returns whether rows from {@code first} up to, and excluding, {@code end} can be selected. */
+  boolean overlapsRange(KeyPosition first, KeyPosition end) {
+    int bucket = buckets.nextSetBit(first.bucket());
+    return bucket >= 0
+        && KeyPosition.ORDER.compare(KeyPosition.atBucketStart(bucket), end) < 0
+        && KeyPosition.ORDER.compare(first, to) < 0
+        && KeyPosition.ORDER.compare(from, end) < 0;
+  }
+
+  void addBlock(StagedBlock block) {
+    int[] rowBuckets = block.buckets();
+    if (rowIndexes.length <= rowCount + rowBuckets.length) {
+      rowIndexes = Arrays.copyOf(rowIndexes, 2 * (rowCount + rowBuckets.length));
+      sourceIndexes = Arrays.copyOf(sourceIndexes, rowIndexes.length);
+    }
+    int end = rowCount;
+    for (int row = 0; row < rowBuckets.length; row++) {
+      // Branch-free, because the outcome is unpredictable.
+      rowIndexes[end] = row;
+      end += bucketFlags[rowBuckets[row]];
+    }
+    if (from.key().length > 0 || to.key().length > 0) {
+      end = removeKeysOutsideRange(block, end);
+    }
+    if (end == rowCount) {
+      return;
+    }
+    Arrays.fill(sourceIndexes, rowCount, end, sources.size());
+    BitSet blockDeletes = block.changes().deletes();
+    if (!blockDeletes.isEmpty()) {
+      for (int index = rowCount; index < end; index++) {
+        if (blockDeletes.get(rowIndexes[index])) {
+          deletes.set(index);
+        }
+      }
+    }
+    sources.add(block.changes().rows());
+    sourceRowCount += rowBuckets.length;
+    rowCount = end;
+  }
+
+  private int removeKeysOutsideRange(StagedBlock block, int end) {
+    KeyColumn keys = StagedBlock.encodeKeys(block.schema(), block.changes());
+    int newEnd = rowCount;
+    for (int index = rowCount; index < end; index++) {
+      int row = rowIndexes[index];
+      int bucket = block.buckets()[row];
+      if ((bucket != from.bucket() || keys.compareKey(row, from.key()) >= 0)
+          && (bucket != to.bucket() || keys.compareKey(row, to.key()) < 0)) {
+        rowIndexes[newEnd++] = row;
+      }
+    }
+    return newEnd;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the selected rows, of which there must be at least one. */
+  ChangeBatch buildChanges() {
+    RowBatch rows =
+        rowCount == sourceRowCount
+            ? RowBatch.concatenateBatches(sources)
+            : RowBatch.gatherRows(sources, sourceIndexes, rowIndexes, rowCount);
+    return new ChangeBatch(rows, deletes);
+  }
+}

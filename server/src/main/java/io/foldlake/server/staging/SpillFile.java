@@ -1,0 +1,140 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Disk;
+import io.foldlake.server.protocol.KeyPosition;
+import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.TableDefinition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * A part of a large commit on local disk, sorted by (bucket, key) and cut into blocks, so that a
+ * range is read without the rest. It is never synced and does not outlive the process: its index
+ * and checksums are in memory.
+ */
+final class SpillFile {
+  private static final int MAX_SAMPLE_KEY_BYTES = 1024;
+  private static final int BLOCKS_PER_CHUNK = 128;
+
+  private final Disk disk;
+  private final String path;
+  private final TableDefinition definition;
+  private final List<Block> blocks = new ArrayList<>();
+
+  /** Rows from {@code first} up to, and excluding, {@code end}. */
+  private record Block(
+      KeyPosition first, KeyPosition end, long offset, int length, int checksum, BitSet deletes) {}
+
+  SpillFile(Disk disk, String path, TableDefinition definition) {
+    this.disk = disk;
+    this.path = path;
+    this.definition = definition;
+  }
+
+  /**
+   * Writes the last change of each key of {@code staged}, so that a key repeated millions of times
+   * does not fill a chunk.
+   */
+  void writeBlocks(List<StagedBlock> staged, long maxChunkBytes) throws IOException {
+    RowSelection selection =
+        new RowSelection(
+            createFullBucketSet(),
+            KeyPosition.atBucketStart(0),
+            KeyPosition.atBucketStart(definition.bucketCount()));
+    staged.forEach(selection::addBlock);
+    ChangeBatch changes = selection.buildChanges();
+    int[] buckets = staged.stream().flatMapToInt(block -> Arrays.stream(block.buckets())).toArray();
+    KeyColumn keys = StagedBlock.encodeKeys(definition.schema(), changes);
+    int[] order = keys.sortRows(buckets);
+    int rowCount = 0;
+    for (int index = 0; index < buckets.length; index++) {
+      if (index + 1 == buckets.length
+          || keys.compareKey(order[index], keys, order[index + 1]) != 0) {
+        order[rowCount++] = order[index];
+      }
+    }
+    long rowBytes = changes.rows().getSizeBytes() / buckets.length + 1;
+    int blockRowCount = (int) Math.max(1, maxChunkBytes / BLOCKS_PER_CHUNK / rowBytes);
+    try (Disk.OutputFile output = disk.createFile(path)) {
+      long offset = 0;
+      for (int from = 0, to; from < rowCount; from = to) {
+        to = from + 1;
+        // A block ends with its bucket unless it is small, so that few owners read it.
+        while (to < rowCount
+            && to - from < blockRowCount
+            && (to - from < blockRowCount / 8 || buckets[order[to]] == buckets[order[to - 1]])) {
+          to++;
+        }
+        BitSet deletes = new BitSet();
+        for (int index = from; index < to; index++) {
+          deletes.set(index - from, changes.deletes().get(order[index]));
+        }
+        ByteBuffer bytes = changes.rows().selectRows(order, from, to).encodeBatch();
+        byte[] firstKey = keys.getKey(order[from]);
+        byte[] lastKey = keys.getKey(order[to - 1]);
+        int lastBucket = buckets[order[to - 1]];
+        blocks.add(
+            new Block(
+                new KeyPosition(
+                    buckets[order[from]],
+                    Arrays.copyOf(firstKey, Math.min(firstKey.length, MAX_SAMPLE_KEY_BYTES))),
+                lastKey.length < MAX_SAMPLE_KEY_BYTES
+                    ? new KeyPosition(lastBucket, Arrays.copyOf(lastKey, lastKey.length + 1))
+                    : KeyPosition.atBucketStart(lastBucket + 1),
+                offset,
+                bytes.remaining(),
+                computeChecksum(bytes),
+                deletes));
+        offset += bytes.remaining();
+        output.write(bytes);
+      }
+    }
+  }
+
+  private BitSet createFullBucketSet() {
+    BitSet buckets = new BitSet();
+    buckets.set(0, definition.bucketCount());
+    return buckets;
+  }
+
+  Stream<SizeSample> streamSamples() {
+    return blocks.stream().map(block -> new SizeSample(block.first(), block.length()));
+  }
+
+  void selectRows(RowSelection selection) throws IOException {
+    try (Disk.InputFile input = disk.openFile(path)) {
+      for (Block block : blocks) {
+        if (selection.overlapsRange(block.first(), block.end())) {
+          ByteBuffer bytes = ByteBuffer.allocate(block.length());
+          if (input.read(bytes, block.offset()) != block.length()
+              || computeChecksum(bytes.flip()) != block.checksum()) {
+            throw new IOException(
+                "spill file=%s is corrupt at offset=%d".formatted(path, block.offset()));
+          }
+          selection.addBlock(
+              StagedBlock.createBlock(
+                  definition, new ChangeBatch(RowBatch.decodeBatch(bytes), block.deletes())));
+        }
+      }
+    }
+  }
+
+  void deleteFile() throws IOException {
+    disk.delete(path);
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.duplicate());
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,22 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.metadata.TableDefinition;
+
+/** Consecutive rows of one commit, with the bucket of each. */
+record StagedBlock(TableSchema schema, ChangeBatch changes, int[] buckets) {
+  static StagedBlock createBlock(TableDefinition definition, ChangeBatch changes) {
+    long[] hashes = encodeKeys(definition.schema(), changes).computeHashes();
+    int[] buckets = new int[changes.rows().rowCount()];
+    for (int row = 0; row < buckets.length; row++) {
+      buckets[row] = KeyColumn.getBucket(hashes[row], definition.bucketCount());
+    }
+    return new StagedBlock(definition.schema(), changes, buckets);
+  }
+
+  static KeyColumn encodeKeys(TableSchema schema, ChangeBatch changes) {
+    return KeyColumn.encodeKeys(schema, changes.rows().selectColumns(schema.keyIndexes()));
+  }
+}

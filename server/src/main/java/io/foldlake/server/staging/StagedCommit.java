@@ -1,0 +1,164 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.TableDefinition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rows of one commit on its gateway, in memory or in spill files. One task appends and seals
+ * it; from then on it is immutable, and owners fetch from it until it is released.
+ */
+public final class StagedCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(StagedCommit.class);
+
+  private final StagingArea area;
+  private final long stageId;
+  private final TableDefinition definition;
+  private final ContentHasher hasher = new ContentHasher();
+  private final long[] bucketBits;
+  private final List<StagedBlock> blocks = new ArrayList<>();
+  private final List<SpillFile> spillFiles = new ArrayList<>();
+  private long sizeBytes;
+  private long rowCount;
+  private long reservedBytes;
+
+  StagedCommit(StagingArea area, long stageId, TableDefinition definition) {
+    this.area = area;
+    this.stageId = stageId;
+    this.definition = definition;
+    bucketBits = new long[Math.ceilDiv(definition.bucketCount(), Long.SIZE)];
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /**
+   * Adds rows, waiting for memory and spilling as needed. Throws LIMIT_EXCEEDED or BACKPRESSURE.
+   */
+  public void appendChanges(ChangeBatch changes) {
+    if (changes.rows().rowCount() == 0) {
+      return;
+    }
+    long batchBytes = changes.rows().getSizeBytes();
+    sizeBytes += batchBytes;
+    if (sizeBytes > CommitBuilder.MAX_COMMIT_BYTES) {
+      throw new FoldlakeException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "commit size=%d bytes exceeds limit=%d bytes"
+              .formatted(sizeBytes, CommitBuilder.MAX_COMMIT_BYTES));
+    }
+    long footprintBytes =
+        batchBytes + (long) StagingArea.COLUMN_OVERHEAD_BYTES * changes.rows().columns().size();
+    if (!area.tryReserveMemory(footprintBytes)) {
+      // Spilling first ensures that commits that are still arriving do not wait for each other's
+      // memory.
+      spillBlocks();
+      area.reserveMemory(footprintBytes);
+    }
+    reservedBytes += footprintBytes;
+    StagedBlock block = StagedBlock.createBlock(definition, changes);
+    for (int bucket : block.buckets()) {
+      bucketBits[bucket >>> 6] |= 1L << bucket;
+    }
+    hasher.addChanges(changes);
+    blocks.add(block);
+    rowCount += changes.rows().rowCount();
+    if (reservedBytes >= area.getSettings().spillThresholdBytes()) {
+      spillBlocks();
+    }
+  }
+
+  private void spillBlocks() {
+    if (blocks.isEmpty()) {
+      return;
+    }
+    SpillFile file =
+        area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes);
+    spillFiles.add(file);
+    try {
+      file.writeBlocks(blocks, area.getSettings().maxChunkBytes());
+    } catch (IOException e) {
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE,
+          "cannot spill a commit of size=%d bytes: %s".formatted(sizeBytes, e),
+          e);
+    }
+    blocks.clear();
+    area.releaseMemory(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  /** Makes the commit available to owners and describes it. */
+  public CommitterProtocol.CommitDescriptor sealCommit(
+      @Nullable String writerId, long sequence, @Nullable Long previousContentHash) {
+    area.registerCommit(stageId, this);
+    return new CommitterProtocol.CommitDescriptor(
+        stageId,
+        writerId,
+        sequence,
+        hasher.getHash(),
+        previousContentHash,
+        sizeBytes,
+        bucketBits,
+        mergeSamples());
+  }
+
+  /** Returns the distribution of the spilled rows, coarse enough to keep the descriptor small. */
+  private List<SizeSample> mergeSamples() {
+    if (spillFiles.isEmpty()) {
+      return List.of();
+    }
+    List<SizeSample> merged = new ArrayList<>();
+    for (SizeSample sample :
+        spillFiles.stream().flatMap(SpillFile::streamSamples).sorted(SizeSample.ORDER).toList()) {
+      SizeSample last = merged.isEmpty() ? null : merged.getLast();
+      if (last != null
+          && last.position().bucket() == sample.position().bucket()
+          && last.sizeBytes() < area.getSettings().maxChunkBytes() / 8) {
+        merged.set(
+            merged.size() - 1,
+            new SizeSample(last.position(), last.sizeBytes() + sample.sizeBytes()));
+      } else {
+        merged.add(sample);
+      }
+    }
+    return merged;
+  }
+
+  void selectRows(RowSelection selection) throws IOException {
+    for (SpillFile file : spillFiles) {
+      file.selectRows(selection);
+    }
+    blocks.forEach(selection::addBlock);
+  }
+
+  /** Frees the memory and files. Called once; does not block. */
+  public void releaseCommit() {
+    area.unregisterCommit(stageId);
+    area.releaseMemory(reservedBytes);
+    if (!spillFiles.isEmpty()) {
+      area.getScheduler().execute(this::deleteSpillFiles);
+    }
+  }
+
+  private void deleteSpillFiles() {
+    for (SpillFile file : spillFiles) {
+      try {
+        file.deleteFile();
+      } catch (IOException e) {
+        LOG.warn("cannot delete a spill file of stageId={}: {}", stageId, e.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.foldlake.server.staging;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.protocol.StagingProtocol;
+import io.foldlake.table.metadata.TableDefinition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The commits that one gateway holds until their outcome is known, within a memory budget. Nothing
+ * here is durable.
+ */
+public final class StagingArea {
+  /** The heap that a column takes besides its values, which dominates in tiny commits. */
+  static final int COLUMN_OVERHEAD_BYTES = 96;
+
+  private static final Logger LOG = LoggerFactory.getLogger(StagingArea.class);
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+  private static final long MIN_FREE_DISK_BYTES = 512L << 20;
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final ServerSettings settings;
+  private final Map<Long, StagedCommit> commits = new ConcurrentHashMap<>();
+  private final AtomicLong nextStageId;
+  private long usedBytes;
+  private CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
+
+  public StagingArea(ServerContext context, Disk disk, ServerSettings settings) {
+    scheduler = context.scheduler();
+    this.disk = disk;
+    this.settings = settings;
+    // A random start keeps the ids of a restarted gateway apart from those that a committer still
+    // holds.
+    nextStageId = new AtomicLong(scheduler.generateRandomLong() >>> 2);
+    try {
+      disk.createDirectories("");
+      for (String path : disk.list("")) {
+        disk.delete(path);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot clear the spill directory: {}", e.toString());
+    }
+    context.transport().register(StagingProtocol.FETCH, this::fetchRows);
+  }
+
+  public StagedCommit beginCommit(TableDefinition definition) {
+    return new StagedCommit(this, nextStageId.getAndIncrement(), definition);
+  }
+
+  private StagingProtocol.FetchResponse fetchRows(StagingProtocol.FetchRequest request) {
+    RowSelection selection =
+        new RowSelection(BitSet.valueOf(request.buckets()), request.from(), request.to());
+    int[] rowCounts = new int[request.stageIds().length];
+    List<Long> lostStageIds = new ArrayList<>();
+    for (int index = 0; index < rowCounts.length; index++) {
+      long stageId = request.stageIds()[index];
+      int previousRowCount = selection.getRowCount();
+      if (!selectCommitRows(stageId, selection)) {
+        lostStageIds.add(stageId);
+      }
+      rowCounts[index] = selection.getRowCount() - previousRowCount;
+    }
+    if (selection.getRowCount() == 0 || !lostStageIds.isEmpty()) {
+      return new StagingProtocol.FetchResponse(null, new long[0], rowCounts, lostStageIds);
+    }
+    ChangeBatch changes = selection.buildChanges();
+    return new StagingProtocol.FetchResponse(
+        changes.rows(), changes.deletes().toLongArray(), rowCounts, lostStageIds);
+  }
+
+  private boolean selectCommitRows(long stageId, RowSelection selection) {
+    StagedCommit commit = commits.get(stageId);
+    if (commit == null) {
+      return false;
+    }
+    try {
+      commit.selectRows(selection);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("cannot read the spilled rows of stageId={}: {}", stageId, e.toString());
+      return false;
+    }
+  }
+
+  synchronized boolean tryReserveMemory(long sizeBytes) {
+    if (usedBytes > 0 && usedBytes + sizeBytes > settings.stagingBytes()) {
+      return false;
+    }
+    usedBytes += sizeBytes;
+    return true;
+  }
+
+  void reserveMemory(long sizeBytes) {
+    long deadlineNanos = scheduler.getNanoTime() + MEMORY_TIMEOUT.toNanos();
+    while (true) {
+      CompletableFuture<Void> released;
+      synchronized (this) {
+        if (tryReserveMemory(sizeBytes)) {
+          return;
+        }
+        if (memoryReleased.isDone()) {
+          memoryReleased = new CompletableFuture<>();
+        }
+        released = memoryReleased;
+      }
+      long remainingNanos = deadlineNanos - scheduler.getNanoTime();
+      if (remainingNanos <= 0 || !scheduler.await(released, Duration.ofNanos(remainingNanos))) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the gateway's staging memory of limit=%d bytes stayed full for timeout=%d ms"
+                .formatted(settings.stagingBytes(), MEMORY_TIMEOUT.toMillis()));
+      }
+    }
+  }
+
+  void releaseMemory(long sizeBytes) {
+    CompletableFuture<Void> released;
+    synchronized (this) {
+      usedBytes -= sizeBytes;
+      released = memoryReleased;
+    }
+    released.complete(null);
+  }
+
+  SpillFile createSpillFile(String path, TableDefinition definition, long sizeBytes) {
+    try {
+      long freeBytes = disk.getFreeBytes();
+      if (freeBytes - sizeBytes < Math.min(MIN_FREE_DISK_BYTES, disk.getCapacityBytes() / 16)) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the gateway's disk has no space for a large commit: freeBytes=" + freeBytes);
+      }
+    } catch (IOException e) {
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE, "the gateway's spill directory is not usable: " + e, e);
+    }
+    return new SpillFile(disk, path, definition);
+  }
+
+  void registerCommit(long stageId, StagedCommit commit) {
+    commits.put(stageId, commit);
+  }
+
+  void unregisterCommit(long stageId) {
+    commits.remove(stageId);
+  }
+
+  ServerSettings getSettings() {
+    return settings;
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+}
