@@ -102,7 +102,9 @@ final class ChangeWriter {
     KeySample sample = workload.createKeySample();
     long endMicros = workload.schedule().getTotalMicros();
     Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
-    try (TableWriter writer = table.openWriter()) {
+    try (TableWriter writer = table.openWriter();
+        ShipmentBatchBuilder builder =
+            new ShipmentBatchBuilder(allocator, workload.traffic().seed(), commitRowCount)) {
       for (long commitIndex = 0; ; commitIndex++) {
         double commitPosition =
             (double) commitIndex + (double) writerIndex / workload.writerCount();
@@ -111,8 +113,6 @@ final class ChangeWriter {
           break;
         }
         Map<Long, Long> sampledVersions = new HashMap<>();
-        ShipmentBatchBuilder builder =
-            new ShipmentBatchBuilder(allocator, workload.traffic().seed(), commitRowCount);
         for (int laterCount = commitRowCount - 1; laterCount >= 0; laterCount--) {
           generator.generateChange();
           long version =
@@ -123,14 +123,13 @@ final class ChangeWriter {
                 generator.getKey(), generator.isDelete() ? KeyEvent.ABSENT : version);
           }
         }
-        try (VectorSchemaRoot batch = builder.buildBatch()) {
-          clock.waitUntil(sendMicros);
-          inFlight.addLast(
-              writer
-                  .commitRowsAsync(batch)
-                  .thenAccept(result ->
-                      recordCommit(sendMicros, clock.getElapsedMicros(), result, sampledVersions)));
-        }
+        VectorSchemaRoot batch = builder.buildBatch();
+        clock.waitUntil(sendMicros);
+        inFlight.addLast(
+            writer
+                .commitRowsAsync(batch)
+                .thenAccept(result ->
+                    recordCommit(sendMicros, clock.getElapsedMicros(), result, sampledVersions)));
         while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
           inFlight.removeFirst().get();
         }

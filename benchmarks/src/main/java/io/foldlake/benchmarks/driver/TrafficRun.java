@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TrafficRun implements AutoCloseable {
   /** Exceeds the client's retry timeout, so that a request fails with its own error first. */
-  private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
   private static final int CONSUMER_INTERVAL_SECONDS = 5;
 

@@ -27,7 +27,7 @@ public final class ChangeRouter {
   /** 30 seconds of ticks, after which a slow writer blocks the router. */
   private static final int QUEUE_CAPACITY = 3000;
 
-  /** Follows the last changes of every queue. */
+  /** Follows the last changes of every queue. The router queues no other empty array. */
   public static final long[] END = new long[0];
 
   private final Workload workload;

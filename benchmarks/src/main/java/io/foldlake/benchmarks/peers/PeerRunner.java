@@ -11,7 +11,6 @@ import io.foldlake.benchmarks.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.LoggerFactory;
 
 /** The main function of a peer's process: preloads, measures, verifies and writes a report. */
 public final class PeerRunner {
@@ -37,7 +36,8 @@ public final class PeerRunner {
       Report report = measureSystem(workload, factory.createSystem(workload, directory));
       Json.MAPPER.writeValue(directory.resolve(REPORT_FILE).toFile(), report.fields());
     } catch (Throwable failure) {
-      LoggerFactory.getLogger(PeerRunner.class).error("The peer failed", failure);
+      // Fluss bundles an older SLF4J, which leaves its process without a logger.
+      failure.printStackTrace(System.err);
       exitCode = 1;
     }
     for (ProcessHandle child : ProcessHandle.current().children().toList()) {

@@ -16,7 +16,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
  * Arrow's setters check capacity and update validity for every value, which costs more than the
  * generation itself.
  */
-public final class ShipmentBatchBuilder {
+public final class ShipmentBatchBuilder implements AutoCloseable {
   private static final int CODE_BYTES = 16;
   private static final CodeTable STATUSES = new CodeTable(Shipment.STATUSES);
   private static final CodeTable DEPOTS = new CodeTable(Shipment.DEPOTS);
@@ -94,7 +94,10 @@ public final class ShipmentBatchBuilder {
     rowCount++;
   }
 
-  /** Returns the batch, which the caller closes. */
+  /**
+   * Returns the batch. Later appends start another in the same buffers, until the batch or the
+   * builder is closed.
+   */
   public VectorSchemaRoot buildBatch() {
     for (FieldVector vector : batch.getFieldVectors()) {
       vector.getValidityBuffer().setOne(0L, (rowCount + 7L) / 8);
@@ -103,7 +106,13 @@ public final class ShipmentBatchBuilder {
       }
     }
     batch.setRowCount(rowCount);
+    rowCount = 0;
     return batch;
+  }
+
+  @Override
+  public void close() {
+    batch.close();
   }
 
   private void appendCode(int column, CodeTable table, int index) {

@@ -1,6 +1,7 @@
 package io.foldlake.benchmarks.fluss;
 
 import java.io.File;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -23,7 +24,7 @@ public final class FlussServer {
     Path directory = Path.of(arguments[0]);
     File zooKeeperDirectory = directory.resolve("zookeeper").toFile();
     ServerCnxnFactory zooKeeper =
-        ServerCnxnFactory.createFactory(new InetSocketAddress(HOST, 0), 100);
+        ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 100);
     zooKeeper.startup(new ZooKeeperServer(zooKeeperDirectory, zooKeeperDirectory, 3000));
     Map<String, String> options =
         Map.of(

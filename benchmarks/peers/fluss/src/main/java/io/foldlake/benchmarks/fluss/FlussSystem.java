@@ -46,9 +46,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlussSystem implements PeerSystem {
   private static final int MAX_CLIENT_COUNT = 8;
-  private static final int MAX_IN_FLIGHT_ROW_COUNT = 50_000;
+  private static final int MAX_IN_FLIGHT_ROW_COUNT = 100_000;
   private static final long SAMPLE_INTERVAL_MILLIS = 250;
   private static final long START_DELAY_MILLIS = 3000;
+
+  /** Five times the default, for larger batches. */
+  private static final String BATCH_TIMEOUT = "500ms";
 
   private final Traffic traffic;
   private final int bucketCount;
@@ -78,7 +81,9 @@ public final class FlussSystem implements PeerSystem {
             "the Fluss server did not start");
     // Fluss registers the tablet server, and later elects bucket leaders, after the calls return.
     Thread.sleep(START_DELAY_MILLIS);
-    Configuration configuration = Configuration.fromMap(Map.of("bootstrap.servers", address));
+    Configuration configuration =
+        Configuration.fromMap(
+            Map.of("bootstrap.servers", address, "client.writer.batch-timeout", BATCH_TIMEOUT));
     TablePath path = TablePath.of("fluss", "shipments");
     TableDescriptor descriptor =
         TableDescriptor.builder()
@@ -162,7 +167,7 @@ public final class FlussSystem implements PeerSystem {
 
   private void runWriter(Table table, BlockingQueue<long[]> queue) throws Exception {
     try (BoundedWriter writer = new BoundedWriter(table)) {
-      for (long[] changes = queue.take(); changes != ChangeRouter.END; changes = queue.take()) {
+      for (long[] changes = queue.take(); changes.length > 0; changes = queue.take()) {
         for (int i = 0; i < changes.length; i += 2) {
           writer.writeChange(changes[i], changes[i + 1]);
         }

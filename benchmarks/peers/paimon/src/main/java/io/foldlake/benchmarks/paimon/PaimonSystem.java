@@ -177,6 +177,7 @@ public final class PaimonSystem implements PeerSystem {
   }
 
   /** Runs until it is interrupted. */
+  @SuppressWarnings("ReferenceEquality") // END and BARRIER are sentinels.
   private void runWriter(StreamWriteBuilder builder, BlockingQueue<long[]> queue) throws Exception {
     PaimonRows rows = new PaimonRows(traffic.seed());
     try (IOManager ioManager = createIoManager();
