@@ -30,9 +30,8 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.14.1</version>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-compression</artifactId>
     </dependency>
   </dependencies>
 </project>

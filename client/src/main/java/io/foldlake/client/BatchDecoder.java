@@ -1,15 +1,11 @@
 package io.foldlake.client;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import net.jpountz.lz4.LZ4FrameInputStream;
+import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.CompressionType;
@@ -53,12 +49,12 @@ final class BatchDecoder implements AutoCloseable {
       BodyCompression compression = batch.compression();
       for (int index = 0; index < batch.buffersLength(); index++) {
         Buffer layout = batch.buffers(index);
-        addBuffer(
-            message.bytes(),
-            message.bodyOffset() + (int) layout.offset(),
-            (int) layout.length(),
-            compression,
-            buffers);
+        buffers.add(
+            decodeBuffer(
+                message.bytes(),
+                message.bodyOffset() + (int) layout.offset(),
+                (int) layout.length(),
+                compression));
       }
       try (ArrowRecordBatch decoded = new ArrowRecordBatch(message.getRowCount(), nodes, buffers)) {
         new VectorLoader(rows).load(decoded);
@@ -68,49 +64,43 @@ final class BatchDecoder implements AutoCloseable {
     }
   }
 
-  private void addBuffer(
-      byte[] bytes,
-      int offset,
-      int length,
-      @Nullable BodyCompression compression,
-      List<ArrowBuf> buffers) {
-    long decodedLength = UNCOMPRESSED_MARKER;
-    if (compression != null && length > 0) {
-      decodedLength = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(offset);
-      offset += Long.BYTES;
-      length -= Long.BYTES;
+  private ArrowBuf decodeBuffer(
+      byte[] bytes, int offset, int length, @Nullable BodyCompression compression) {
+    if (compression == null || length == 0) {
+      return copyBytes(bytes, offset, length);
     }
-    int size = decodedLength == UNCOMPRESSED_MARKER ? length : Math.toIntExact(decodedLength);
+    if (compression.codec() != CompressionType.ZSTD) {
+      return new Lz4CompressionCodec().decompress(allocator, copyBytes(bytes, offset, length));
+    }
+    int size =
+        Math.toIntExact(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(offset));
+    if (size == UNCOMPRESSED_MARKER || size == 0) {
+      return copyBytes(bytes, offset + Long.BYTES, size == 0 ? 0 : length - Long.BYTES);
+    }
+    // Arrow's zstd codec creates a context for every buffer, which dominates for small batches.
+    if (zstdContext == null) {
+      zstdContext = new ZstdDecompressCtx();
+    }
     ArrowBuf buffer = allocator.buffer(size);
-    buffers.add(buffer);
-    buffer.writerIndex(size);
-    if (size == 0) {
-      return;
-    }
-    int actualSize = size;
-    if (compression == null || decodedLength == UNCOMPRESSED_MARKER) {
-      buffer.setBytes(0, bytes, offset, length);
-    } else if (compression.codec() == CompressionType.ZSTD) {
-      if (zstdContext == null) {
-        zstdContext = new ZstdDecompressCtx();
-      }
-      actualSize =
+    try {
+      int actualSize =
           zstdContext.decompressByteArrayToDirectByteBuffer(
-              buffer.nioBuffer(0, size), 0, size, bytes, offset, length);
-    } else {
-      try (InputStream input =
-          new LZ4FrameInputStream(new ByteArrayInputStream(bytes, offset, length))) {
-        byte[] decoded = new byte[size];
-        actualSize = input.readNBytes(decoded, 0, size);
-        buffer.setBytes(0, decoded);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+              buffer.nioBuffer(0, size), 0, size, bytes, offset + Long.BYTES, length - Long.BYTES);
+      if (actualSize != size) {
+        throw new IllegalStateException(
+            "Decompressed buffer has size=" + actualSize + ", expected size=" + size);
       }
+      return buffer.writerIndex(size);
+    } catch (RuntimeException e) {
+      buffer.close();
+      throw e;
     }
-    if (actualSize != size) {
-      throw new IllegalStateException(
-          "Decompressed buffer has size=" + actualSize + ", expected size=" + size);
-    }
+  }
+
+  private ArrowBuf copyBytes(byte[] bytes, int offset, int length) {
+    ArrowBuf buffer = allocator.buffer(length);
+    buffer.writeBytes(bytes, offset, length);
+    return buffer;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -96,12 +97,11 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   synchronized CompletableFuture<R> submitRequest(
       Schema requestSchema, List<byte[]> messages, boolean isSynchronous) {
     Request<R> request = new Request<>(messages, isSynchronous);
-    while (!unanswered.isEmpty()
-        && (unanswered.size() >= MAX_REQUEST_COUNT
-            || unansweredBytes + request.byteCount > MAX_REQUEST_BYTES
-            || !schema.equals(requestSchema))) {
-      awaitChange();
-    }
+    waitUntil(() ->
+        unanswered.isEmpty()
+            || (unanswered.size() < MAX_REQUEST_COUNT
+                && unansweredBytes + request.byteCount <= MAX_REQUEST_BYTES
+                && schema.equals(requestSchema)));
     if (isClosed) {
       throw new IllegalStateException("The writer or lookup session is closed");
     }
@@ -140,9 +140,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       UnaryCall.awaitResult(last.future.handle((result, error) -> true));
     }
     synchronized (this) {
-      while (last != null && unanswered.contains(last)) {
-        awaitChange();
-      }
+      waitUntil(() -> !unanswered.contains(last));
       return finalError;
     }
   }
@@ -150,15 +148,15 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   /** Waits for the outstanding requests, then ends the stream. */
   synchronized void closePipeline() {
     isClosed = true;
-    while (!unanswered.isEmpty()) {
-      awaitChange();
-    }
+    waitUntil(unanswered::isEmpty);
     endCall();
   }
 
-  private void awaitChange() {
+  private void waitUntil(BooleanSupplier condition) {
     try {
-      wait();
+      while (!condition.getAsBoolean()) {
+        wait();
+      }
     } catch (InterruptedException e) {
       throw RetryPolicy.convertInterruption(e);
     }

@@ -1,0 +1,227 @@
+package io.foldlake.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.client.ClusterDescription;
+import io.foldlake.client.ConsumerDescription;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.TableSummary;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code foldlake cluster}. */
+@Command(
+    name = "cluster",
+    description = "Start and stop a local cluster; inspect and shrink any cluster.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterCommand.Stop.class,
+      ClusterCommand.ShowStatus.class,
+      ClusterCommand.Drain.class,
+      ClusterCommand.Remove.class
+    })
+final class ClusterCommand {
+  @Command(name = "stop", description = "Stop the processes of a local cluster. Its data stays.")
+  static final class Stop implements Callable<Integer> {
+    private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(10);
+
+    @Option(
+        names = "--data-dir",
+        required = true,
+        paramLabel = "DIRECTORY",
+        description = "The directory given to 'cluster start'.")
+    Path dataDirectory = Path.of("");
+
+    @Mixin Printer printer = new Printer();
+
+    @Override
+    @SuppressWarnings("try")
+    public Integer call() throws IOException, InterruptedException {
+      var _ = ClusterFile.readFile(dataDirectory);
+      try (FileChannel lock = ClusterFile.lockDirectory(dataDirectory)) {
+        ClusterFile cluster = ClusterFile.readFile(dataDirectory);
+        int runningCount = findProcesses(cluster).size();
+        if (!signalProcesses(cluster, ProcessHandle::destroy)
+            && !signalProcesses(cluster, ProcessHandle::destroyForcibly)) {
+          throw new CommandFailure(
+              "pids=" + findProcesses(cluster) + " are still running after SIGKILL");
+        }
+        printer.printResult(
+            Map.of("stopped_count", runningCount),
+            "Stopped %d of %d nodes".formatted(runningCount, cluster.nodes().size()));
+      }
+      return 0;
+    }
+
+    private static List<ProcessHandle> findProcesses(ClusterFile cluster) {
+      return cluster.nodes().stream().flatMap(node -> node.findProcess().stream()).toList();
+    }
+
+    /** Returns whether every process ended in time. */
+    private static boolean signalProcesses(ClusterFile cluster, Consumer<ProcessHandle> signal)
+        throws InterruptedException {
+      findProcesses(cluster).forEach(signal);
+      long startNanos = System.nanoTime();
+      while (!findProcesses(cluster).isEmpty()) {
+        if (System.nanoTime() - startNanos > SIGNAL_TIMEOUT.toNanos()) {
+          return false;
+        }
+        Thread.sleep(50);
+      }
+      return true;
+    }
+  }
+
+  /** A client command that can take its endpoints from a local cluster's directory. */
+  abstract static class AdminCommand extends ClientCommand {
+    @Option(
+        names = "--data-dir",
+        paramLabel = "DIRECTORY",
+        description = "Connect to the local cluster in this directory instead of --endpoint.")
+    @Nullable Path dataDirectory;
+
+    @Override
+    List<String> getEndpoints() throws IOException {
+      if (dataDirectory == null) {
+        return endpoints;
+      }
+      List<String> running =
+          ClusterFile.readFile(dataDirectory).nodes().stream()
+              .filter(node -> node.findProcess().isPresent())
+              .map(ClusterFile.Node::endpoint)
+              .limit(16)
+              .toList();
+      if (running.isEmpty()) {
+        throw new CommandFailure(
+            "No node of the cluster in data_dir=" + dataDirectory + " is running");
+      }
+      return running;
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the nodes, the replication and the lag of the consumers.")
+  static final class ShowStatus extends AdminCommand {
+    @Override
+    int runCommand(FoldlakeClient client) throws IOException {
+      ClusterDescription cluster = client.describeCluster();
+      List<ObjectNode> consumers = listConsumers(client);
+      ObjectNode status = Printer.MAPPER.valueToTree(cluster);
+      status.putArray("consumers").addAll(consumers);
+      printer.printResult(
+          status,
+          "Leader %s; %d replicas; %d under-replicated objects%s\n"
+              .formatted(
+                  cluster.leader(),
+                  cluster.replicaCount(),
+                  cluster.underReplicatedCount(),
+                  cluster.isRebalancing() ? "; rebalancing" : ""));
+      if (!printer.isText()) {
+        return 0;
+      }
+      Printer.RowPrinter rows =
+          printer.startRows(
+              List.of(
+                  "node",
+                  "state",
+                  "endpoint",
+                  "roles",
+                  "failure_domain",
+                  "objects",
+                  "used",
+                  "free"));
+      for (ClusterDescription.Node node : cluster.nodes()) {
+        rows.printRow(
+            List.of(
+                node.id(),
+                (node.isAlive() ? "up" : "down") + (node.isDraining() ? ",draining" : ""),
+                Objects.requireNonNullElse(node.endpoint(), "-"),
+                node.roles(),
+                node.failureDomain(),
+                node.objectCount(),
+                Printer.formatBytes(node.usedBytes()),
+                Printer.formatBytes(node.freeBytes())));
+      }
+      rows.finishRows();
+      if (!consumers.isEmpty()) {
+        printer.printLine("");
+        printer.printRecords(
+            consumers, "table", "consumer", "snapshot_id", "lag_snapshots", "lag_ms", "expired");
+      }
+      return 0;
+    }
+
+    /**
+     * A table that cannot be read must not hide the state of the nodes, which is likely to be the
+     * cause.
+     */
+    private static List<ObjectNode> listConsumers(FoldlakeClient client) {
+      List<ObjectNode> consumers = new ArrayList<>();
+      try {
+        for (TableSummary table : client.listTables()) {
+          for (ConsumerDescription consumer : client.openTable(table.table()).listConsumers()) {
+            consumers.add(
+                Printer.MAPPER.<ObjectNode>valueToTree(consumer).put("table", table.table()));
+          }
+        }
+      } catch (FoldlakeException e) {
+        System.err.println("The list of consumers is incomplete: " + e.getMessage());
+      }
+      return consumers;
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Start moving the data and the work of a node to the others.")
+  static final class Drain extends AdminCommand {
+    @Parameters(paramLabel = "NODE", description = "The id of the node.")
+    String nodeId = "";
+
+    @Option(names = "--cancel", description = "Return the node to service.")
+    boolean isCancelling;
+
+    @Override
+    int runCommand(FoldlakeClient client) throws IOException {
+      if (isCancelling) {
+        client.cancelDrain(nodeId);
+      } else {
+        client.drainNode(nodeId);
+      }
+      printer.printResult(
+          Map.of("node", nodeId, "draining", !isCancelling),
+          isCancelling
+              ? "Node " + nodeId + " is back in service"
+              : "Node " + nodeId + " is draining; 'cluster status' shows the progress");
+      return 0;
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a drained or lost node from the cluster.")
+  static final class Remove extends AdminCommand {
+    @Parameters(paramLabel = "NODE", description = "The id of the node.")
+    String nodeId = "";
+
+    @Override
+    int runCommand(FoldlakeClient client) throws IOException {
+      client.removeNode(nodeId);
+      printer.printResult(Map.of("node", nodeId), "Removed node " + nodeId);
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.foldlake.cli;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.json}: the settings of a local cluster and its node processes.
+ *
+ * @param coordinatorCount the number of leading nodes that are coordinators, fixed at the first
+ *     start
+ * @param memory the memory limit of each node, such as {@code 4g}
+ */
+record ClusterFile(
+    int basePort, int replicas, int coordinatorCount, String memory, List<Node> nodes) {
+  /**
+   * A node and the process that was last started for it; {@code pid} is null before its first
+   * start.
+   */
+  record Node(String id, @Nullable Long pid, String endpoint, String dataDir) {
+    /**
+     * Returns the node's process if it is running. The id of an ended process can belong to another
+     * one by now.
+     */
+    Optional<ProcessHandle> findProcess() {
+      return Optional.ofNullable(pid)
+          .flatMap(ProcessHandle::of)
+          .filter(process ->
+              process.info().commandLine().orElse("").contains(" --data-dir " + dataDir + " "));
+    }
+  }
+
+  static Optional<ClusterFile> findFile(Path directory) throws IOException {
+    Path path = directory.resolve("cluster.json");
+    return Files.exists(path)
+        ? Optional.of(Printer.MAPPER.readValue(path.toFile(), ClusterFile.class))
+        : Optional.empty();
+  }
+
+  static ClusterFile readFile(Path directory) throws IOException {
+    return findFile(directory)
+        .orElseThrow(() -> new CommandFailure("data_dir=" + directory + " has no cluster.json"));
+  }
+
+  void writeFile(Path directory) throws IOException {
+    Path temporary = directory.resolve("cluster.json.tmp");
+    Files.writeString(
+        temporary,
+        Printer.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporary, directory.resolve("cluster.json"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Excludes other starts and stops of this cluster until the returned channel is closed. */
+  static FileChannel lockDirectory(Path directory) throws IOException {
+    FileChannel channel =
+        FileChannel.open(
+            directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  List<String> listEndpoints() {
+    return nodes.stream().map(Node::endpoint).toList();
+  }
+}

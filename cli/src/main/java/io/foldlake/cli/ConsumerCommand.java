@@ -1,0 +1,73 @@
+package io.foldlake.cli;
+
+import io.foldlake.client.Table;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.arrow.memory.BufferAllocator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code foldlake consumer}. */
+@Command(
+    name = "consumer",
+    description = "Manage the stored positions that keep a table's changelog.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ConsumerCommand.ListConsumers.class,
+      ConsumerCommand.SetPosition.class,
+      ConsumerCommand.Delete.class
+    })
+final class ConsumerCommand {
+  @Command(name = "list", description = "List the consumers of a table and their lag.")
+  static final class ListConsumers extends SingleTableCommand {
+    @Override
+    int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      printer.printRecords(
+          table.listConsumers(), "consumer", "snapshot_id", "lag_snapshots", "lag_ms", "expired");
+      return 0;
+    }
+  }
+
+  @Command(name = "set", description = "Create or move a consumer.")
+  static final class SetPosition extends SingleTableCommand {
+    @Parameters(index = "1", paramLabel = "CONSUMER", description = "The name of the consumer.")
+    String consumer = "";
+
+    @Parameters(
+        index = "2",
+        arity = "0..1",
+        paramLabel = "SNAPSHOT_ID",
+        description = "The last processed snapshot. Default: the latest.")
+    @Nullable Long snapshotId;
+
+    @Override
+    int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      long position = snapshotId != null ? snapshotId : table.describeTable().snapshotId();
+      table.setConsumer(consumer, position);
+      printer.printResult(
+          Map.of("consumer", consumer, "snapshot_id", position),
+          "Consumer %s is at snapshot %d".formatted(consumer, position));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete a consumer, so that the changes it holds can expire.")
+  static final class Delete extends SingleTableCommand {
+    @Parameters(index = "1", paramLabel = "CONSUMER", description = "The name of the consumer.")
+    String consumer = "";
+
+    @Override
+    int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      if (table.findConsumer(consumer).isEmpty()) {
+        throw FoldlakeException.invalidArgument("table=%s has no consumer=%s", tableName, consumer);
+      }
+      table.deleteConsumer(consumer);
+      printer.printResult(Map.of("consumer", consumer), "Deleted consumer " + consumer);
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.foldlake.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.Filter;
+import io.foldlake.common.FoldlakeException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/**
+ * Parses a condition such as {@code weight_kg >= 2.5}, {@code status in lost,returned} or {@code
+ * eta is_null}.
+ */
+final class FilterParser {
+  private static final Pattern CONDITION =
+      Pattern.compile(
+          "\\s*(.+?)(?:\\s*(!=|<=|>=|=|<|>)\\s*(.*)|\\s+(in)\\s+(.*)|\\s+(is_null|is_not_null)\\s*)",
+          Pattern.DOTALL);
+
+  private FilterParser() {}
+
+  static Filter parseFilter(String text, Schema schema, BufferAllocator allocator) {
+    Matcher matcher = CONDITION.matcher(text);
+    if (!matcher.matches()) {
+      throw FoldlakeException.invalidArgument(
+          "filter=%s is not of the form 'column operator value'; an operator is =, !=, <, <=, >, >=, in, is_null or is_not_null",
+          text);
+    }
+    String column = matcher.group(1);
+    Field field =
+        schema.getFields().stream()
+            .filter(candidate -> candidate.getName().equals(column))
+            .findFirst()
+            .orElseThrow(() ->
+                FoldlakeException.invalidArgument(
+                    "filter=%s names column=%s, which the table does not have", text, column));
+    if (matcher.group(6) != null) {
+      return new Filter(column, matcher.group(6), null);
+    }
+    try (FieldVector vector = field.createVector(allocator)) {
+      if (matcher.group(2) != null) {
+        return new Filter(column, matcher.group(2), parseValue(matcher.group(3), vector));
+      }
+      return new Filter(
+          column,
+          "in",
+          Stream.of(matcher.group(5).split("\\s*,\\s*", -1))
+              .map(value -> parseValue(value, vector))
+              .toList());
+    }
+  }
+
+  /** Converts text to the type of the vector. Single quotes around the text are dropped. */
+  private static Object parseValue(String text, FieldVector vector) {
+    boolean isQuoted = text.length() >= 2 && text.startsWith("'") && text.endsWith("'");
+    vector.reset();
+    ArrowValues.writeValue(vector, 0, isQuoted ? text.substring(1, text.length() - 1) : text);
+    return requireNonNull(ArrowValues.readValue(vector, 0));
+  }
+}

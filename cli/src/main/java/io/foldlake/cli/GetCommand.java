@@ -1,0 +1,43 @@
+package io.foldlake.cli;
+
+import io.foldlake.client.LookupSession;
+import io.foldlake.client.Table;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.arrow.memory.BufferAllocator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code foldlake get}. */
+@Command(name = "get", description = "Print the row of a primary key, if there is one.")
+final class GetCommand extends SingleTableCommand {
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "KEY",
+      description = "One value for each key column, in key order.")
+  List<String> keyValues = new ArrayList<>();
+
+  @Option(
+      names = "--snapshot-id",
+      paramLabel = "ID",
+      description = "The snapshot to read. Default: the latest.")
+  @Nullable Long snapshotId;
+
+  @Override
+  int runCommand(Table table, BufferAllocator allocator) throws IOException {
+    try (LookupSession session =
+        snapshotId == null ? table.openLookupSession() : table.openLookupSession(snapshotId)) {
+      var row = session.lookUpRow(keyValues.toArray());
+      Printer.RowPrinter rows = printer.startRows(table.getSchema());
+      if (row.isPresent()) {
+        rows.printRow(new ArrayList<@Nullable Object>(row.get().values()));
+      }
+      rows.finishRows();
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,72 @@
+package io.foldlake.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A loopback TCP proxy that can stop forwarding without closing connections, like a paused process.
+ */
+final class PausableProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private volatile boolean isPaused;
+
+  PausableProxy(int targetPort) throws IOException {
+    var unused =
+        executor.submit(() -> {
+          while (true) {
+            Socket client = listener.accept();
+            Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+            sockets.addAll(List.of(client, server));
+            var unusedRequests = executor.submit(() -> forwardBytes(client, server));
+            var unusedReplies = executor.submit(() -> forwardBytes(server, client));
+          }
+        });
+  }
+
+  String getEndpoint() {
+    return "grpc://127.0.0.1:" + listener.getLocalPort();
+  }
+
+  void pauseForwarding() {
+    isPaused = true;
+  }
+
+  void closeConnections() {
+    for (Socket socket : sockets) {
+      try {
+        socket.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private boolean forwardBytes(Socket source, Socket target) throws IOException {
+    target.setTcpNoDelay(true);
+    byte[] buffer = new byte[65536];
+    for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
+      if (isPaused) {
+        return false;
+      }
+      target.getOutputStream().write(buffer, 0, length);
+    }
+    target.close();
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    closeConnections();
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,118 @@
+package io.foldlake.integration;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Checks which module may use which. Maven alone would let a module use all of its transitive
+ * dependencies.
+ */
+class ArchitectureTest {
+  /**
+   * Every module may also use {@code common}. A module is the package below {@code io.foldlake}.
+   */
+  private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES =
+      Map.ofEntries(
+          entry("common", Set.of()),
+          entry("runtime", Set.of()),
+          entry("format", Set.of("runtime")),
+          entry("changelog", Set.of("runtime", "format")),
+          entry("rpc", Set.of("runtime")),
+          entry("cluster", Set.of("runtime", "rpc")),
+          entry("storage", Set.of("runtime", "rpc", "cluster")),
+          entry("coordinator", Set.of("runtime", "rpc", "cluster")),
+          entry("table", Set.of("runtime", "format", "changelog", "storage")),
+          entry(
+              "server",
+              Set.of(
+                  "runtime",
+                  "rpc",
+                  "cluster",
+                  "format",
+                  "changelog",
+                  "storage",
+                  "coordinator",
+                  "table")),
+          entry(
+              "gateway",
+              Set.of(
+                  "runtime", "cluster", "format", "changelog", "coordinator", "table", "server")),
+          entry(
+              "node",
+              Set.of(
+                  "runtime",
+                  "rpc",
+                  "cluster",
+                  "storage",
+                  "coordinator",
+                  "table",
+                  "server",
+                  "gateway")),
+          entry("client", Set.of()),
+          entry("benchmarks", Set.of("client")),
+          entry("cli", Set.of("client", "benchmarks", "node")));
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.foldlake");
+
+  private static String getModule(String packageName) {
+    return packageName.split("\\.")[2];
+  }
+
+  @Test
+  void modulesUseOnlyTheirAllowedDependencies() {
+    assertThat(CLASSES.stream().map(type -> getModule(type.getPackageName())).distinct())
+        .containsExactlyInAnyOrderElementsOf(ALLOWED_DEPENDENCIES.keySet());
+    ALLOWED_DEPENDENCIES.forEach((module, allowed) -> {
+      String[] forbidden =
+          ALLOWED_DEPENDENCIES.keySet().stream()
+              .filter(other ->
+                  !other.equals(module) && !other.equals("common") && !allowed.contains(other))
+              .map(other -> "io.foldlake." + other + "..")
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage("io.foldlake." + module + "..")
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(forbidden)
+          .check(CLASSES);
+    });
+  }
+
+  @Test
+  void onlyCoordinatorUsesRatis() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.foldlake.coordinator..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.ratis..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void tableAndStorageLogicOpenNoSockets() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.foldlake.format..",
+            "io.foldlake.table..",
+            "io.foldlake.storage..",
+            "io.foldlake.server..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "io.netty..", "io.grpc..")
+        .check(CLASSES);
+  }
+}

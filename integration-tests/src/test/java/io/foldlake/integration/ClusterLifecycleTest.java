@@ -1,0 +1,182 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.ClusterDescription;
+import io.foldlake.client.CommitResult;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.LookupSession;
+import io.foldlake.client.NodeStatistics;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableSummary;
+import io.foldlake.client.TableWriter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class ClusterLifecycleTest {
+  @TempDir Path directory;
+  private ProcessCluster cluster;
+
+  @BeforeEach
+  void reservePorts() throws IOException {
+    cluster = new ProcessCluster(directory);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void clientSurvivesKillPauseAndLostDisk() throws Exception {
+    cluster.startNodes(3);
+    Map<Long, Long> expectedRows = new HashMap<>();
+    try (FoldlakeClient client = cluster.connectClient()) {
+      Table table = CounterTable.createTable(client, "counters", Map.of());
+      Random random = new Random(4);
+      Map<Long, Long> foldedRows = new HashMap<>();
+      try (TableWriter writer = table.openWriter();
+          ChangelogReader reader = table.openChangelogReader(ChangelogRequest.startAfter(0));
+          LookupSession lookups = table.openLookupSession()) {
+        // Each stream stays with its gateway until that fails, and every gateway fails once.
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+          CompletableFuture<CommitResult> lastCommit = null;
+          for (int commit = 0; commit < 100; commit++) {
+            if (commit == 70) {
+              cluster.sendSignal(nodeIndex, nodeIndex == 1 ? "STOP" : "KILL");
+            }
+            try (VectorSchemaRoot changes =
+                CounterTable.generateChanges(random, 50, expectedRows, client.getAllocator())) {
+              lastCommit = writer.commitRowsAsync(changes);
+            }
+          }
+          writer.awaitCommits();
+          while (reader.getPosition() < lastCommit.join().snapshotId()) {
+            CounterTable.foldBatch(reader.readBatch().rows(), foldedRows);
+          }
+          assertThat(foldedRows)
+              .isEqualTo(expectedRows)
+              .isEqualTo(CounterTable.scanRows(table, ScanRequest.ALL_ROWS));
+          for (long id = 0; id < 10; id++) {
+            assertThat(lookups.lookUpRow(id).map(row -> row.get("value")).orElse(null))
+                .isEqualTo(expectedRows.get(id));
+          }
+          recoverNode(nodeIndex);
+        }
+      }
+    }
+
+    cluster.runCommand("cluster", "stop", "--data-dir", cluster.getDataDirectory());
+    assertThat(
+            cluster
+                .tryCommand("cluster", "status", "--data-dir", cluster.getDataDirectory())
+                .errorOutput())
+        .startsWith("No node");
+    cluster.runCommand("cluster", "start", "--data-dir", cluster.getDataDirectory());
+    try (FoldlakeClient client = cluster.connectClient()) {
+      assertThat(client.listTables()).extracting(TableSummary::table).containsExactly("counters");
+      assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS))
+          .isEqualTo(expectedRows);
+    }
+  }
+
+  private void recoverNode(int nodeIndex) throws IOException, InterruptedException {
+    if (nodeIndex == 1) {
+      cluster.sendSignal(nodeIndex, "CONT");
+      return;
+    }
+    if (nodeIndex == 2) {
+      org.assertj.core.util.Files.delete(Path.of(cluster.getDataDirectory(), "n2").toFile());
+    }
+    long killedProcessId = cluster.getProcessId(nodeIndex);
+    long survivingProcessId = cluster.getProcessId(1);
+    cluster.startNodes(3);
+    assertThat(cluster.getProcessId(nodeIndex)).isNotEqualTo(killedProcessId);
+    assertThat(cluster.getProcessId(1)).isEqualTo(survivingProcessId);
+  }
+
+  @Test
+  void addsDrainsAndRemovesForegroundNode() throws Exception {
+    cluster.startNodes(1);
+    Process node =
+        cluster
+            .prepareCommand(
+                "node",
+                "--id",
+                "extra",
+                "--data-dir",
+                directory.resolve("extra").toString(),
+                "--port",
+                "" + (cluster.getBasePort() + 10),
+                "--coordinators",
+                "127.0.0.1:" + cluster.getBasePort(),
+                "--failure-domain",
+                "extra",
+                "--memory",
+                "1g")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("extra.log").toFile())
+            .start();
+    try (FoldlakeClient client = cluster.connectClient()) {
+      ProcessCluster.waitUntil(() -> client.describeNodes().size() == 2);
+      assertThat(client.describeNodes()).extracting(NodeStatistics::pid).contains(node.pid());
+      assertThat(node.descendants()).isEmpty();
+
+      cluster.runCommand("cluster", "drain", "extra");
+      assertThat(cluster.runJsonCommand("cluster", "status").findValuesAsText("draining"))
+          .containsExactlyInAnyOrder("true", "false");
+      ProcessCluster.waitUntil(() -> !client.describeCluster().isRebalancing());
+      node.destroy();
+      node.waitFor();
+      ProcessCluster.waitUntil(
+          () -> client.describeCluster().nodes().stream().anyMatch(member -> !member.isAlive()));
+      cluster.runCommand("cluster", "remove", "extra");
+      assertThat(client.describeCluster().nodes())
+          .extracting(ClusterDescription.Node::id)
+          .containsExactly("n0");
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    assertThat(
+            cluster
+                .tryCommand(
+                    "cluster",
+                    "start",
+                    "--data-dir",
+                    cluster.getDataDirectory(),
+                    "--nodes",
+                    "2",
+                    "--replicas",
+                    "2")
+                .errorOutput())
+        .startsWith("INVALID_ARGUMENT: ")
+        .contains("replicas=1");
+  }
+
+  @Test
+  void refusesOccupiedPort() throws IOException {
+    try (ServerSocket occupied =
+        new ServerSocket(cluster.getBasePort() + 11, 1, InetAddress.getLoopbackAddress())) {
+      assertThatThrownBy(() -> cluster.startNodes(2))
+          .hasMessageContaining("Cannot bind port=" + occupied.getLocalPort());
+    }
+    assertThat(Path.of(cluster.getDataDirectory(), "cluster.json")).doesNotExist();
+  }
+}

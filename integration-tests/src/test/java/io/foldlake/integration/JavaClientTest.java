@@ -1,0 +1,201 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.CommitResult;
+import io.foldlake.client.Filter;
+import io.foldlake.client.LookupResult;
+import io.foldlake.client.LookupSession;
+import io.foldlake.client.NodeStatistics;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableWriter;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.assertj.core.api.ThrowableAssert;
+import org.junit.jupiter.api.Test;
+
+class JavaClientTest extends RunningClusterTest {
+  private static void assertErrorCode(
+      ErrorCode expectedCode, ThrowableAssert.ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOf(FoldlakeException.class)
+        .hasMessageStartingWith(expectedCode + ": ");
+  }
+
+  @Test
+  void readsEverySnapshotAsScanLookupAndChangelog() {
+    Table table = CounterTable.createTable(client, "history", Map.of());
+    Random random = new Random(1);
+    Map<Long, Long> expectedRows = new HashMap<>();
+    List<Map<Long, Long>> states = new ArrayList<>();
+    List<CompletableFuture<CommitResult>> commits = new ArrayList<>();
+    try (TableWriter writer = table.openWriter()) {
+      for (int index = 0; index < 200; index++) {
+        try (VectorSchemaRoot changes =
+            CounterTable.generateChanges(random, 100, expectedRows, client.getAllocator())) {
+          commits.add(writer.commitRowsAsync(changes));
+        }
+        states.add(new HashMap<>(expectedRows));
+      }
+    }
+    TreeMap<Long, Map<Long, Long>> snapshots = new TreeMap<>();
+    for (int index = 0; index < commits.size(); index++) {
+      snapshots.put(commits.get(index).join().snapshotId(), states.get(index));
+    }
+
+    Map<Long, Long> foldedRows = new HashMap<>();
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0).withEndSnapshotId(snapshots.lastKey()))) {
+      for (ChangelogBatch batch; (batch = reader.readBatch()) != null; ) {
+        CounterTable.foldBatch(batch.rows(), foldedRows);
+        if (batch.isEndOfSnapshot() && snapshots.containsKey(batch.snapshotId())) {
+          assertThat(foldedRows)
+              .isEqualTo(snapshots.get(batch.snapshotId()))
+              .isEqualTo(
+                  CounterTable.scanRows(
+                      table, ScanRequest.ALL_ROWS.withSnapshotId(batch.snapshotId())));
+        }
+      }
+    }
+    assertThat(foldedRows).isEqualTo(expectedRows);
+
+    List<List<Long>> keys = LongStream.range(0, 100_000).mapToObj(List::of).toList();
+    try (LookupSession session = table.openLookupSession(snapshots.firstKey());
+        VectorSchemaRoot request =
+            ArrowValues.createBatch(table.getKeySchema(), keys, client.getAllocator());
+        LookupResult result = session.lookUpRows(request)) {
+      Map<Long, Long> foundRows = new HashMap<>();
+      CounterTable.foldBatch(result.rows(), foundRows);
+      assertThat(foundRows).isEqualTo(snapshots.firstEntry().getValue());
+    }
+  }
+
+  @Test
+  void appliesFiltersAndBucketSplits() {
+    Table table = CounterTable.createTable(client, "splits", Map.of());
+    long snapshotId =
+        commitRows(
+                table,
+                LongStream.range(0, 100)
+                    .mapToObj(id -> List.of(id, id * 2))
+                    .toArray(List<?>[]::new))
+            .snapshotId();
+    List<Filter> filters =
+        List.of(
+            new Filter("value", ">=", 10),
+            new Filter("id", "in", List.of(4, 5, 6)),
+            new Filter("value", "is_not_null", null));
+    assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS.withFilters(filters)))
+        .isEqualTo(Map.of(5L, 10L, 6L, 12L));
+
+    Map<Long, Long> foldedRows = new HashMap<>();
+    List<Integer> buckets = List.of(1, 6);
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0).withEndSnapshotId(snapshotId).withBuckets(buckets))) {
+      for (ChangelogBatch batch; (batch = reader.readBatch()) != null; ) {
+        CounterTable.foldBatch(batch.rows(), foldedRows);
+      }
+    }
+    assertThat(foldedRows)
+        .hasSizeBetween(1, 99)
+        .isEqualTo(CounterTable.scanRows(table, ScanRequest.ALL_ROWS.withBuckets(buckets)));
+  }
+
+  @Test
+  void continuesAndReplaysNamedWriter() {
+    Table table = CounterTable.createTable(client, "replay", Map.of());
+    try (VectorSchemaRoot first =
+            ArrowValues.createBatch(
+                table.getSchema(), List.of(List.of(1, 1)), client.getAllocator());
+        VectorSchemaRoot second =
+            ArrowValues.createBatch(
+                table.getSchema(), List.of(List.of(1, 2)), client.getAllocator());
+        VectorSchemaRoot nullKey =
+            ArrowValues.createBatch(
+                table.getSchema(), List.of(Arrays.asList(null, 2)), client.getAllocator())) {
+      CommitResult original;
+      try (TableWriter writer = table.openWriter("loader")) {
+        original = writer.commitRows(first);
+      }
+      try (TableWriter writer = table.openWriter("loader")) {
+        assertErrorCode(ErrorCode.INVALID_ARGUMENT, () -> writer.commitRows(nullKey));
+        assertThat(writer.commitRows(second).sequence()).isEqualTo(2);
+      }
+      try (TableWriter writer = table.openWriter("loader", 1)) {
+        assertThat(writer.commitRows(first))
+            .isEqualTo(new CommitResult(1, original.snapshotId(), original.commitIndex(), true));
+        assertErrorCode(ErrorCode.SEQUENCE_REUSED, () -> writer.commitRows(first));
+      }
+    }
+    assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(Map.of(1L, 2L));
+  }
+
+  @Test
+  void transfersRowsLargerThanOneMessage() {
+    Schema schema =
+        new Schema(
+            List.of(
+                Field.notNullable("id", new ArrowType.Int(32, true)),
+                Field.nullable("content", ArrowType.Binary.INSTANCE)));
+    Table table = client.createTable("large", schema, List.of("id"));
+    byte[] content = new byte[16_000_000];
+    new Random(2).nextBytes(content);
+    commitRows(table, List.of(1, new byte[] {1}), List.of(2, content), List.of(3, new byte[0]));
+    try (LookupSession session = table.openLookupSession()) {
+      assertThat(Arrays.equals((byte[]) session.lookUpRow(2).orElseThrow().get("content"), content))
+          .isTrue();
+      assertThat((byte[]) session.lookUpRow(3).orElseThrow().get("content")).isEmpty();
+      assertThat(session.lookUpRow(4)).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsTypedErrors() {
+    Table table = CounterTable.createTable(client, "errors", Map.of());
+    assertErrorCode(
+        ErrorCode.TABLE_EXISTS, () -> CounterTable.createTable(client, "errors", Map.of()));
+    assertErrorCode(
+        ErrorCode.SNAPSHOT_NOT_FOUND,
+        () -> table.openScanner(ScanRequest.ALL_ROWS.withSnapshotId(99L)));
+    assertErrorCode(
+        ErrorCode.SNAPSHOT_NOT_FOUND,
+        () -> table.openChangelogReader(ChangelogRequest.startAfter(99)));
+    assertErrorCode(
+        ErrorCode.INVALID_ARGUMENT,
+        () -> table.openScanner(ScanRequest.ALL_ROWS.withColumns(List.of("absent"))));
+    table.dropTable();
+    CounterTable.createTable(client, "errors", Map.of());
+    assertErrorCode(ErrorCode.TABLE_NOT_FOUND, table::describeTable);
+    assertErrorCode(ErrorCode.TABLE_NOT_FOUND, () -> table.openScanner(ScanRequest.ALL_ROWS));
+  }
+
+  @Test
+  void describesEveryNode() throws IOException {
+    assertThat(client.describeNodes())
+        .extracting(NodeStatistics::pid)
+        .containsExactlyInAnyOrder(
+            cluster.getProcessId(0), cluster.getProcessId(1), cluster.getProcessId(2));
+  }
+}
