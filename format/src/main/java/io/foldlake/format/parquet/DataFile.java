@@ -6,7 +6,9 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * An open data file. Rows are positions in the file. Columns are matched by field id, and one that
@@ -18,11 +20,36 @@ public final class DataFile {
       new ColumnDefinition(
           2_147_483_000, "_foldlake_tombstone", ColumnType.of(ColumnType.Kind.BOOLEAN), false);
 
-  private DataFile() {}
+  private static final int MIN_TAIL_BYTES = 8 << 10;
 
-  /** Opens a file with one read of its tail. */
+  private final BlockStore store;
+  private final KeyIndex keyIndex;
+
+  private DataFile(BlockStore store) {
+    this.store = store;
+    keyIndex = new KeyIndex(store);
+  }
+
+  /** Opens a file with one read of its tail, or more if it has very many columns. */
   public static DataFile openFile(String name, int sizeBytes, RangeReader reader, PageCache cache) {
-    throw new UnsupportedOperationException();
+    // The directory takes 2 or 3 bytes a page.
+    int length = Math.min(sizeBytes, MIN_TAIL_BYTES + sizeBytes / 2048);
+    while (true) {
+      ByteBuffer tail = reader.readRange((long) sizeBytes - length, length);
+      BlockStore.checkLength(name, tail, length);
+      try {
+        int neededLength = FileDirectory.getTailLength(tail, sizeBytes);
+        if (neededLength <= length) {
+          FileDirectory directory =
+              FileDirectory.readDirectory(
+                  tail.hasArray() ? tail : BlockStore.copyBuffer(tail), sizeBytes);
+          return new DataFile(new BlockStore(name, directory, reader, cache));
+        }
+        length = (int) Math.min(sizeBytes, 2L * neededLength);
+      } catch (IllegalArgumentException e) {
+        throw new CorruptFileException(name, e);
+      }
+    }
   }
 
   /**
@@ -31,21 +58,32 @@ public final class DataFile {
    */
   public static DataFile openWrittenFile(
       String name, EncodedFile file, RangeReader reader, PageCache cache) {
-    throw new UnsupportedOperationException();
+    BlockStore store =
+        new BlockStore(
+            name,
+            FileDirectory.readDirectory(file.content().getLast(), file.sizeBytes()),
+            reader,
+            cache);
+    store.cacheContent(file.content());
+    return new DataFile(store);
   }
 
   public int getRowCount() {
-    throw new UnsupportedOperationException();
+    return store.directory.rowCount();
   }
 
   /** Returns the size of all rows as a {@link RowBatch}, from which to choose batch sizes. */
   public long getDecodedSizeBytes() {
-    throw new UnsupportedOperationException();
+    return store.directory.decodedSizeBytes();
   }
 
   /** Returns the heap that the open file needs outside the cache. */
   public long getResidentSizeBytes() {
-    throw new UnsupportedOperationException();
+    FileDirectory directory = store.directory;
+    return 512
+        + 64L * directory.columns().size()
+        + 8L * directory.getBlockCount()
+        + 4L * (directory.rowCount() >>> KeyGroup.ROW_SHIFT);
   }
 
   /**
@@ -53,12 +91,17 @@ public final class DataFile {
    * others to the cache only if {@code shouldCache}.
    */
   public RowReader createReader(List<ColumnDefinition> columns, int endRow, boolean shouldCache) {
-    throw new UnsupportedOperationException();
+    int readAheadEnd = Math.min(endRow, getRowCount());
+    return new RowReader(
+        store,
+        new Projection(store, columns),
+        shouldCache,
+        (reader, indexes) -> reader.planReadAhead(readAheadEnd, indexes));
   }
 
   /** Returns the rows {@code rows[from, to)}, in that order; ascending rows are fastest. */
   public RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to) {
-    throw new UnsupportedOperationException();
+    return new RowGatherer(store, columns, rows, from, to).gatherRows();
   }
 
   /**
@@ -79,7 +122,13 @@ public final class DataFile {
       int toRow,
       int[] foundKeyIndexes,
       int[] foundRows) {
-    throw new UnsupportedOperationException();
+    Objects.checkFromToIndex(fromRow, toRow, getRowCount());
+    int passedCount =
+        fromRow == toRow ? 0 : keyIndex.filterKeys(hashes, keyIndexes, from, to, foundKeyIndexes);
+    return passedCount == 0
+        ? 0
+        : keyIndex.findRows(
+            keys, hashes, foundKeyIndexes, passedCount, new RowRange(fromRow, toRow), foundRows);
   }
 
   /**
@@ -87,11 +136,17 @@ public final class DataFile {
    * filters, according to page statistics.
    */
   public List<RowRange> pruneRows(List<ColumnFilter> filters, int fromRow, int toRow) {
-    throw new UnsupportedOperationException();
+    Objects.checkFromToIndex(fromRow, toRow, getRowCount());
+    List<RowRange> ranges = fromRow == toRow ? List.of() : List.of(new RowRange(fromRow, toRow));
+    for (int index = 0; index < filters.size() && !ranges.isEmpty(); index++) {
+      ranges = PagePruner.pruneRanges(store, filters.get(index), ranges);
+    }
+    return ranges;
   }
 
   /** Removes this file's content from the cache. The file stays readable. */
   public void releaseCache() {
-    throw new UnsupportedOperationException();
+    store.releaseCache();
+    keyIndex.releaseCache();
   }
 }

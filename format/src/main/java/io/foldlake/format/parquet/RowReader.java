@@ -1,17 +1,193 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.format.Bitmaps;
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Reads row ranges of chosen columns, with read-ahead when the ranges ascend. Not thread-safe. */
 public final class RowReader {
+  private static final int READ_AHEAD_BYTES = 2 << 20;
+
+  private final FileDirectory directory;
+  private final Projection projection;
+  private final Projection tombstoneProjection;
+  private final BlockSource blocks;
+  private boolean readsTombstones;
+  private int fromRow;
+  private int toRow;
+
+  // The pages of the column being decoded, and the range of value indexes in each.
+  private DataPage[] pages = new DataPage[2];
+  private int[] fromIndexes = new int[2];
+  private int[] toIndexes = new int[2];
+  private int pageCount;
+  private long[] codes = new long[0];
+
+  /** On a cache miss the reader loads the blocks that {@code planner} sets. */
+  RowReader(
+      BlockStore store,
+      Projection projection,
+      boolean shouldCache,
+      BiConsumer<RowReader, BitSet> planner) {
+    this.projection = projection;
+    directory = store.directory;
+    tombstoneProjection = new Projection(store, List.of(DataFile.TOMBSTONE_COLUMN));
+    blocks = new BlockSource(store, shouldCache, indexes -> planner.accept(this, indexes));
+  }
+
   /** Returns the rows {@code [fromRow, toRow)}. */
   public RowBatch readRows(int fromRow, int toRow) {
-    throw new UnsupportedOperationException();
+    return readRows(projection, fromRow, toRow);
   }
 
   /** Returns the tombstone bits of the rows {@code [fromRow, toRow)}; bit 0 is {@code fromRow}. */
   public BitSet readTombstones(int fromRow, int toRow) {
-    throw new UnsupportedOperationException();
+    readsTombstones = true;
+    long[] flags =
+        ((LongColumn) readRows(tombstoneProjection, fromRow, toRow).columns().getFirst()).values();
+    long[] bits = Bitmaps.allocateBits(flags.length);
+    for (int row = 0; row < flags.length; row++) {
+      bits[row >>> 6] |= (flags[row] & 1) << row;
+    }
+    return BitSet.valueOf(bits);
+  }
+
+  private RowBatch readRows(Projection columns, int firstRow, int rowLimit) {
+    Objects.checkFromToIndex(firstRow, rowLimit, directory.rowCount());
+    fromRow = firstRow;
+    toRow = rowLimit;
+    return columns.decodeRows(toRow - fromRow, this::decodeColumn);
+  }
+
+  /**
+   * Sets the blocks of the current range, and of the following rows up to {@code endRow} that fit
+   * the read-ahead size.
+   */
+  void planReadAhead(int endRow, BitSet indexes) {
+    List<ColumnLayout> columns = new ArrayList<>(projection.getStoredColumns());
+    if (readsTombstones) {
+      columns.addAll(tombstoneProjection.getStoredColumns());
+    }
+    int[] blockOffsets = directory.blockOffsets();
+    long storedBytes = 1;
+    for (ColumnLayout column : columns) {
+      // Compressed pages are held decompressed.
+      storedBytes +=
+          (column.isCompressed() ? 4L : 1L)
+              * (blockOffsets[column.getPageBlock(directory.rowCount() - 1) + 1]
+                  - blockOffsets[column.firstPageBlock()]);
+    }
+    long readAheadEnd = fromRow + (long) READ_AHEAD_BYTES * directory.rowCount() / storedBytes;
+    int plannedEnd = (int) Math.max(toRow, Math.min(endRow, readAheadEnd));
+    for (ColumnLayout column : columns) {
+      column.addBlocks(fromRow, plannedEnd, indexes);
+    }
+  }
+
+  private Column decodeColumn(ColumnLayout layout) {
+    int rowCount = toRow - fromRow;
+    if (rowCount == 0) {
+      return layout.physicalType().isStoredAsLong()
+          ? new LongColumn(0, new long[0], null)
+          : new BytesColumn(0, new int[1], new byte[0], null);
+    }
+    int valueCount = collectPages(layout);
+    long[] validity = valueCount == rowCount ? null : readValidity(layout);
+    if (layout.physicalType().isStoredAsLong()) {
+      long[] values = new long[rowCount];
+      readLongs(layout, values);
+      return Projection.insertNulls(values, valueCount, validity);
+    }
+    if (!layout.needsDictionary()) {
+      return Projection.insertNulls(readByteArrays(valueCount), rowCount, validity);
+    }
+    if (codes.length < valueCount) {
+      codes = new long[valueCount];
+    }
+    readLongs(layout, codes);
+    return Projection.insertNulls(
+        projection.decodeCodes(blocks, layout, codes, valueCount), rowCount, validity);
+  }
+
+  /** Finds the pages of the range and returns its number of values. */
+  private int collectPages(ColumnLayout layout) {
+    int firstBlock = layout.getPageBlock(fromRow);
+    pageCount = layout.getPageBlock(toRow - 1) - firstBlock + 1;
+    if (pages.length < pageCount) {
+      pages = new DataPage[pageCount];
+      fromIndexes = new int[pageCount];
+      toIndexes = new int[pageCount];
+    }
+    int pageRowCount = 1 << layout.pageShift();
+    int valueCount = 0;
+    for (int index = 0, pageRow = fromRow & -pageRowCount;
+        index < pageCount;
+        index++, pageRow += pageRowCount) {
+      DataPage page = blocks.getPage(firstBlock + index);
+      pages[index] = page;
+      fromIndexes[index] = page.countValues(Math.max(0, fromRow - pageRow));
+      toIndexes[index] = page.countValues(Math.min(pageRowCount, toRow - pageRow));
+      valueCount += toIndexes[index] - fromIndexes[index];
+    }
+    return valueCount;
+  }
+
+  private long[] readValidity(ColumnLayout layout) {
+    long[] validity = Bitmaps.allocateBits(toRow - fromRow);
+    int pageRowCount = 1 << layout.pageShift();
+    for (int index = 0, row = fromRow; index < pageCount; index++) {
+      int rowInPage = row & (pageRowCount - 1);
+      int rowCount = Math.min(pageRowCount - rowInPage, toRow - row);
+      pages[index].copyValidity(rowInPage, validity, row - fromRow, rowCount);
+      row += rowCount;
+    }
+    return validity;
+  }
+
+  private void readLongs(ColumnLayout layout, long[] values) {
+    for (int index = 0, from = 0; index < pageCount; index++) {
+      int to = from + toIndexes[index] - fromIndexes[index];
+      if (to == from) {
+        continue;
+      }
+      if (layout.encoding() == Encoding.DELTA) {
+        pages[index].readDeltaValues(fromIndexes[index], values, from, to);
+      } else {
+        pages[index].readPackedValues(fromIndexes[index], values, from, to);
+      }
+      from = to;
+    }
+  }
+
+  private BytesColumn readByteArrays(int valueCount) {
+    long sizeBytes = 0;
+    for (int index = 0; index < pageCount; index++) {
+      sizeBytes +=
+          pages[index].getValueOffset(toIndexes[index])
+              - pages[index].getValueOffset(fromIndexes[index]);
+    }
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    int[] offsets = new int[valueCount + 1];
+    for (int index = 0, firstValue = 0; index < pageCount; index++) {
+      DataPage page = pages[index];
+      int fromIndex = fromIndexes[index];
+      int count = toIndexes[index] - fromIndex;
+      int start = page.getValueOffset(fromIndex);
+      int offset = offsets[firstValue];
+      for (int value = 1; value <= count; value++) {
+        offsets[firstValue + value] = offset - start + page.getValueOffset(fromIndex + value);
+      }
+      firstValue += count;
+      System.arraycopy(page.data, start, data, offset, offsets[firstValue] - offset);
+    }
+    return new BytesColumn(valueCount, offsets, data, null);
   }
 }

@@ -1,0 +1,61 @@
+package io.foldlake.format.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The blocks of one operation. A cache miss loads all the blocks that the operation is about to
+ * need and holds them, so that reads are batched and eviction cannot cause a second read. Not
+ * thread-safe.
+ */
+final class BlockSource {
+  private final BlockStore store;
+  private final boolean shouldCache;
+  private final Consumer<BitSet> planner;
+  private @Nullable Block @Nullable [] heldBlocks;
+
+  /** {@code planner} sets the indexes of the blocks to load on a miss. */
+  BlockSource(BlockStore store, boolean shouldCache, Consumer<BitSet> planner) {
+    this.store = store;
+    this.shouldCache = shouldCache;
+    this.planner = planner;
+  }
+
+  Block getBlock(int index) {
+    Block block = store.getCachedBlock(index);
+    if (block == null) {
+      return getMissingBlock(index);
+    }
+    if (!block.isReferenced && shouldCache) {
+      block.isReferenced = true;
+    }
+    return block;
+  }
+
+  DataPage getPage(int index) {
+    return (DataPage) getBlock(index);
+  }
+
+  private Block getMissingBlock(int index) {
+    @Nullable Block[] previous = heldBlocks;
+    Block held = previous == null ? null : previous[index];
+    if (held != null) {
+      return held;
+    }
+    BitSet indexes = new BitSet();
+    indexes.set(index);
+    planner.accept(indexes);
+    @Nullable Block[] blocks = new Block[store.directory.getBlockCount()];
+    for (int next = indexes.nextSetBit(0);
+        previous != null && next >= 0;
+        next = indexes.nextSetBit(next + 1)) {
+      blocks[next] = previous[next];
+    }
+    heldBlocks = blocks;
+    store.loadBlocks(indexes, blocks, shouldCache);
+    return requireNonNull(blocks[index]);
+  }
+}

@@ -1,0 +1,86 @@
+package io.foldlake.format.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Columns;
+import org.jspecify.annotations.Nullable;
+
+/** The dictionary of a byte array column. */
+final class Dictionary extends Block {
+  private static final int MAX_INLINE_BYTES = 15;
+
+  private final int entryCount;
+  private final int maxLength;
+
+  /**
+   * If all entries are short, two words for each: its bytes, and its length in the last byte. One
+   * cache line then serves a value.
+   */
+  private final long @Nullable [] words;
+
+  private final @Nullable BytesColumn entries;
+
+  Dictionary(BytesColumn source) {
+    entryCount = source.rowCount();
+    int[] offsets = source.offsets();
+    int longest = 0;
+    for (int code = 0; code < entryCount; code++) {
+      longest = Math.max(longest, offsets[code + 1] - offsets[code]);
+    }
+    maxLength =
+        ByteReader.checkRange(
+            "dictionary_entry_length", longest, 0, DictionaryBuilder.MAX_ENTRY_BYTES);
+    long[] inlined = null;
+    if (maxLength <= MAX_INLINE_BYTES) {
+      inlined = new long[2 * entryCount];
+      for (int code = 0; code < entryCount; code++) {
+        inlined[2 * code] = Bytes.getLong(source.data(), offsets[code]);
+        inlined[2 * code + 1] =
+            (Bytes.getLong(source.data(), offsets[code] + Long.BYTES) << 8 >>> 8)
+                | (long) (offsets[code + 1] - offsets[code]) << 56;
+      }
+    }
+    words = inlined;
+    entries = inlined == null ? source : null;
+  }
+
+  /**
+   * Returns the entries {@code codes[0, count)}. A code outside the dictionary throws
+   * IndexOutOfBoundsException.
+   */
+  BytesColumn decodeValues(long[] codes, int count) {
+    long[] inlined = words;
+    if (inlined == null) {
+      int[] rows = new int[count];
+      for (int index = 0; index < count; index++) {
+        rows[index] = (int) codes[index];
+      }
+      return (BytesColumn) Columns.selectRows(requireNonNull(entries), rows, 0, count);
+    }
+    int[] offsets = new int[count + 1];
+    byte[] data = Bytes.allocatePadded((long) count * maxLength);
+    int offset = 0;
+    for (int index = 0; index < count; index++) {
+      int word = 2 * (int) codes[index];
+      long high = inlined[word + 1];
+      Bytes.putLong(data, offset, inlined[word]);
+      Bytes.putLong(data, offset + Long.BYTES, high);
+      offset += (int) (high >>> 56);
+      offsets[index + 1] = offset;
+    }
+    return new BytesColumn(count, offsets, data, null);
+  }
+
+  @Override
+  long getExtraSizeBytes() {
+    return 2L * OBJECT_OVERHEAD_BYTES
+        + (entries == null ? 2L * entryCount * Long.BYTES : entries.getSizeBytes());
+  }
+
+  @Override
+  boolean retainsArray(byte[] array) {
+    return false;
+  }
+}

@@ -1,0 +1,172 @@
+package io.foldlake.format.parquet;
+
+import io.foldlake.format.Bitmaps;
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.format.Columns;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Requested columns, matched by field id with the columns of a file. */
+final class Projection {
+  /** Decodes the stored form of one column. */
+  interface ColumnDecoder {
+    Column decodeColumn(ColumnLayout layout);
+  }
+
+  private final String fileName;
+  private final List<ColumnDefinition> columns;
+  private final @Nullable ColumnLayout[] layouts;
+
+  Projection(BlockStore store, List<ColumnDefinition> columns) {
+    this.fileName = store.fileName;
+    this.columns = columns;
+    List<ColumnLayout> storedColumns = store.directory.columns();
+    layouts = new ColumnLayout[columns.size()];
+    for (int index = 0, storedIndex = -1; index < layouts.length; index++) {
+      storedIndex = findColumn(storedColumns, columns.get(index).fieldId(), storedIndex + 1);
+      layouts[index] = storedIndex < 0 ? null : storedColumns.get(storedIndex);
+    }
+  }
+
+  /**
+   * Returns the index of a field id or -1, searching from {@code firstIndex} on, since requests
+   * tend to follow the file's order.
+   */
+  static int findColumn(List<ColumnLayout> storedColumns, int fieldId, int firstIndex) {
+    int count = storedColumns.size();
+    for (int step = firstIndex; step < firstIndex + count; step++) {
+      int index = step < count ? step : step - count;
+      if (storedColumns.get(index).fieldId() == fieldId) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the requested columns that the file has. */
+  List<ColumnLayout> getStoredColumns() {
+    return Arrays.stream(layouts).filter(Objects::nonNull).toList();
+  }
+
+  RowBatch decodeRows(int rowCount, ColumnDecoder decoder) {
+    Column[] decoded = new Column[layouts.length];
+    for (int index = 0; index < decoded.length; index++) {
+      ColumnLayout layout = layouts[index];
+      ColumnDefinition column = columns.get(index);
+      decoded[index] =
+          layout == null
+              ? Columns.createNulls(column.type(), rowCount)
+              : convertColumn(fileName, layout, column, decoder.decodeColumn(layout));
+    }
+    return new RowBatch(rowCount, List.of(decoded));
+  }
+
+  /**
+   * Converts freshly decoded values, in place if possible, from their stored form to the requested
+   * type, which can be wider than the written one.
+   */
+  static Column convertColumn(
+      String fileName, ColumnLayout layout, ColumnDefinition column, Column stored) {
+    ColumnType type = column.type();
+    if (type.kind() == ColumnType.Kind.DECIMAL
+        && !type.isStoredAsLong()
+        && layout.physicalType() != PhysicalType.BYTE_ARRAY) {
+      return layout.fixedLength() == ColumnValues.DECIMAL_BYTES && stored instanceof BytesColumn
+          ? stored
+          : widenDecimals(stored);
+    }
+    if (stored instanceof LongColumn longs && type.isStoredAsLong()) {
+      long[] values = longs.values();
+      if (layout.multiplier() != 1) {
+        for (int row = 0; row < longs.rowCount(); row++) {
+          values[row] /= layout.multiplier();
+        }
+      } else if (layout.physicalType() == PhysicalType.FLOAT
+          && type.kind() == ColumnType.Kind.DOUBLE) {
+        for (int row = 0; row < longs.rowCount(); row++) {
+          values[row] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) values[row]));
+        }
+      }
+      return stored;
+    }
+    if (layout.physicalType() == PhysicalType.BYTE_ARRAY
+        && (type.kind() == ColumnType.Kind.STRING || type.kind() == ColumnType.Kind.BINARY)) {
+      return stored;
+    }
+    throw new CorruptFileException(
+        fileName,
+        new IllegalArgumentException(
+            "column=%s of type=%s has physical_type=%s"
+                .formatted(column.name(), type.kind(), layout.physicalType())));
+  }
+
+  private static BytesColumn widenDecimals(Column stored) {
+    int rowCount = stored.rowCount();
+    int[] offsets = new int[rowCount + 1];
+    byte[] data = Bytes.allocatePadded((long) rowCount * ColumnValues.DECIMAL_BYTES);
+    for (int row = 0; row < rowCount; row++) {
+      int offset = offsets[row];
+      offsets[row + 1] = offset + (stored.isNull(row) ? 0 : ColumnValues.DECIMAL_BYTES);
+      if (stored instanceof LongColumn longs) {
+        Bytes.putLong(data, offset, longs.values()[row] >> 63);
+        Bytes.putBigEndianLong(data, offset + Long.BYTES, longs.values()[row]);
+      } else if (stored instanceof BytesColumn bytes && !bytes.isNull(row)) {
+        int start = bytes.offsets()[row];
+        int length = bytes.offsets()[row + 1] - start;
+        Bytes.putLong(data, offset, bytes.data()[start] >> 7);
+        Bytes.putLong(data, offset + Long.BYTES, bytes.data()[start] >> 7);
+        Bytes.copyValue(bytes.data(), start, data, offsets[row + 1] - length, length);
+      }
+    }
+    return new BytesColumn(rowCount, offsets, data, stored.validity());
+  }
+
+  /** Looks up the dictionary codes {@code codes[0, count)}. */
+  BytesColumn decodeCodes(BlockSource blocks, ColumnLayout layout, long[] codes, int count) {
+    Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
+    try {
+      return dictionary.decodeValues(codes, count);
+    } catch (IndexOutOfBoundsException e) {
+      throw new CorruptFileException(fileName, e);
+    }
+  }
+
+  /**
+   * Spreads the first {@code valueCount} elements of {@code values}, in place, over the non-null
+   * rows.
+   */
+  static LongColumn insertNulls(long[] values, int valueCount, long @Nullable [] validity) {
+    if (valueCount == values.length) {
+      return new LongColumn(valueCount, values, null);
+    }
+    for (int row = values.length - 1, index = valueCount; row >= 0; row--) {
+      long bit = Bitmaps.getBit(validity, row);
+      index -= (int) bit;
+      values[row] = values[index] & -bit;
+    }
+    return new LongColumn(values.length, values, validity);
+  }
+
+  /** Spreads {@code values} over the non-null rows. */
+  static BytesColumn insertNulls(BytesColumn values, int rowCount, long @Nullable [] validity) {
+    if (values.rowCount() == rowCount) {
+      return values;
+    }
+    int[] valueOffsets = values.offsets();
+    int[] offsets = new int[rowCount + 1];
+    for (int row = 0, index = 0; row < rowCount; row++) {
+      index += (int) Bitmaps.getBit(validity, row);
+      offsets[row + 1] = valueOffsets[index];
+    }
+    return new BytesColumn(rowCount, offsets, values.data(), validity);
+  }
+}

@@ -1,0 +1,37 @@
+package io.foldlake.format.parquet;
+
+import io.foldlake.format.RangeReader;
+import java.nio.ByteBuffer;
+
+/** The bytes of a file, which counts its reads. */
+final class MemoryFile implements RangeReader {
+  final byte[] bytes;
+  int readCount;
+  long readBytes;
+
+  MemoryFile(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  MemoryFile(EncodedFile file) {
+    ByteBuffer content = ByteBuffer.allocate(file.sizeBytes());
+    file.content().forEach(buffer -> content.put(buffer.duplicate()));
+    bytes = content.array();
+  }
+
+  @Override
+  public ByteBuffer readRange(long offset, int length) {
+    readCount++;
+    readBytes += length;
+    return ByteBuffer.allocate(length + 3)
+        .position(3)
+        .put(bytes, (int) offset, length)
+        .position(1)
+        .slice()
+        .position(2);
+  }
+
+  DataFile openFile(PageCache cache) {
+    return DataFile.openFile("test.parquet", bytes.length, this, cache);
+  }
+}
