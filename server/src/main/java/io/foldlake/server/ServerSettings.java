@@ -1,5 +1,6 @@
 package io.foldlake.server;
 
+import io.foldlake.table.files.SizeLimits;
 import java.time.Duration;
 
 /**
@@ -23,6 +24,7 @@ public record ServerSettings(
     long spillThresholdBytes,
     long maxChunkBytes,
     long bytesPerOwner,
+    SizeLimits sizeLimits,
     Duration orphanCollectionInterval,
     Duration compactionDelay) {
   public static ServerSettings createDefault(long heapBytes, int coreCount) {
@@ -35,6 +37,7 @@ public record ServerSettings(
         maxChunkBytes,
         maxChunkBytes,
         128L << 20,
+        SizeLimits.DEFAULT,
         Duration.ofMinutes(2),
         Duration.ZERO);
   }
@@ -48,6 +51,7 @@ public record ServerSettings(
         spillThresholdBytes,
         maxChunkBytes,
         bytesPerOwner,
+        sizeLimits,
         orphanCollectionInterval,
         delay);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.TableMemory;
+import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
@@ -17,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class TableRegistry {
   private final ServerContext context;
   private final TableMemory memory;
+  private final SizeLimits sizeLimits;
   private final Map<String, LocalTable> tables = new ConcurrentHashMap<>();
 
-  TableRegistry(ServerContext context, TableMemory memory) {
+  TableRegistry(ServerContext context, ServerSettings settings) {
     this.context = context;
-    this.memory = memory;
+    memory = new TableMemory(settings.cacheBytes());
+    sizeLimits = settings.sizeLimits();
   }
 
   /** Returns the table, reading its definition from the coordinator on first use. */
@@ -44,12 +47,16 @@ public final class TableRegistry {
             context.store(),
             context.scheduler());
     TableEngine engine =
-        new TableEngine(state.tableId(), context.store(), memory, context.scheduler());
+        new TableEngine(state.tableId(), context.store(), memory, context.scheduler(), sizeLimits);
     return tables.computeIfAbsent(
         state.tableId(),
         id ->
             new LocalTable(
                 id, state.tableName(), definition, log, engine, new BucketStateCache(log)));
+  }
+
+  long getCacheUsedBytes() {
+    return memory.getUsedBytes();
   }
 
   /** Releases the tables that were dropped, and returns their ids. Blocks. */

@@ -7,7 +7,6 @@ import io.foldlake.server.api.TableService;
 import io.foldlake.server.committer.CommitterService;
 import io.foldlake.server.owner.OwnerService;
 import io.foldlake.server.staging.StagingArea;
-import io.foldlake.table.TableMemory;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,7 @@ public final class TableServer implements AutoCloseable {
    * first.
    */
   public TableServer(ServerContext context, Disk spillDisk, ServerSettings settings) {
-    registry = new TableRegistry(context, new TableMemory(settings.cacheBytes()));
+    registry = new TableRegistry(context, settings);
     tableService =
         new ClusterTableService(
             context, registry, new StagingArea(context, spillDisk, settings), counters);
@@ -49,7 +48,9 @@ public final class TableServer implements AutoCloseable {
   }
 
   public Map<String, Long> getCounters() {
-    return counters.getCounts();
+    Map<String, Long> counts = counters.getCounts();
+    counts.put("cache_used_bytes", registry.getCacheUsedBytes());
+    return counts;
   }
 
   private void releaseDroppedTables() {
