@@ -1,0 +1,137 @@
+package io.foldlake.node;
+
+import io.foldlake.cluster.ClusterView;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster inside this process, with real sockets and disks, for end-to-end tests. Every node is
+ * its own failure domain, and the first three are coordinators. The JVM needs the options that
+ * Arrow needs. Not thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Below the ephemeral ports, one of which a connection could take while a node is stopped. */
+  private static final int FIRST_PORT = 24_000;
+
+  private static final int END_PORT = 32_000;
+
+  private final List<NodeConfig> configs = new ArrayList<>();
+  private final Map<Integer, Node> runningNodes = new TreeMap<>();
+
+  private LocalCluster(Path dataDirectory, int nodeCount) {
+    List<Integer> ports =
+        ThreadLocalRandom.current()
+            .ints(FIRST_PORT / NodeConfig.PORT_COUNT, END_PORT / NodeConfig.PORT_COUNT)
+            .map(slot -> slot * NodeConfig.PORT_COUNT)
+            .distinct()
+            .filter(port -> isPortFree(port) && isPortFree(port + 1))
+            .limit(nodeCount)
+            .boxed()
+            .toList();
+    String coordinators =
+        ports.stream()
+            .limit(nodeCount < 3 ? 1 : 3)
+            .map(port -> HOST + ":" + port)
+            .collect(Collectors.joining(","));
+    for (int port : ports) {
+      String nodeId = "n" + configs.size();
+      configs.add(
+          NodeConfig.parseArguments(
+              List.of(
+                  "--id=" + nodeId,
+                  "--data-dir=" + dataDirectory.resolve(nodeId),
+                  "--port=" + port,
+                  "--coordinators=" + coordinators,
+                  "--failure-domain=" + nodeId,
+                  "--replicas=" + Math.min(3, nodeCount),
+                  "--memory=1g")));
+    }
+  }
+
+  /**
+   * Starts {@code nodeCount} nodes with up to three replicas, and returns when every node sees all
+   * of them in the placement map.
+   */
+  public static LocalCluster startCluster(Path dataDirectory, int nodeCount) {
+    var cluster = new LocalCluster(dataDirectory, nodeCount);
+    try {
+      IntStream.range(0, nodeCount).forEach(cluster::startNode);
+      cluster.waitUntilReady();
+      return cluster;
+    } catch (RuntimeException | Error e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Returns the Flight URIs of all nodes, stopped ones included, by node index. */
+  public List<String> getEndpoints() {
+    return configs.stream().map(NodeConfig::getEndpoint).toList();
+  }
+
+  public NodeConfig getConfig(int nodeIndex) {
+    return configs.get(nodeIndex);
+  }
+
+  /** Starts the node if it is stopped, without waiting for it to join. */
+  public void startNode(int nodeIndex) {
+    runningNodes.computeIfAbsent(nodeIndex, _ -> new Node(configs.get(nodeIndex)));
+  }
+
+  public void stopNode(int nodeIndex) {
+    Node node = runningNodes.remove(nodeIndex);
+    if (node != null) {
+      node.close();
+    }
+  }
+
+  /** Waits until each running node sees all running nodes alive and in the placement map. */
+  public void waitUntilReady() {
+    long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+    while (!runningNodes.values().stream().allMatch(this::isReady)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            "the cluster is not ready after timeout=%s; views=%s"
+                .formatted(
+                    START_TIMEOUT, runningNodes.values().stream().map(Node::getView).toList()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private boolean isReady(Node node) {
+    ClusterView view = node.getView();
+    return node.awaitRegistration(Duration.ZERO)
+        && runningNodes.keySet().stream()
+            .map(index -> configs.get(index).nodeId())
+            .allMatch(nodeId -> view.isAlive(nodeId) && view.placement().containsNode(nodeId));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(runningNodes.keySet()).reversed().forEach(this::stopNode);
+  }
+}

@@ -1,0 +1,165 @@
+package io.foldlake.node;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.coordinator.CoordinatorClient;
+import io.foldlake.coordinator.CoordinatorServer;
+import io.foldlake.gateway.FlightGateway;
+import io.foldlake.rpc.NettyTransport;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.TableServer;
+import io.foldlake.storage.ReplicatedObjectStore;
+import io.foldlake.storage.StorageNode;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The running roles of one node. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** A pause before each compaction task, for tests of backpressure; it gains nothing otherwise. */
+  private static final String COMPACTION_DELAY_PROPERTY = "foldlake.compactionDelayMillis";
+
+  private final NodeConfig config;
+
+  /** In the order in which they are closed: the reverse of their start. */
+  private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private final ClusterMembership membership;
+
+  /**
+   * Starts the node without waiting for other nodes. Releases everything if a part fails to start.
+   */
+  public Node(NodeConfig config) {
+    this.config = config;
+    try {
+      membership = startComponents();
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+  }
+
+  private ClusterMembership startComponents() {
+    addComponent(DataDirectory.openDirectory(config.dataDirectory(), config.nodeId()));
+    SystemScheduler scheduler = addComponent(new SystemScheduler(config.nodeId()));
+    NettyTransport transport =
+        addComponent(new NettyTransport(config.host(), config.getTransportPort(), scheduler));
+    if (hasRole(NodeRole.COORDINATOR)) {
+      CoordinatorServer server =
+          addComponent(
+              CoordinatorServer.start(
+                  transport,
+                  scheduler,
+                  config.dataDirectory().resolve("coordinator"),
+                  config.nodeId(),
+                  config.coordinatorAddresses(),
+                  config.replicaCount()));
+      if (config.hasCoordinatorOverride()) {
+        server.overrideRecovery();
+      }
+    }
+    var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
+    var localNode =
+        new NodeInfo(
+            config.nodeId(),
+            transport.getLocalAddress(),
+            hasRole(NodeRole.GATEWAY) ? config.getEndpoint() : null,
+            config.roles(),
+            config.failureDomain(),
+            false);
+    ClusterMembership startedMembership =
+        addComponent(ClusterMembership.start(coordinator, localNode));
+    var statistics = new NodeStatistics(transport, startedMembership);
+    statistics.addCounters(transport::getCounters);
+    StorageNode storageNode = null;
+    if (hasRole(NodeRole.STORAGE)) {
+      storageNode =
+          addComponent(
+              new StorageNode(scheduler, transport, startedMembership, openDisk("storage")));
+      storageNode.start();
+    }
+    if (config.getMemoryPlan().hasTableRole()) {
+      var store = new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode);
+      startTableRoles(
+          new ServerContext(scheduler, transport, startedMembership, coordinator, store),
+          statistics);
+    }
+    return startedMembership;
+  }
+
+  private void startTableRoles(ServerContext context, NodeStatistics statistics) {
+    MemoryPlan plan = config.getMemoryPlan();
+    Runtime runtime = Runtime.getRuntime();
+    ServerSettings settings =
+        ServerSettings.createDefault(
+                Math.min(plan.heapBytes(), runtime.maxMemory()), runtime.availableProcessors())
+            .withCompactionDelay(Duration.ofMillis(Long.getLong(COMPACTION_DELAY_PROPERTY, 0)));
+    TableServer tableServer = addComponent(new TableServer(context, openDisk("spill"), settings));
+    statistics.addCounters(tableServer::getCounters);
+    if (hasRole(NodeRole.GATEWAY)) {
+      var bindAddress = new InetSocketAddress(config.host(), config.basePort());
+      FlightGateway gateway =
+          addComponent(
+              new FlightGateway(
+                  tableServer.getTableService(),
+                  context.scheduler(),
+                  bindAddress,
+                  plan.gatewayBytes(),
+                  statistics));
+      statistics.addCounters(gateway::getCounters);
+    }
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.addFirst(component);
+    return component;
+  }
+
+  private boolean hasRole(NodeRole role) {
+    return config.roles().contains(role);
+  }
+
+  private Disk openDisk(String directoryName) {
+    return new LocalDisk(config.dataDirectory().resolve(directoryName));
+  }
+
+  /**
+   * Returns whether the coordinator has registered the node within {@code timeout}. Throws if it
+   * refused the node.
+   */
+  public boolean awaitRegistration(Duration timeout) {
+    return membership.awaitRegistration(timeout);
+  }
+
+  public ClusterView getView() {
+    return membership.getView();
+  }
+
+  /** Stops the node. Nothing is flushed, since whatever was acknowledged is already durable. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      AutoCloseable component = components.removeFirst();
+      try {
+        component.close();
+      } catch (Exception e) {
+        LOG.warn(
+            "Cannot stop component={} of id={}",
+            component.getClass().getSimpleName(),
+            config.nodeId(),
+            e);
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.foldlake.node;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node until the process is terminated. There is no shutdown sequence: a stop is a crash,
+ * which the cluster tolerates. The JVM should have the options of {@link JvmOptions}.
+ */
+public final class NodeMain {
+  private static final Duration REGISTRATION_LOG_INTERVAL = Duration.ofSeconds(10);
+
+  private static final Map<String, String> LOGGING_DEFAULTS =
+      Map.of(
+          "org.slf4j.simpleLogger.showDateTime", "true",
+          "org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+          "org.slf4j.simpleLogger.showThreadName", "false",
+          "org.slf4j.simpleLogger.showShortLogName", "true",
+          "org.slf4j.simpleLogger.defaultLogLevel", "warn",
+          "org.slf4j.simpleLogger.log.io.foldlake", "info",
+          "java.util.logging.SimpleFormatter.format",
+              "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");
+
+  private NodeMain() {}
+
+  /** Exits with status 2 for invalid options, and 1 for any other failure to start. */
+  public static void main(String[] arguments) throws InterruptedException {
+    if (List.of(arguments).contains("--help")) {
+      System.out.print(NodeConfig.USAGE);
+      return;
+    }
+    LOGGING_DEFAULTS.forEach(System.getProperties()::putIfAbsent);
+    Logger log = LoggerFactory.getLogger(NodeMain.class);
+    try {
+      runNode(NodeConfig.parseArguments(List.of(arguments)), log);
+    } catch (FoldlakeException | UncheckedIOException e) {
+      log.error("Cannot start the node: {}", e.getMessage());
+      System.exit(
+          e instanceof FoldlakeException typed && typed.getCode() == ErrorCode.INVALID_ARGUMENT
+              ? 2
+              : 1);
+    } catch (RuntimeException | Error e) {
+      log.error("Cannot start the node", e);
+      System.exit(1);
+    }
+  }
+
+  private static void runNode(NodeConfig config, Logger log) throws InterruptedException {
+    log.info(
+        "Starting id={} roles={} data-dir={} host={} port={} memory={}m",
+        config.nodeId(),
+        config.roles(),
+        config.dataDirectory(),
+        config.host(),
+        config.basePort(),
+        config.memoryLimitBytes() >> 20);
+    try (var node = new Node(config)) {
+      while (!node.awaitRegistration(REGISTRATION_LOG_INTERVAL)) {
+        log.warn(
+            "Waiting for the coordinators at transport addresses={}",
+            config.coordinatorAddresses());
+      }
+      log.info(
+          "Node id={} joined the cluster; every object is stored on replicas={} failure domains",
+          config.nodeId(),
+          node.getView().placement().replicaCount());
+      Thread.currentThread().join();
+    }
+  }
+}

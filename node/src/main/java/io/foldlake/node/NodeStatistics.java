@@ -1,0 +1,94 @@
+package io.foldlake.node;
+
+import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.gateway.NodeDescriber;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+
+/** Collects the counters of a node's components, and answers {@code describe_node}. Thread-safe. */
+final class NodeStatistics implements NodeDescriber {
+  private record Report(
+      String nodeId,
+      long pid,
+      long cpuMillis,
+      long residentBytes,
+      SortedMap<String, Long> counters) {
+    Map<String, Object> formatFields() {
+      return new TreeMap<>(
+          Map.of(
+              "id",
+              nodeId,
+              "pid",
+              pid,
+              "cpu_ms",
+              cpuMillis,
+              "rss_bytes",
+              residentBytes,
+              "counters",
+              counters));
+    }
+  }
+
+  private static final RpcMethod<Empty, Report> DESCRIBE =
+      new RpcMethod<>("node.describe", Empty.class, Report.class);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(1500);
+
+  private final Transport transport;
+  private final ClusterMembership membership;
+  private final List<Supplier<? extends Map<String, Long>>> counterSources =
+      new CopyOnWriteArrayList<>();
+
+  NodeStatistics(Transport transport, ClusterMembership membership) {
+    this.transport = transport;
+    this.membership = membership;
+    transport.register(DESCRIBE, _ -> createReport());
+  }
+
+  void addCounters(Supplier<? extends Map<String, Long>> source) {
+    counterSources.add(source);
+  }
+
+  private Report createReport() {
+    SortedMap<String, Long> counters = new TreeMap<>(ProcessStatistics.getCounters());
+    counterSources.forEach(source -> counters.putAll(source.get()));
+    return new Report(
+        membership.getLocalNode().nodeId(),
+        ProcessHandle.current().pid(),
+        ProcessStatistics.getCpuMillis(),
+        ProcessStatistics.getResidentBytes(),
+        counters);
+  }
+
+  @Override
+  public boolean isConnected() {
+    return membership.hasReachedLeaderWithin(CONNECTION_TIMEOUT);
+  }
+
+  @Override
+  public Map<String, Object> describeLocalNode() {
+    return createReport().formatFields();
+  }
+
+  @Override
+  public List<Map<String, Object>> describeAllNodes() {
+    List<CompletableFuture<Optional<Report>>> calls =
+        membership.getView().nodes().values().stream()
+            .map(node ->
+                transport
+                    .call(node.address(), DESCRIBE, new Empty(), DESCRIBE_TIMEOUT)
+                    .handle((report, _) -> Optional.ofNullable(report)))
+            .toList();
+    return calls.stream().flatMap(call -> call.join().stream()).map(Report::formatFields).toList();
+  }
+}
