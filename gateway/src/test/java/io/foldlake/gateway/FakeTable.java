@@ -1,0 +1,196 @@
+package io.foldlake.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.changelog.ChangelogWriter;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
+import io.foldlake.format.RangeReader;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.TableSchema;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.TableOptions;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A table of {@code id} and {@code value} whose commit outcomes and changelog a test controls. */
+final class FakeTable {
+  static final TableSchema SCHEMA =
+      new TableSchema(
+          List.of(
+              new ColumnDefinition(1, "id", ColumnType.of(Kind.INT64), false),
+              new ColumnDefinition(2, "value", ColumnType.of(Kind.BINARY), true)),
+          List.of(0));
+  static final int BUCKET_COUNT = 4;
+
+  final BlockingQueue<CompletableFuture<CommitResult>> submittedCommits =
+      new LinkedBlockingQueue<>();
+  final AtomicInteger openCommitCount = new AtomicInteger();
+  final AtomicInteger openSnapshotCount = new AtomicInteger();
+  final AtomicInteger scannedBatchCount = new AtomicInteger();
+  final AtomicLong readBytes = new AtomicLong();
+  final List<CompletableFuture<Long>> waiters = new CopyOnWriteArrayList<>();
+  private final List<ByteBuffer> changelogFiles = new CopyOnWriteArrayList<>();
+
+  /** Returns rows with ascending ids and incompressible values. */
+  static RowBatch generateRows(int rowCount, int valueBytes) {
+    Random random = new Random(rowCount);
+    RowBatchBuilder rows = new RowBatchBuilder(SCHEMA.columns());
+    for (int row = 0; row < rowCount; row++) {
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      rows.addRow(row, value);
+    }
+    return rows.buildBatch();
+  }
+
+  /**
+   * Adds a snapshot that inserts {@code rows}, spread evenly over the buckets, and returns its
+   * file's size.
+   */
+  synchronized int publishSnapshot(RowBatch rows) {
+    int count = rows.rowCount();
+    ChangelogWriter writer = new ChangelogWriter(SCHEMA, changelogFiles.size() + 1L);
+    int[] buckets = IntStream.range(0, count).map(row -> row * BUCKET_COUNT / count).toArray();
+    writer.appendChanges(
+        List.of(rows),
+        new int[count],
+        IntStream.range(0, count).toArray(),
+        new byte[count],
+        new int[count],
+        buckets,
+        count);
+    changelogFiles.add(ByteBuffer.wrap(ByteRange.wrapBuffers(writer.finishFile()).copyToArray()));
+    waiters.forEach(waiter -> waiter.complete((long) changelogFiles.size()));
+    return changelogFiles.getLast().remaining();
+  }
+
+  TableService createService() {
+    TableDefinition definition =
+        new TableDefinition(SCHEMA, BUCKET_COUNT, TableOptions.parseOptions(Map.of()));
+    TableHandle handle =
+        createStub(
+            TableHandle.class,
+            Map.of(
+                "getTableId", _ -> "0123",
+                "getDefinition", _ -> definition,
+                "beginCommit", _ -> beginCommit(),
+                "openSnapshot", _ -> openSnapshot(),
+                "readHead", _ -> readHead(),
+                "awaitSnapshotAfter", arguments -> awaitSnapshotAfter((Long) arguments[0]),
+                "getChangelogFiles", arguments -> List.of(describeFile((Long) arguments[0])),
+                "openChangelogFile", arguments -> openFile((Long) arguments[0])));
+    return createStub(TableService.class, Map.of("openTable", _ -> handle));
+  }
+
+  private TableHandle.TableHead readHead() {
+    return new TableHandle.TableHead(
+        new TableState(
+            "0123",
+            "fake",
+            new byte[0],
+            0,
+            null,
+            0,
+            changelogFiles.size(),
+            null,
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(),
+            new TreeMap<>()),
+        null);
+  }
+
+  private synchronized CompletableFuture<Long> awaitSnapshotAfter(long snapshotId) {
+    if (snapshotId < changelogFiles.size()) {
+      return CompletableFuture.completedFuture((long) changelogFiles.size());
+    }
+    waiters.add(new CompletableFuture<>());
+    return waiters.getLast();
+  }
+
+  private ChangelogFile describeFile(long snapshotId) {
+    int sizeBytes = changelogFiles.get((int) snapshotId - 1).remaining();
+    return new ChangelogFile(
+        new ObjectRef(ObjectRef.Kind.CHANGELOG, 0, 0, snapshotId, sizeBytes),
+        0,
+        BUCKET_COUNT - 1,
+        0);
+  }
+
+  private RangeReader openFile(long snapshotId) {
+    return (offset, length) -> {
+      readBytes.addAndGet(length);
+      return changelogFiles.get((int) snapshotId - 1).slice((int) offset, length);
+    };
+  }
+
+  /** Returns a snapshot whose buckets never end. */
+  private SnapshotReader openSnapshot() {
+    openSnapshotCount.incrementAndGet();
+    RowBatch rows = generateRows(1000, 1000);
+    return createStub(
+        SnapshotReader.class,
+        Map.of(
+            "getSnapshot", _ -> createStub(Snapshot.class, Map.of("getSnapshotId", _ -> 1L)),
+            "scanBucket",
+                _ ->
+                    Stream.generate(() -> rows)
+                        .peek(_ -> scannedBatchCount.incrementAndGet())
+                        .iterator(),
+            "close", _ -> openSnapshotCount.decrementAndGet()));
+  }
+
+  private CommitBuilder beginCommit() {
+    openCommitCount.incrementAndGet();
+    return createStub(
+        CommitBuilder.class,
+        Map.of(
+            "appendChanges", _ -> null,
+            "beginNextCommit", _ -> beginCommit(),
+            "close", _ -> openCommitCount.decrementAndGet(),
+            "submitCommit",
+                _ -> {
+                  CompletableFuture<CommitResult> result = new CompletableFuture<>();
+                  submittedCommits.add(result);
+                  return result;
+                }));
+  }
+
+  /** Implements the named methods of an interface. */
+  static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                requireNonNull(methods.get(method.getName()), method.getName()).apply(arguments)));
+  }
+}

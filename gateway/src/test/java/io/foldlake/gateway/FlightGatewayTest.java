@@ -1,0 +1,278 @@
+package io.foldlake.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.server.api.CommitResult;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightDescriptor;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.PutResult;
+import org.apache.arrow.flight.SyncPutListener;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.VarBinaryVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Tests flow control, sharing and the order of errors, against a table that the test controls. */
+@Timeout(60)
+class FlightGatewayTest {
+  private static final int MEMORY_BYTES = 64 << 20;
+  private static final String COMMIT_STREAM =
+      "{'op':'commit_stream','table':'t','writer_id':'w','sequence':5}";
+
+  private final FakeTable table = new FakeTable();
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final FlightGateway gateway =
+      new FlightGateway(
+          table.createService(),
+          scheduler,
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          MEMORY_BYTES,
+          FakeTable.createStub(NodeDescriber.class, Map.of()));
+  private final RootAllocator allocator = new RootAllocator();
+  private final FlightClient client =
+      FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", gateway.getPort()))
+          .build();
+  private final VectorSchemaRoot root =
+      VectorSchemaRoot.create(
+          ArrowTypes.toArrowSchema(FakeTable.SCHEMA.columns(), false, Map.of()), allocator);
+  private final SyncPutListener replies = new SyncPutListener();
+
+  @AfterEach
+  void closeGateway() throws Exception {
+    waitUntil(() -> gateway.getCounters().get("gateway_open_calls") == 0);
+    waitUntil(() -> table.openCommitCount.get() == 0 && table.openSnapshotCount.get() == 0);
+    waitUntil(() -> table.waiters.stream().allMatch(CompletableFuture::isDone));
+    root.close();
+    replies.close();
+    client.close();
+    gateway.close();
+    scheduler.close();
+  }
+
+  @Test
+  void answersEarlierCommitsInOrderBeforeReportingAnInvalidOne() throws Exception {
+    FlightClient.ClientStreamListener stream = startPut(COMMIT_STREAM);
+    sendCommit(stream, 1L, 10);
+    sendCommit(stream, 2L, 10);
+    sendCommit(stream, null, 10);
+    sendCommit(stream, 4L, 10);
+    CompletableFuture<CommitResult> first = table.submittedCommits.take();
+    table.submittedCommits.take().complete(new CommitResult(9, 1, false));
+    waitUntil(() -> table.openCommitCount.get() == 1);
+    first.complete(new CommitResult(8, 0, true));
+    assertThat(readReply())
+        .isEqualTo("{'sequence':5,'snapshot_id':8,'commit_index':0,'duplicate':true}");
+    assertThat(readReply())
+        .isEqualTo("{'sequence':6,'snapshot_id':9,'commit_index':1,'duplicate':false}");
+    assertThatThrownBy(this::readReply)
+        .hasMessageContaining("INVALID_ARGUMENT: column=id: null at row=0");
+    assertThat(table.submittedCommits).isEmpty();
+  }
+
+  @Test
+  void keepsAtMost64CommitsInFlight() throws Exception {
+    FlightClient.ClientStreamListener stream = startPut(COMMIT_STREAM);
+    for (long id = 0; id < 100; id++) {
+      sendCommit(stream, id, 10);
+    }
+    stream.completed();
+    assertThat(waitUntilStable(table.submittedCommits::size)).isEqualTo(64);
+    for (int index = 0; index < 100; index++) {
+      table.submittedCommits.take().complete(new CommitResult(1, index, false));
+      assertThat(readReply()).contains("'sequence':" + (5 + index));
+    }
+    stream.getResult();
+  }
+
+  @Test
+  void reportsCommitFailureWithoutCodeAsUnknown() throws Exception {
+    sendCommit(startPut("{'op':'commit','table':'t'}"), 1L, 10);
+    table
+        .submittedCommits
+        .take()
+        .completeExceptionally(new IllegalStateException("connection reset"));
+    assertThatThrownBy(this::readReply).hasMessageContaining("COMMIT_UNKNOWN: ");
+  }
+
+  @Test
+  void refusesOversizedMessage() {
+    sendCommit(startPut("{'op':'commit','table':'t'}"), 1L, MEMORY_BYTES);
+    assertThatThrownBy(this::readReply)
+        .hasMessageContaining("LIMIT_EXCEEDED: ")
+        .hasMessageContaining("max_message_bytes");
+    assertThat(table.submittedCommits).isEmpty();
+  }
+
+  @Test
+  void neverReportsCommitInFlightAsRefused() throws Exception {
+    FlightClient.ClientStreamListener stream = startPut(COMMIT_STREAM);
+    sendCommit(stream, 1L, 10);
+    assertThat(table.submittedCommits.take()).isNotDone();
+    sendCommit(stream, 2L, MEMORY_BYTES);
+    assertThatThrownBy(this::readReply).hasMessageContaining("COMMIT_UNKNOWN: ");
+  }
+
+  @Test
+  void fetchesEachSnapshotOnceForAllLiveReaders() throws Exception {
+    List<FlightStream> readers = new ArrayList<>();
+    for (String fields :
+        List.of("", ",'columns':['id']", ",'uncompressed':true", ",'buckets':[1,2]")) {
+      readers.add(openStream("{'op':'changes','table':'t','after_snapshot_id':0" + fields + "}"));
+    }
+    long fileBytes = 0;
+    for (int rowCount : new int[] {4000, 0, 8}) {
+      fileBytes += table.publishSnapshot(FakeTable.generateRows(rowCount, 800));
+      List<Long> ids = LongStream.range(0, rowCount).boxed().toList();
+      for (FlightStream reader : readers) {
+        assertThat(readSnapshotIds(reader))
+            .isEqualTo(
+                reader == readers.getLast() ? ids.subList(rowCount / 4, rowCount * 3 / 4) : ids);
+      }
+    }
+    assertThat(table.readBytes).hasValue(fileBytes);
+    for (FlightStream reader : readers) {
+      reader.close();
+    }
+  }
+
+  @Test
+  void keepsLiveSnapshotsCachedWhileLaggingReaderCatchesUp() throws Exception {
+    RowBatch rows = FakeTable.generateRows(3000, 2000);
+    for (int snapshot = 1; snapshot <= 50; snapshot++) {
+      table.publishSnapshot(snapshot <= 10 ? rows : FakeTable.generateRows(4, 10));
+    }
+    String liveTicket = "{'op':'changes','table':'t','after_snapshot_id':45,'end_snapshot_id':50}";
+    assertThat(countRows(liveTicket)).isEqualTo(20);
+    assertThat(countRows("{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':10}"))
+        .isEqualTo(30_000);
+    long readBytes = table.readBytes.get();
+    assertThat(countRows(liveTicket)).isEqualTo(20);
+    assertThat(table.readBytes).hasValue(readBytes);
+    assertThat(gateway.getCounters().get("gateway_cached_changelog_bytes"))
+        .isLessThan(MEMORY_BYTES / 4);
+  }
+
+  @Test
+  void stopsReadingChangesForClientThatDoesNotRead() throws Exception {
+    RowBatch rows = FakeTable.generateRows(1000, 1000);
+    for (int snapshot = 0; snapshot < 100; snapshot++) {
+      table.publishSnapshot(rows);
+    }
+    try (FlightStream reader = openStream("{'op':'changes','table':'t','after_snapshot_id':0}")) {
+      assertThat(waitUntilStable(table.readBytes::get)).isLessThan(40 << 20);
+      for (int snapshot = 0; snapshot < 100; snapshot++) {
+        assertThat(readSnapshotIds(reader)).hasSize(1000);
+      }
+    }
+  }
+
+  @Test
+  void stopsScanningForClientThatDoesNotReadAndReleasesSnapshotOnCancel() throws Exception {
+    try (FlightStream scan = openStream("{'op':'scan','table':'t'}")) {
+      assertThat(scan.getSchema().getCustomMetadata()).containsEntry("snapshot_id", "1");
+      assertThat(waitUntilStable(table.scannedBatchCount::get)).isLessThan(50);
+      assertThat(table.openSnapshotCount).hasValue(1);
+    }
+    waitUntil(() -> table.openSnapshotCount.get() == 0);
+  }
+
+  @Test
+  void reportsRangeErrorOnFirstRead() {
+    assertThatThrownBy(() -> countRows("{'op':'changes','table':'t','after_snapshot_id':1}"))
+        .isInstanceOf(FlightRuntimeException.class)
+        .hasMessageStartingWith("SNAPSHOT_NOT_FOUND: ");
+  }
+
+  private FlightClient.ClientStreamListener startPut(String command) {
+    return client.startPut(FlightDescriptor.command(encodeJson(command)), root, replies);
+  }
+
+  private void sendCommit(FlightClient.ClientStreamListener stream, Long id, int valueBytes) {
+    root.allocateNew();
+    if (id != null) {
+      ((BigIntVector) root.getVector(0)).setSafe(0, id);
+    }
+    ((VarBinaryVector) root.getVector(1)).setSafe(0, new byte[valueBytes]);
+    root.setRowCount(1);
+    byte[] marker = encodeJson("{'commit':true}");
+    ArrowBuf metadata = allocator.buffer(marker.length);
+    metadata.writeBytes(marker);
+    stream.putNext(metadata);
+  }
+
+  private String readReply() throws Exception {
+    try (PutResult reply = replies.read()) {
+      return UTF_8.decode(reply.getApplicationMetadata().nioBuffer()).toString().replace('"', '\'');
+    }
+  }
+
+  private FlightStream openStream(String ticket) {
+    FlightStream stream = client.getStream(new Ticket(encodeJson(ticket)));
+    stream.getSchema();
+    return stream;
+  }
+
+  private int countRows(String ticket) throws Exception {
+    int rowCount = 0;
+    try (FlightStream stream = openStream(ticket)) {
+      while (stream.next()) {
+        rowCount += stream.getRoot().getRowCount();
+      }
+    }
+    return rowCount;
+  }
+
+  /** Returns the values of the column {@code id} up to the next end of a snapshot. */
+  private static List<Long> readSnapshotIds(FlightStream reader) {
+    List<Long> ids = new ArrayList<>();
+    do {
+      assertThat(reader.next()).isTrue();
+      BigIntVector vector = (BigIntVector) reader.getRoot().getVector("id");
+      IntStream.range(0, reader.getRoot().getRowCount()).forEach(row -> ids.add(vector.get(row)));
+    } while (reader.getLatestMetadata() == null);
+    return ids;
+  }
+
+  private static byte[] encodeJson(String singleQuoted) {
+    return singleQuoted.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+
+  /** Returns the value once it is positive and has not changed for half a second. */
+  private static long waitUntilStable(LongSupplier value) throws InterruptedException {
+    long previous;
+    do {
+      previous = value.getAsLong();
+      Thread.sleep(500);
+    } while (previous == 0 || previous != value.getAsLong());
+    return previous;
+  }
+}
