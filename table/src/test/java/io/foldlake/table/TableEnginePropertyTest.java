@@ -1,0 +1,165 @@
+package io.foldlake.table;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.foldlake.table.ModelTable.Attempt;
+import io.foldlake.table.ModelTable.Version;
+import io.foldlake.table.ModelTable.Write;
+import io.foldlake.table.TableEngine.CompactionTask;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Random histories on two engines, compared with a map at every snapshot. */
+final class TableEnginePropertyTest {
+  private static final int STEP_COUNT = 160;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 4 * KeyShape.values().length));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesMapAtEverySnapshot(int seed) {
+    new RandomHistory(seed).runSteps();
+  }
+
+  private static final class RandomHistory {
+    private final SplittableRandom random;
+    private final Scheduler scheduler;
+    private final SizeLimits limits;
+    private final int keyCount;
+    private final int deletePercent;
+    private final boolean isAscending;
+    private final ModelTable table;
+    private final TableEngine[] engines = new TableEngine[2];
+    private final List<CompactionTask> tasks = new ArrayList<>();
+    private final List<Attempt> attempts = new ArrayList<>();
+    private long nextValue = 1;
+    private int nextKey;
+    private int ownerIndex;
+    private boolean isInTask;
+
+    RandomHistory(int seed) {
+      random = new SplittableRandom(seed);
+      scheduler = new SeededScheduler(~seed);
+      limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
+      keyCount = choose(6, 60, 300);
+      deletePercent = choose(5, 30, 60);
+      isAscending = random.nextInt(3) == 0;
+      table = new ModelTable(KeyShape.values()[seed % KeyShape.values().length], keyCount, choose(1, 2, 5), choose(4, 8, 12, 32));
+      Arrays.setAll(engines, index -> createEngine());
+    }
+
+    private int choose(int... values) {
+      return values[random.nextInt(values.length)];
+    }
+
+    private TableEngine createEngine() {
+      return new TableEngine(ModelTable.TABLE_ID, table.store, new TableMemory(choose(0, 200_000, 64 << 20, 64 << 20)), scheduler, limits);
+    }
+
+    void runSteps() {
+      table.store.putListener = this::disturbPut;
+      for (int step = 0; step < STEP_COUNT; step++) {
+        int action = random.nextInt(100);
+        if (action < 55) {
+          commitRandomWrites();
+        } else if (action < 85) {
+          runRandomTask();
+        } else if (action < 90) {
+          tasks.addAll(table.planCompactions(engines[1 - ownerIndex], random.nextInt(4) == 0));
+        } else if (action < 94) {
+          ownerIndex = 1 - ownerIndex;
+        } else if (action < 96) {
+          engines[random.nextInt(2)].releaseMemory();
+        } else if (action < 97) {
+          engines[random.nextInt(2)] = createEngine();
+        } else {
+          table.checkVersion(createEngine(), table.history.get(random.nextInt(table.history.size())));
+        }
+      }
+      table.store.putListener = name -> {};
+      tasks.forEach(CompactionTask::runTask);
+      table.finishCompactions(engines[ownerIndex], true);
+      table.checkVersion(engines[ownerIndex], table.getHead());
+      for (BucketState bucket : table.getHead().buckets()) {
+        assertThat(bucket.runs().size()).isLessThanOrEqualTo(1);
+        assertThat(bucket.runs().stream().flatMap(run -> run.slices().stream()).mapToLong(Slice::rowCount).sum()).isEqualTo(bucket.liveRowCount());
+      }
+    }
+
+    /** Fails a write, or publishes snapshots in the middle of a merge. */
+    private void disturbPut(String name) {
+      if (random.nextInt(100) == 0) {
+        throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "injected failure of name=" + name);
+      }
+      if (isInTask && random.nextInt(3) == 0) {
+        isInTask = false;
+        commitRandomWrites();
+      }
+    }
+
+    private void runRandomTask() {
+      for (int count = choose(1, 3); count > 0 && !tasks.isEmpty(); count--) {
+        CompactionTask task = tasks.remove(random.nextInt(tasks.size()));
+        isInTask = true;
+        ignoreInjectedFailure(task::runTask);
+        isInTask = false;
+      }
+    }
+
+    private void commitRandomWrites() {
+      attempts.clear();
+      // Of several attempts on one base, as hedging and retries cause them, one is published.
+      for (int count = choose(1, 1, 1, 3); count > 0; count--) {
+        TableEngine engine = engines[random.nextInt(6) == 0 ? 1 - ownerIndex : ownerIndex];
+        ignoreInjectedFailure(() -> attempts.add(table.prepareAttempt(engine, createCommits(), choose(1, 1, 3), choose(3, 1000))));
+      }
+      if (attempts.isEmpty()) {
+        return;
+      }
+      table.publishAttempt(attempts.get(random.nextInt(attempts.size())));
+      Version head = table.getHead();
+      table.checkVersion(engines[random.nextInt(2)], head);
+      table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
+      if (random.nextInt(5) > 0) {
+        tasks.addAll(table.planCompactions(engines[ownerIndex], random.nextInt(40) == 0));
+      }
+    }
+
+    private List<List<Write>> createCommits() {
+      List<List<Write>> commits = new ArrayList<>();
+      for (int commitCount = random.nextInt(4); commitCount > 0; commitCount--) {
+        List<Write> writes = new ArrayList<>();
+        for (int writeCount = random.nextInt(choose(3, 10, 60)); writeCount > 0; writeCount--) {
+          int key = isAscending && random.nextInt(40) > 0 ? nextKey++ % keyCount : random.nextInt(choose(4, keyCount));
+          if (table.getHead().buckets().get(table.getBucket(key)).runs().size() < table.definition.options().maxSortedRuns()) {
+            writes.add(new Write(key, random.nextInt(100) < deletePercent ? null : nextValue++));
+          }
+        }
+        commits.add(writes);
+      }
+      return commits;
+    }
+
+    private static void ignoreInjectedFailure(Runnable action) {
+      try {
+        action.run();
+      } catch (FoldlakeException e) {
+        if (!e.getDetail().startsWith("injected")) {
+          throw e;
+        }
+      }
+    }
+  }
+}
