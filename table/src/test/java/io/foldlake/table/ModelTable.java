@@ -66,7 +66,11 @@ final class ModelTable {
   private final int[] keyBuckets;
   private final int[] keyRanks;
   private final Map<List<Object>, Integer> keyNumbers = new HashMap<>();
-  long epoch;
+  private final Set<ObjectRef> publishedFiles = new HashSet<>();
+long epoch;
+
+/** A bucket that prepares leave out, as when it has another owner, or -1. */
+int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
     this.keyShape = keyShape;
@@ -113,7 +117,8 @@ final class ModelTable {
   Attempt prepareAttempt(TableEngine engine, List<List<Write>> commits, int chunkCount, int batchRowCount) {
     SortedMap<Integer, BucketState> buckets = new TreeMap<>();
     getHead().buckets().forEach(state -> buckets.put(state.bucket(), state));
-    PrepareBase base = new PrepareBase(definition, history.size(), epoch, buckets);
+    buckets.remove(omittedBucket);
+PrepareBase base = new PrepareBase(definition, history.size(), epoch, buckets);
     List<PreparedChunk> chunks = new ArrayList<>();
     for (int chunk = 0; chunk < chunkCount && !commits.isEmpty(); chunk++) {
       List<Write> writes = new ArrayList<>();
@@ -149,28 +154,40 @@ final class ModelTable {
           (key, value) -> {
             Long oldValue = value == null ? values.remove(key) : values.put(key, value);
             if (oldValue != null) {
-              expectedChanges.computeIfAbsent(key, unused -> new ArrayList<>()).add((value == null ? "-D " : "-U ") + oldValue + suffix);
+              expectedChanges.computeIfAbsent(key, _ -> new ArrayList<>()).add((value == null ? "-D " : "-U ") + oldValue + suffix);
             }
             if (value != null) {
-              expectedChanges.computeIfAbsent(key, unused -> new ArrayList<>()).add((oldValue == null ? "+I " : "+U ") + value + suffix);
+              expectedChanges.computeIfAbsent(key, _ -> new ArrayList<>()).add((oldValue == null ? "+I " : "+U ") + value + suffix);
             }
           });
     }
     Map<Integer, List<String>> changes = readChanges(attempt);
     assertThat(changes).as("changes of snapshot %d", attempt.snapshotId()).isEqualTo(expectedChanges);
     List<BucketState> buckets = new ArrayList<>(getHead().buckets());
+ List<ObjectRef> addedFiles = new ArrayList<>();
     for (BucketState state : attempt.result().buckets()) {
       BucketState base = buckets.set(state.bucket(), state);
       assertThat(state.runs().size()).isLessThanOrEqualTo(base.runs().size() + 1);
       assertThat(state.version()).isNotIn(0L, base.version());
       assertThat(BucketDelta.computeDelta(base, state).applyTo(base)).isEqualTo(state);
-    }
+Map<Object, ObjectRef> addedParts = listFileParts(state);
+addedParts.keySet().removeAll(listFileParts(base).keySet());
+addedFiles.addAll(addedParts.values());
+}
+assertThat(addedFiles).as("parts of a file enter in one snapshot").noneMatch(publishedFiles::contains);
+publishedFiles.addAll(addedFiles);
     history.add(new Version(buckets, values));
     changes.values().forEach(list -> list.replaceAll(change -> change.substring(0, change.indexOf(" @"))));
     return changes;
   }
 
-  /** Publishes one commit, or with no writes a snapshot that only installs compactions. */
+  private static Map<Object, ObjectRef> listFileParts(BucketState state) {
+Map<Object, ObjectRef> files = new HashMap<>();
+for (SortedRun run : state.runs()) { run.slices().forEach(slice -> files.put(slice, slice.file())); run.positionLists().forEach(list -> files.put(list, list.file())); }
+return files;
+}
+
+/** Publishes one commit, or with no writes a snapshot that only installs compactions. */
   Map<Integer, List<String>> commitWrites(TableEngine engine, Write... writes) {
     return publishAttempt(prepareAttempt(engine, writes.length == 0 ? List.of() : List.of(List.of(writes)), 1, Integer.MAX_VALUE));
   }

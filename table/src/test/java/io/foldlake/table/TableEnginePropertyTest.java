@@ -22,9 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random histories on two engines, compared with a map at every snapshot. */
 final class TableEnginePropertyTest {
   private static final int STEP_COUNT = 160;
+ private static final List<KeyShape> KEY_SHAPES = List.of(KeyShape.values());
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("seedCount", 4 * KeyShape.values().length));
+    return IntStream.range(0, Integer.getInteger("seedCount", 4 * KEY_SHAPES.size()));
   }
 
   @ParameterizedTest
@@ -56,7 +57,7 @@ final class TableEnginePropertyTest {
       keyCount = choose(6, 60, 300);
       deletePercent = choose(5, 30, 60);
       isAscending = random.nextInt(3) == 0;
-      table = new ModelTable(KeyShape.values()[seed % KeyShape.values().length], keyCount, choose(1, 2, 5), choose(4, 8, 12, 32));
+      table = new ModelTable(KEY_SHAPES.get(seed % KEY_SHAPES.size()), keyCount, choose(1, 2, 5), choose(4, 8, 12, 32));
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -89,6 +90,7 @@ final class TableEnginePropertyTest {
         }
       }
       table.store.putListener = name -> {};
+ table.omittedBucket = -1;
       tasks.forEach(CompactionTask::runTask);
       table.finishCompactions(engines[ownerIndex], true);
       table.checkVersion(engines[ownerIndex], table.getHead());
@@ -120,6 +122,7 @@ final class TableEnginePropertyTest {
 
     private void commitRandomWrites() {
       attempts.clear();
+ table.omittedBucket = random.nextInt(12) == 0 ? 0 : -1;
       // Of several attempts on one base, as hedging and retries cause them, one is published.
       for (int count = choose(1, 1, 1, 3); count > 0; count--) {
         TableEngine engine = engines[random.nextInt(6) == 0 ? 1 - ownerIndex : ownerIndex];
@@ -143,7 +146,7 @@ final class TableEnginePropertyTest {
         List<Write> writes = new ArrayList<>();
         for (int writeCount = random.nextInt(choose(3, 10, 60)); writeCount > 0; writeCount--) {
           int key = isAscending && random.nextInt(40) > 0 ? nextKey++ % keyCount : random.nextInt(choose(4, keyCount));
-          if (table.getHead().buckets().get(table.getBucket(key)).runs().size() < table.definition.options().maxSortedRuns()) {
+          if (table.getBucket(key) != table.omittedBucket && table.getHead().buckets().get(table.getBucket(key)).runs().size() < table.definition.options().maxSortedRuns()) {
             writes.add(new Write(key, random.nextInt(100) < deletePercent ? null : nextValue++));
           }
         }

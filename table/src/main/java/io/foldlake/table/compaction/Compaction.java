@@ -82,7 +82,8 @@ public final class Compaction {
     return isCancelled;
   }
 
-  void cancelMerge() {
+  /** Ends the merge and keeps its output from being installed. */
+public void cancelMerge() {
     isCancelled = true;
   }
 

@@ -17,12 +17,13 @@ public final class CompactionBatch {
   private final PositionStore positionStore;
   private final TableSchema schema;
   private final List<Compaction> compactions;
+ private final Object completionLock;
 
   CompactionBatch(
       SliceStore store,
       PositionStore positionStore,
-      TableSchema schema,
-      List<Compaction> compactions) {
+      TableSchema schema, List<Compaction> compactions, Object completionLock) {
+ this.completionLock = completionLock;
     this.store = store;
     this.positionStore = positionStore;
     this.schema = schema;
@@ -72,7 +73,7 @@ public final class CompactionBatch {
     if (!completions.isEmpty()) {
       writer.flushFile();
       uploads.awaitUploads();
-      completions.forEach(Runnable::run);
+      synchronized (completionLock) { completions.forEach(Runnable::run); }
     }
     if (firstFailure != null) {
       throw firstFailure;

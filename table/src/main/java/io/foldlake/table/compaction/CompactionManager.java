@@ -42,7 +42,11 @@ public final class CompactionManager {
   private final SliceStore store;
   private final PositionStore positionStore;
   private final ReentrantLock planningLock = new ReentrantLock();
-  private final List<Runnable> deferredReleases = new ArrayList<>();
+  
+/** Makes the compactions of one batch finish at the same instant. */
+private final Object completionLock = new Object();
+
+ private final List<Runnable> deferredReleases = new ArrayList<>();
   private final Set<Integer> fullMergeBuckets = new TreeSet<>();
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
@@ -81,12 +85,11 @@ public final class CompactionManager {
     }
   }
 
-  /** Returns the compactions whose output is durable. */
-  public List<Compaction> getFinishedCompactions() {
-    return pendingCompactions.stream()
-        .filter(compaction -> compaction.getOutput() != null)
-        .toList();
-  }
+  /**
+ * Returns the compactions whose output is durable. The caller installs or cancels each, since expiry
+ * requires that all slices of a shared file enter the table in the same snapshot or never.
+ */
+public List<Compaction> getFinishedCompactions() { synchronized (completionLock) { return pendingCompactions.stream().filter(compaction -> compaction.getOutput() != null && !compaction.isCancelled()).toList(); } }
 
   public boolean hasPendingCompactions() {
     return isFullMergeWaiting
@@ -203,7 +206,7 @@ public final class CompactionManager {
       group.add(compaction);
     }
     return groups.stream()
-        .map(group -> new CompactionBatch(store, positionStore, schema, group))
+        .map(group -> new CompactionBatch(store, positionStore, schema, group, completionLock))
         .toList();
   }
 }

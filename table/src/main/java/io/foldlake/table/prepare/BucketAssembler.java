@@ -56,16 +56,7 @@ public final class BucketAssembler {
                   .add(change));
     }
     changesByBucket.forEach(this::addRun);
-    for (Compaction compaction : compactions) {
-      BucketState base = baseStates.get(compaction.getBucket());
-      if (base != null) {
-        BucketDraft draft =
-            drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
-        if (compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong())) {
-          drafts.put(base.bucket(), draft);
-        }
-      }
-    }
+for (Compaction compaction : compactions) { if (!installCompaction(compaction)) { compaction.cancelMerge(); } }
     storePositions();
     chunks.forEach(chunk -> chunk.uploads().awaitUploads());
     uploads.awaitUploads();
@@ -80,6 +71,15 @@ public final class BucketAssembler {
                 draft.runs().stream().map(RunDraft::run).toList())));
     return states;
   }
+
+private boolean installCompaction(Compaction compaction) {
+ BucketState base = baseStates.get(compaction.getBucket());
+ if (base == null) { return false; }
+ BucketDraft draft = drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
+ boolean isInstalled = compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong());
+ if (isInstalled) { drafts.put(base.bucket(), draft); }
+ return isInstalled;
+}
 
   private void addRun(int bucket, List<ChunkOutput.BucketChange> changes) {
     BucketState base = baseStates.get(bucket);
