@@ -143,7 +143,8 @@ public final class TableEngine {
   /**
    * Adds at most one run per bucket from {@code chunks}, which are in ascending (bucket, key)
    * order, and then installs the finished compactions whose inputs are live. A compaction stays
-   * installable until {@link #planCompactions} sees that its inputs are gone, or a call cannot install it. The result must be published whole or not at all.
+   * installable until {@link #planCompactions} sees that its inputs are gone, or a call cannot
+   * install it. The result must be published whole or not at all.
    */
   public PrepareResult finishPrepare(PrepareBase base, List<PreparedChunk> chunks) {
     List<ChunkOutput> outputs = chunks.stream().map(chunk -> ((Chunk) chunk).output()).toList();

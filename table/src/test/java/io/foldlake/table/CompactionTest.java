@@ -1,9 +1,17 @@
 package io.foldlake.table;
 
+import static io.foldlake.table.ModelTable.delete;
+import static io.foldlake.table.ModelTable.put;
+import static io.foldlake.table.TableEngineScenarioTest.putRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.table.ModelTable.Write;
+import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
@@ -15,14 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.foldlake.table.ModelTable.delete;
-import static io.foldlake.table.ModelTable.put;
-import static io.foldlake.table.TableEngineScenarioTest.putRange;
-
-import io.foldlake.table.ModelTable.Write;
-import io.foldlake.table.TableEngine.CompactionTask;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,7 +36,8 @@ final class CompactionTest {
 
   private void createTable(int keyCount, int bucketCount, int maxSortedRuns, SizeLimits limits) {
     table = new ModelTable(KeyShape.INT64, keyCount, bucketCount, maxSortedRuns);
-    engine = new TableEngine(ModelTable.TABLE_ID, table.store, memory, new SeededScheduler(1), limits);
+    engine =
+        new TableEngine(ModelTable.TABLE_ID, table.store, memory, new SeededScheduler(1), limits);
   }
 
   @AfterEach
@@ -47,11 +48,17 @@ final class CompactionTest {
   }
 
   private List<Slice> getSlices() {
-    return table.getHead().buckets().stream().flatMap(bucket -> bucket.runs().stream()).flatMap(run -> run.slices().stream()).toList();
+    return table.getHead().buckets().stream()
+        .flatMap(bucket -> bucket.runs().stream())
+        .flatMap(run -> run.slices().stream())
+        .toList();
   }
 
   private int getMaxRunCount() {
-    return table.getHead().buckets().stream().mapToInt(bucket -> bucket.runs().size()).max().orElseThrow();
+    return table.getHead().buckets().stream()
+        .mapToInt(bucket -> bucket.runs().size())
+        .max()
+        .orElseThrow();
   }
 
   private void commitOverlappingRuns(int runCount) {
@@ -67,7 +74,8 @@ final class CompactionTest {
     SplittableRandom random = new SplittableRandom(maxSortedRuns);
     List<CompactionTask> tasks = List.of();
     for (int snapshot = 0; snapshot < 300; snapshot++) {
-      table.commitWrites(engine, random.ints(20, 0, 4000).mapToObj(key -> put(key, 1)).toArray(Write[]::new));
+      table.commitWrites(
+          engine, random.ints(20, 0, 4000).mapToObj(key -> put(key, 1)).toArray(Write[]::new));
       assertThat(getMaxRunCount()).isLessThan(maxSortedRuns * 3 / 4);
       // A merge misses the next snapshot and is installed in the one after it.
       tasks.forEach(CompactionTask::runTask);
@@ -104,7 +112,10 @@ final class CompactionTest {
     table.commitWrites(engine, putRange(0, 1000, 2));
     assertThat(table.store.list(ModelTable.TABLE_ID)).hasSize(2 + 3);
     table.finishCompactions(engine, true);
-    assertThat(getSlices()).hasSize(16).extracting(Slice::file).containsOnly(getSlices().getFirst().file());
+    assertThat(getSlices())
+        .hasSize(16)
+        .extracting(Slice::file)
+        .containsOnly(getSlices().getFirst().file());
   }
 
   @Test
@@ -114,12 +125,16 @@ final class CompactionTest {
     table.commitWrites(engine, putRange(0, 2000, 2));
     table.finishCompactions(engine, true);
     List<Slice> baseSlices = getSlices();
-    assertThat(baseSlices).hasSizeGreaterThan(5).allMatch(slice -> slice.decodedBytes() < LIMITS.sliceBytes() * 1.1);
+    assertThat(baseSlices)
+        .hasSizeGreaterThan(5)
+        .allMatch(slice -> slice.decodedBytes() < LIMITS.sliceBytes() * 1.1);
     table.commitWrites(engine, putRange(0, 800, 3));
     List<CompactionTask> tasks = table.planCompactions(engine, false);
     tasks.forEach(CompactionTask::runTask);
     table.commitWrites(engine);
-    assertThat(getSlices()).containsAll(baseSlices.subList(1, baseSlices.size())).doesNotContain(baseSlices.getFirst());
+    assertThat(getSlices())
+        .containsAll(baseSlices.subList(1, baseSlices.size()))
+        .doesNotContain(baseSlices.getFirst());
   }
 
   @Test
@@ -139,7 +154,8 @@ final class CompactionTest {
   void reclaimsAllSpaceAfterEveryRowIsDeleted() {
     createTable(2000, 2, 32, LIMITS);
     table.commitWrites(engine, putRange(0, 2000, 1));
-    table.commitWrites(engine, IntStream.range(0, 2000).mapToObj(key -> delete(key)).toArray(Write[]::new));
+    table.commitWrites(
+        engine, IntStream.range(0, 2000).mapToObj(key -> delete(key)).toArray(Write[]::new));
     table.finishCompactions(engine, false);
     assertThat(getMaxRunCount()).isZero();
   }
@@ -147,16 +163,25 @@ final class CompactionTest {
   @Test
   void movesIdleBucketsOutOfSparseFiles() {
     createTable(4000, 2, 32, LIMITS);
-    int[] busyKeys = IntStream.range(0, 4000).filter(key -> table.getBucket(key) == 1).limit(1000).toArray();
-    int[] idleKeys = IntStream.range(0, 4000).filter(key -> table.getBucket(key) == 0).limit(15).toArray();
+    int[] busyKeys =
+        IntStream.range(0, 4000).filter(key -> table.getBucket(key) == 1).limit(1000).toArray();
+    int[] idleKeys =
+        IntStream.range(0, 4000).filter(key -> table.getBucket(key) == 0).limit(15).toArray();
     for (int idleKey : idleKeys) {
-      table.commitWrites(engine, IntStream.concat(IntStream.of(idleKey), Arrays.stream(busyKeys)).mapToObj(key -> put(key, 1 + key * 7919L)).toArray(Write[]::new));
+      table.commitWrites(
+          engine,
+          IntStream.concat(IntStream.of(idleKey), Arrays.stream(busyKeys))
+              .mapToObj(key -> put(key, 1 + key * 7919L))
+              .toArray(Write[]::new));
       table.finishCompactions(engine, false);
     }
     for (int plan = 0; plan < 16; plan++) {
       table.finishCompactions(engine, false);
     }
-    long pinnedBytes = table.getHead().buckets().getFirst().runs().stream().mapToLong(run -> run.slices().getFirst().file().sizeBytes()).sum();
+    long pinnedBytes =
+        table.getHead().buckets().getFirst().runs().stream()
+            .mapToLong(run -> run.slices().getFirst().file().sizeBytes())
+            .sum();
     assertThat(pinnedBytes).isLessThan(7 * LIMITS.sliceBytes());
   }
 
@@ -183,10 +208,23 @@ final class CompactionTest {
     commitOverlappingRuns(3);
     table.planCompactions(engine, false).forEach(CompactionTask::runTask);
     assertThat(engine.hasFinishedCompactions()).isTrue();
-    List<CompactionTask> tasks = engine.planCompactions(table.definition, table.getHead().buckets(), 1, 1, false);
+    List<CompactionTask> tasks =
+        engine.planCompactions(table.definition, table.getHead().buckets(), 1, 1, false);
     assertThat(engine.hasFinishedCompactions()).isFalse();
     tasks.forEach(CompactionTask::runTask);
-    assertThat(table.prepareAttempt(engine, List.of(), 1, 1).result().buckets().getFirst().runs().getFirst().slices().getFirst().file().epoch()).isEqualTo(1);
+    assertThat(
+            table
+                .prepareAttempt(engine, List.of(), 1, 1)
+                .result()
+                .buckets()
+                .getFirst()
+                .runs()
+                .getFirst()
+                .slices()
+                .getFirst()
+                .file()
+                .epoch())
+        .isEqualTo(1);
     engine.planCompactions(table.definition, List.of(), 1, 1, false);
     assertThat(engine.hasPendingCompactions()).isFalse();
   }
@@ -195,20 +233,33 @@ final class CompactionTest {
   void keepsPreparingAndReadingDuringConcurrentCompactions() {
     table = new ModelTable(KeyShape.STRING, 2000, 4, 8);
     try (SystemScheduler scheduler = new SystemScheduler()) {
-      TableEngine concurrentEngine = new TableEngine(ModelTable.TABLE_ID, table.store, new TableMemory(1 << 20), scheduler, LIMITS);
+      TableEngine concurrentEngine =
+          new TableEngine(
+              ModelTable.TABLE_ID, table.store, new TableMemory(1 << 20), scheduler, LIMITS);
       SplittableRandom random = new SplittableRandom(1);
       List<CompletableFuture<Void>> futures = new ArrayList<>();
       for (int snapshot = 0; snapshot < 150; snapshot++) {
         long value = snapshot;
-        table.commitWrites(concurrentEngine, random.ints(300, 0, 2000).mapToObj(key -> random.nextInt(5) == 0 ? delete(key) : put(key, value)).toArray(Write[]::new));
-        table.planCompactions(concurrentEngine, false).forEach(task -> futures.add(CompletableFuture.runAsync(task::runTask, scheduler::execute)));
+        table.commitWrites(
+            concurrentEngine,
+            random
+                .ints(300, 0, 2000)
+                .mapToObj(key -> random.nextInt(5) == 0 ? delete(key) : put(key, value))
+                .toArray(Write[]::new));
+        table
+            .planCompactions(concurrentEngine, false)
+            .forEach(
+                task -> futures.add(CompletableFuture.runAsync(task::runTask, scheduler::execute)));
         ModelTable.Version head = table.getHead();
         if (snapshot % 10 == 0) {
-          futures.add(CompletableFuture.runAsync(() -> table.checkVersion(concurrentEngine, head), scheduler::execute));
+          futures.add(
+              CompletableFuture.runAsync(
+                  () -> table.checkVersion(concurrentEngine, head), scheduler::execute));
         }
       }
       futures.forEach(Futures::join);
     }
-    engine = new TableEngine(ModelTable.TABLE_ID, table.store, memory, new SeededScheduler(1), LIMITS);
+    engine =
+        new TableEngine(ModelTable.TABLE_ID, table.store, memory, new SeededScheduler(1), LIMITS);
   }
 }

@@ -1,15 +1,19 @@
 package io.foldlake.table;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,13 +29,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.table.TableEngine.CompactionTask;
-import java.lang.management.ManagementFactory;
 
 /**
- * Measures the engine on one thread, without a network or a disk. Arguments: row count, bucket count,
- * changes per snapshot, snapshot count, cache MiB, hot fraction, Zipf exponent, max_sorted_runs.
+ * Measures the engine on one thread, without a network or a disk. Arguments: row count, bucket
+ * count, changes per snapshot, snapshot count, cache MiB, hot fraction, Zipf exponent,
+ * max_sorted_runs.
  */
 public final class EngineBenchmark {
   private static final int LOAD_BATCH_ROW_COUNT = 400_000;
@@ -47,24 +49,36 @@ public final class EngineBenchmark {
   private int maxRunCount;
 
   private EngineBenchmark(int bucketCount, long cacheBytes, String maxSortedRuns) {
-    definition = new TableDefinition(ShipmentTraffic.SCHEMA, bucketCount, TableOptions.parseOptions(Map.of("max_sorted_runs", maxSortedRuns)));
-    engine = new TableEngine("benchmark", store, new TableMemory(cacheBytes), new SeededScheduler(1));
-    IntStream.range(0, bucketCount).forEach(bucket -> buckets.add(new BucketState(bucket, 0, 0, List.of())));
+    definition =
+        new TableDefinition(
+            ShipmentTraffic.SCHEMA,
+            bucketCount,
+            TableOptions.parseOptions(Map.of("max_sorted_runs", maxSortedRuns)));
+    engine =
+        new TableEngine("benchmark", store, new TableMemory(cacheBytes), new SeededScheduler(1));
+    IntStream.range(0, bucketCount)
+        .forEach(bucket -> buckets.add(new BucketState(bucket, 0, 0, List.of())));
   }
 
   public static void main(String[] arguments) {
     long rowCount = Long.parseLong(arguments[0]);
     int changeCount = Integer.parseInt(arguments[2]);
     int snapshotCount = Integer.parseInt(arguments[3]);
-    var benchmark = new EngineBenchmark(Integer.parseInt(arguments[1]), Long.parseLong(arguments[4]) << 20, arguments[7]);
-    var traffic = new ShipmentTraffic(rowCount, Double.parseDouble(arguments[5]), Double.parseDouble(arguments[6]));
-    benchmark.measureCommits("load", traffic, (int) (rowCount / LOAD_BATCH_ROW_COUNT), LOAD_BATCH_ROW_COUNT);
+    var benchmark =
+        new EngineBenchmark(
+            Integer.parseInt(arguments[1]), Long.parseLong(arguments[4]) << 20, arguments[7]);
+    var traffic =
+        new ShipmentTraffic(
+            rowCount, Double.parseDouble(arguments[5]), Double.parseDouble(arguments[6]));
+    benchmark.measureCommits(
+        "load", traffic, (int) (rowCount / LOAD_BATCH_ROW_COUNT), LOAD_BATCH_ROW_COUNT);
     benchmark.measureCommits("warm-up", traffic, snapshotCount / 4, changeCount);
     benchmark.measureCommits("traffic", traffic, snapshotCount, changeCount);
     benchmark.measureReads(traffic);
   }
 
-  private void measureCommits(String phase, ShipmentTraffic traffic, int snapshotCount, int changeCount) {
+  private void measureCommits(
+      String phase, ShipmentTraffic traffic, int snapshotCount, int changeCount) {
     stageNanos.clear();
     store.writtenBytes.clear();
     store.putCount = 0;
@@ -81,18 +95,31 @@ public final class EngineBenchmark {
     store.writtenBytes.replaceAll((kind, sizeBytes) -> sizeBytes / totalCount);
     System.out.printf(
         "%s: ns/change %s bytes/change %s objects/snapshot %.1f runs mean %.1f max %d%n",
-        phase, stageNanos, store.writtenBytes, (double) store.putCount / snapshotCount, (double) runCountSum / snapshotCount / buckets.size(), maxRunCount);
+        phase,
+        stageNanos,
+        store.writtenBytes,
+        (double) store.putCount / snapshotCount,
+        (double) runCountSum / snapshotCount / buckets.size(),
+        maxRunCount);
   }
 
-  /** Publishes one snapshot. A compaction is installed two snapshots after its plan, as under load. */
+  /**
+   * Publishes one snapshot. A compaction is installed two snapshots after its plan, as under load.
+   */
   private void commitChanges(ChangeBatch changes) {
     SortedMap<Integer, BucketState> states = new TreeMap<>();
     buckets.forEach(state -> states.put(state.bucket(), state));
     var base = new TableEngine.PrepareBase(definition, ++snapshotId, 0, states);
-    var rows = List.of(new TableEngine.CommitRows(changes, IntStream.range(0, changes.rows().rowCount()).map(row -> row / 1000).toArray()));
+    var rows =
+        List.of(
+            new TableEngine.CommitRows(
+                changes,
+                IntStream.range(0, changes.rows().rowCount()).map(row -> row / 1000).toArray()));
     store.stage = "prepare";
     var chunk = measureStage("prepare", () -> engine.prepareChunk(base, rows));
-    measureStage("finish", () -> engine.finishPrepare(base, List.of(chunk))).buckets().forEach(state -> buckets.set(state.bucket(), state));
+    measureStage("finish", () -> engine.finishPrepare(base, List.of(chunk)))
+        .buckets()
+        .forEach(state -> buckets.set(state.bucket(), state));
     store.stage = "merge";
     for (CompactionTask task : tasks) {
       measureStage(
@@ -114,27 +141,45 @@ public final class EngineBenchmark {
 
   private void measureReads(ShipmentTraffic traffic) {
     long liveCount = buckets.stream().mapToLong(BucketState::liveRowCount).sum();
-    long storedCount = buckets.stream().flatMap(bucket -> bucket.runs().stream()).flatMap(run -> run.slices().stream()).mapToLong(Slice::rowCount).sum();
-    System.out.printf("stored rows / live rows %.2f, stored bytes / live row %d%n", (double) storedCount / liveCount, store.getSizeBytes() / liveCount);
+    long storedCount =
+        buckets.stream()
+            .flatMap(bucket -> bucket.runs().stream())
+            .flatMap(run -> run.slices().stream())
+            .mapToLong(Slice::rowCount)
+            .sum();
+    System.out.printf(
+        "stored rows / live rows %.2f, stored bytes / live row %d%n",
+        (double) storedCount / liveCount, store.getSizeBytes() / liveCount);
     for (int repetition = 0; repetition < 2; repetition++) {
       stageNanos.clear();
-      for (List<Integer> columns : List.of(IntStream.range(0, 14).boxed().toList(), List.of(2, 10))) {
+      for (List<Integer> columns :
+          List.of(IntStream.range(0, 14).boxed().toList(), List.of(2, 10))) {
         AtomicLong scannedCount = new AtomicLong();
         for (BucketState bucket : buckets) {
           measureStage(
               "scan" + columns.size(),
               () -> {
-                engine.scanBucket(definition, bucket, columns, List.of()).forEachRemaining(batch -> scannedCount.addAndGet(batch.rowCount()));
+                engine
+                    .scanBucket(definition, bucket, columns, List.of())
+                    .forEachRemaining(batch -> scannedCount.addAndGet(batch.rowCount()));
                 return bucket;
               });
         }
         assertThat(scannedCount).hasValue(liveCount);
       }
       for (int batch = 0; batch < 500; batch++) {
-        RowBatch keys = new RowBatch(1000, List.of(new LongColumn(1000, LongStream.generate(traffic::chooseKey).limit(1000).toArray(), null)));
+        RowBatch keys =
+            new RowBatch(
+                1000,
+                List.of(
+                    new LongColumn(
+                        1000,
+                        LongStream.generate(traffic::chooseKey).limit(1000).toArray(),
+                        null)));
         measureStage("lookup", () -> engine.lookUpRows(definition, buckets::get, keys));
       }
-      stageNanos.replaceAll((stage, nanos) -> (stage.equals("lookup") ? 500_000 : liveCount) * 1_000_000_000 / nanos);
+      stageNanos.replaceAll(
+          (stage, nanos) -> (stage.equals("lookup") ? 500_000 : liveCount) * 1_000_000_000 / nanos);
       System.out.println("rows per CPU-second " + stageNanos);
     }
     assertThat(engine.verifyBucket(definition, buckets.getFirst())).isEmpty();
@@ -152,7 +197,8 @@ public final class EngineBenchmark {
   }
 
   private static long getOtherThreadNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() - getThreadNanos();
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+        - getThreadNanos();
   }
 
   /** Keeps objects outside the heap, as a disk would, and accounts for the time of its writes. */
@@ -166,8 +212,9 @@ public final class EngineBenchmark {
     private int putCount;
     private int sweepCount;
 
-    @Override @SuppressWarnings("MustBeClosedChecker") // Closed by delete.
- public void put(String name, List<ByteBuffer> content) {
+    @Override
+    @SuppressWarnings("MustBeClosedChecker") // Closed by delete.
+    public void put(String name, List<ByteBuffer> content) {
       long startNanos = getThreadNanos();
       int sizeBytes = content.stream().mapToInt(ByteBuffer::remaining).sum();
       String kind = name.substring(name.lastIndexOf('.') + 1);
@@ -184,7 +231,9 @@ public final class EngineBenchmark {
 
     @Override
     public ByteBuffer readRange(String name, long offset, int length) {
-      return ByteBuffer.allocate(length).put(objects.get(name).content().slice((int) offset, length)).flip();
+      return ByteBuffer.allocate(length)
+          .put(objects.get(name).content().slice((int) offset, length))
+          .flip();
     }
 
     @Override
@@ -206,14 +255,20 @@ public final class EngineBenchmark {
       return objects.values().stream().mapToLong(object -> object.content().remaining()).sum();
     }
 
-    /** Spares the objects written since the last call, which can be outputs that await installation. */
+    /**
+     * Spares the objects written since the last call, which can be outputs that await installation.
+     */
     void deleteDeadObjects(List<BucketState> buckets) {
       Set<String> liveNames = new HashSet<>();
       for (SortedRun run : buckets.stream().flatMap(bucket -> bucket.runs().stream()).toList()) {
         run.slices().forEach(slice -> liveNames.add(slice.file().getName("benchmark")));
         run.positionLists().forEach(list -> liveNames.add(list.file().getName("benchmark")));
       }
-      delete(objects.keySet().stream().filter(name -> !liveNames.contains(name) && objects.get(name).sweepCount() < sweepCount).toList());
+      delete(
+          objects.keySet().stream()
+              .filter(
+                  name -> !liveNames.contains(name) && objects.get(name).sweepCount() < sweepCount)
+              .toList());
       sweepCount++;
     }
   }

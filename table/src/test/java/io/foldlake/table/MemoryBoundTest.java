@@ -1,18 +1,18 @@
 package io.foldlake.table;
 
+import static io.foldlake.table.ModelTable.put;
+import static io.foldlake.table.TableEngineScenarioTest.putRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.table.ModelTable.Attempt;
+import io.foldlake.table.ModelTable.Write;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.BucketState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.foldlake.table.ModelTable.put;
-import static io.foldlake.table.TableEngineScenarioTest.putRange;
-
-import io.foldlake.table.ModelTable.Attempt;
-import io.foldlake.table.ModelTable.Write;
 
 /** Small requests that touch large rows stay within bounded memory, or are refused. */
 final class MemoryBoundTest {
@@ -20,7 +20,13 @@ final class MemoryBoundTest {
 
   private final ModelTable table = new ModelTable(KeyShape.INT64, 200, 2, 32);
   private final TableMemory memory = new TableMemory(1 << 20);
-  private final TableEngine engine = new TableEngine(ModelTable.TABLE_ID, table.store, memory, new SeededScheduler(1), new SizeLimits(100_000, 1000));
+  private final TableEngine engine =
+      new TableEngine(
+          ModelTable.TABLE_ID,
+          table.store,
+          memory,
+          new SeededScheduler(1),
+          new SizeLimits(100_000, 1000));
 
   @BeforeEach
   void commitLargeRows() {
@@ -29,7 +35,12 @@ final class MemoryBoundTest {
 
   @Test
   void dividesLargeBeforeImagesAmongChangelogFiles() {
-    Attempt attempt = table.prepareAttempt(engine, List.of(IntStream.range(0, 200).mapToObj(key -> new Write(key, null)).toList()), 1, 1000);
+    Attempt attempt =
+        table.prepareAttempt(
+            engine,
+            List.of(IntStream.range(0, 200).mapToObj(key -> new Write(key, null)).toList()),
+            1,
+            1000);
     assertThat(attempt.result().changelogFiles()).allMatch(file -> file.changeCount() <= 20);
     assertThat(table.publishAttempt(attempt)).hasSize(200);
     assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(1 << 20);
@@ -38,8 +49,11 @@ final class MemoryBoundTest {
   @Test
   void refusesLookupWhoseResultExceedsLimit() {
     table.checkLookup(engine, table.getHead(), 1, 2, 2, 3);
-    assertThatThrownBy(() -> table.checkLookup(engine, table.getHead(), IntStream.range(0, 200).toArray())).hasMessageStartingWith("LIMIT_EXCEEDED");
-    assertThatThrownBy(() -> table.checkLookup(engine, table.getHead(), new int[200])).hasMessageStartingWith("LIMIT_EXCEEDED");
+    assertThatThrownBy(
+            () -> table.checkLookup(engine, table.getHead(), IntStream.range(0, 200).toArray()))
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
+    assertThatThrownBy(() -> table.checkLookup(engine, table.getHead(), new int[200]))
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
   }
 
   @Test
@@ -47,7 +61,8 @@ final class MemoryBoundTest {
     table.commitWrites(engine, put(1, 1), put(2, 1), put(3, 1), put(4, 1), put(5, 1));
     table.finishCompactions(engine, true);
     for (BucketState bucket : table.getHead().buckets()) {
-      assertThat(bucket.runs().getFirst().slices()).allMatch(slice -> slice.decodedBytes() < 120_000);
+      assertThat(bucket.runs().getFirst().slices())
+          .allMatch(slice -> slice.decodedBytes() < 120_000);
     }
     table.checkVersion(engine, table.getHead());
   }

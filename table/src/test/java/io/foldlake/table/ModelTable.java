@@ -1,19 +1,31 @@
 package io.foldlake.table;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foldlake.changelog.ChangelogReader;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
+import io.foldlake.table.TableEngine.CommitRows;
+import io.foldlake.table.TableEngine.CompactionTask;
+import io.foldlake.table.TableEngine.LookupResult;
+import io.foldlake.table.TableEngine.PrepareBase;
+import io.foldlake.table.TableEngine.PrepareResult;
+import io.foldlake.table.TableEngine.PreparedChunk;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.math.BigDecimal;
@@ -22,28 +34,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.format.ColumnType.Kind;
-import io.foldlake.table.TableEngine.CommitRows;
-import io.foldlake.table.TableEngine.CompactionTask;
-import io.foldlake.table.TableEngine.LookupResult;
-import io.foldlake.table.TableEngine.PrepareBase;
-import io.foldlake.table.TableEngine.PrepareResult;
-import io.foldlake.table.TableEngine.PreparedChunk;
 
 /**
- * Plays the committer for one or more engines, and keeps a map of what each snapshot must hold. A row
- * is a function of its key number and one value: the value, the key columns, a nullable text and a
- * nullable wide decimal.
+ * Plays the committer for one or more engines, and keeps a map of what each snapshot must hold. A
+ * row is a function of its key number and one value: the value, the key columns, a nullable text
+ * and a nullable wide decimal.
  */
 final class ModelTable {
   static final String TABLE_ID = "table";
@@ -67,10 +72,10 @@ final class ModelTable {
   private final int[] keyRanks;
   private final Map<List<Object>, Integer> keyNumbers = new HashMap<>();
   private final Set<ObjectRef> publishedFiles = new HashSet<>();
-long epoch;
+  long epoch;
 
-/** A bucket that prepares leave out, as when it has another owner, or -1. */
-int omittedBucket = -1;
+  /** A bucket that prepares leave out, as when it has another owner, or -1. */
+  int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
     this.keyShape = keyShape;
@@ -80,9 +85,18 @@ int omittedBucket = -1;
     List<Integer> keyIndexes = IntStream.range(1, columns.size()).boxed().toList();
     addColumn(ColumnType.of(Kind.STRING), true);
     addColumn(new ColumnType(Kind.DECIMAL, 30, 0, null), true);
-    definition = new TableDefinition(new TableSchema(columns, keyIndexes), bucketCount, TableOptions.parseOptions(Map.of("max_sorted_runs", "" + maxSortedRuns)));
-    KeyColumn keys = KeyColumn.encodeKeys(definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
-    keyBuckets = Arrays.stream(keys.computeHashes()).mapToInt(hash -> KeyColumn.getBucket(hash, bucketCount)).toArray();
+    definition =
+        new TableDefinition(
+            new TableSchema(columns, keyIndexes),
+            bucketCount,
+            TableOptions.parseOptions(Map.of("max_sorted_runs", "" + maxSortedRuns)));
+    KeyColumn keys =
+        KeyColumn.encodeKeys(
+            definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
+    keyBuckets =
+        Arrays.stream(keys.computeHashes())
+            .mapToInt(hash -> KeyColumn.getBucket(hash, bucketCount))
+            .toArray();
     keyRanks = new int[keyCount];
     int[] keyOrder = keys.sortRows(keyBuckets);
     for (int rank = 0; rank < keyCount; rank++) {
@@ -90,7 +104,12 @@ int omittedBucket = -1;
       keyNumbers.put(makeComparable(keyShape.createKey(rank)), rank);
     }
     assertThat(keyNumbers).hasSize(keyCount);
-    history.add(new Version(IntStream.range(0, bucketCount).mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of())).toList(), Map.of()));
+    history.add(
+        new Version(
+            IntStream.range(0, bucketCount)
+                .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
+                .toList(),
+            Map.of()));
   }
 
   static Write put(int key, long value) {
@@ -102,7 +121,8 @@ int omittedBucket = -1;
   }
 
   private void addColumn(ColumnType type, boolean isNullable) {
-    columns.add(new ColumnDefinition(columns.size() + 1, "column" + columns.size(), type, isNullable));
+    columns.add(
+        new ColumnDefinition(columns.size() + 1, "column" + columns.size(), type, isNullable));
   }
 
   Version getHead() {
@@ -113,12 +133,16 @@ int omittedBucket = -1;
     return keyBuckets[key];
   }
 
-  /** Prepares the next snapshot in {@code chunkCount} chunks, each given as batches of at most {@code batchRowCount} rows. */
-  Attempt prepareAttempt(TableEngine engine, List<List<Write>> commits, int chunkCount, int batchRowCount) {
+  /**
+   * Prepares the next snapshot in {@code chunkCount} chunks, each given as batches of at most
+   * {@code batchRowCount} rows.
+   */
+  Attempt prepareAttempt(
+      TableEngine engine, List<List<Write>> commits, int chunkCount, int batchRowCount) {
     SortedMap<Integer, BucketState> buckets = new TreeMap<>();
     getHead().buckets().forEach(state -> buckets.put(state.bucket(), state));
     buckets.remove(omittedBucket);
-PrepareBase base = new PrepareBase(definition, history.size(), epoch, buckets);
+    PrepareBase base = new PrepareBase(definition, history.size(), epoch, buckets);
     List<PreparedChunk> chunks = new ArrayList<>();
     for (int chunk = 0; chunk < chunkCount && !commits.isEmpty(); chunk++) {
       List<Write> writes = new ArrayList<>();
@@ -134,62 +158,88 @@ PrepareBase base = new PrepareBase(definition, history.size(), epoch, buckets);
       List<CommitRows> batches = new ArrayList<>();
       for (int from = 0; from < writes.size(); from += batchRowCount) {
         int to = Math.min(writes.size(), from + batchRowCount);
-        batches.add(new CommitRows(buildChanges(writes.subList(from, to)), commitIndexes.subList(from, to).stream().mapToInt(Integer::intValue).toArray()));
+        batches.add(
+            new CommitRows(
+                buildChanges(writes.subList(from, to)),
+                commitIndexes.subList(from, to).stream().mapToInt(Integer::intValue).toArray()));
       }
       chunks.add(engine.prepareChunk(base, batches));
     }
     return new Attempt(history.size(), commits, engine.finishPrepare(base, chunks));
   }
 
-  /** Publishes an attempt after checking its changelog, whose changes it returns by key in the form "+I value". */
+  /**
+   * Publishes an attempt after checking its changelog, whose changes it returns by key in the form
+   * "+I value".
+   */
   Map<Integer, List<String>> publishAttempt(Attempt attempt) {
     assertThat(attempt.snapshotId()).isEqualTo(history.size());
     Map<Integer, Long> values = new HashMap<>(getHead().values());
     Map<Integer, List<String>> expectedChanges = new TreeMap<>();
     for (int commitIndex = 0; commitIndex < attempt.commits().size(); commitIndex++) {
       Map<Integer, Long> netWrites = new HashMap<>();
-      attempt.commits().get(commitIndex).forEach(write -> netWrites.put(write.key(), write.value()));
+      attempt
+          .commits()
+          .get(commitIndex)
+          .forEach(write -> netWrites.put(write.key(), write.value()));
       String suffix = " @" + commitIndex;
-      netWrites.forEach(
-          (key, value) -> {
-            Long oldValue = value == null ? values.remove(key) : values.put(key, value);
-            if (oldValue != null) {
-              expectedChanges.computeIfAbsent(key, _ -> new ArrayList<>()).add((value == null ? "-D " : "-U ") + oldValue + suffix);
-            }
-            if (value != null) {
-              expectedChanges.computeIfAbsent(key, _ -> new ArrayList<>()).add((oldValue == null ? "+I " : "+U ") + value + suffix);
-            }
-          });
+      netWrites.forEach((key, value) -> {
+        Long oldValue = value == null ? values.remove(key) : values.put(key, value);
+        if (oldValue != null) {
+          expectedChanges
+              .computeIfAbsent(key, _ -> new ArrayList<>())
+              .add((value == null ? "-D " : "-U ") + oldValue + suffix);
+        }
+        if (value != null) {
+          expectedChanges
+              .computeIfAbsent(key, _ -> new ArrayList<>())
+              .add((oldValue == null ? "+I " : "+U ") + value + suffix);
+        }
+      });
     }
     Map<Integer, List<String>> changes = readChanges(attempt);
-    assertThat(changes).as("changes of snapshot %d", attempt.snapshotId()).isEqualTo(expectedChanges);
+    assertThat(changes)
+        .as("changes of snapshot %d", attempt.snapshotId())
+        .isEqualTo(expectedChanges);
     List<BucketState> buckets = new ArrayList<>(getHead().buckets());
- List<ObjectRef> addedFiles = new ArrayList<>();
+    List<ObjectRef> addedFiles = new ArrayList<>();
     for (BucketState state : attempt.result().buckets()) {
       BucketState base = buckets.set(state.bucket(), state);
       assertThat(state.runs().size()).isLessThanOrEqualTo(base.runs().size() + 1);
       assertThat(state.version()).isNotIn(0L, base.version());
       assertThat(BucketDelta.computeDelta(base, state).applyTo(base)).isEqualTo(state);
-Map<Object, ObjectRef> addedParts = listFileParts(state);
-addedParts.keySet().removeAll(listFileParts(base).keySet());
-addedFiles.addAll(addedParts.values());
-}
-assertThat(addedFiles).as("parts of a file enter in one snapshot").noneMatch(publishedFiles::contains);
-publishedFiles.addAll(addedFiles);
+      Map<Object, ObjectRef> addedParts = listFileParts(state);
+      addedParts.keySet().removeAll(listFileParts(base).keySet());
+      addedFiles.addAll(addedParts.values());
+    }
+    assertThat(addedFiles)
+        .as("parts of a file enter in one snapshot")
+        .noneMatch(publishedFiles::contains);
+    publishedFiles.addAll(addedFiles);
     history.add(new Version(buckets, values));
-    changes.values().forEach(list -> list.replaceAll(change -> change.substring(0, change.indexOf(" @"))));
+    changes
+        .values()
+        .forEach(list -> list.replaceAll(change -> change.substring(0, change.indexOf(" @"))));
     return changes;
   }
 
   private static Map<Object, ObjectRef> listFileParts(BucketState state) {
-Map<Object, ObjectRef> files = new HashMap<>();
-for (SortedRun run : state.runs()) { run.slices().forEach(slice -> files.put(slice, slice.file())); run.positionLists().forEach(list -> files.put(list, list.file())); }
-return files;
-}
+    Map<Object, ObjectRef> files = new HashMap<>();
+    for (SortedRun run : state.runs()) {
+      run.slices().forEach(slice -> files.put(slice, slice.file()));
+      run.positionLists().forEach(list -> files.put(list, list.file()));
+    }
+    return files;
+  }
 
-/** Publishes one commit, or with no writes a snapshot that only installs compactions. */
+  /** Publishes one commit, or with no writes a snapshot that only installs compactions. */
   Map<Integer, List<String>> commitWrites(TableEngine engine, Write... writes) {
-    return publishAttempt(prepareAttempt(engine, writes.length == 0 ? List.of() : List.of(List.of(writes)), 1, Integer.MAX_VALUE));
+    return publishAttempt(
+        prepareAttempt(
+            engine,
+            writes.length == 0 ? List.of() : List.of(List.of(writes)),
+            1,
+            Integer.MAX_VALUE));
   }
 
   List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
@@ -218,40 +268,77 @@ return files;
     Map<Integer, Long> scanned = new HashMap<>();
     for (BucketState bucket : version.buckets()) {
       int previousSize = scanned.size();
-      engine.scanBucket(definition, bucket, IntStream.range(0, columns.size()).boxed().toList(), List.of())
-          .forEachRemaining(batch -> parseRows(batch).forEach(write -> assertThat(scanned.put(write.key(), write.value())).as("second row of a key").isNull()));
+      engine
+          .scanBucket(
+              definition, bucket, IntStream.range(0, columns.size()).boxed().toList(), List.of())
+          .forEachRemaining(batch ->
+              parseRows(batch)
+                  .forEach(write ->
+                      assertThat(scanned.put(write.key(), write.value()))
+                          .as("second row of a key")
+                          .isNull()));
       assertThat(bucket.liveRowCount()).isEqualTo(scanned.size() - previousSize);
     }
     assertThat(scanned).isEqualTo(version.values());
     // Descending key numbers, with the first ones repeated.
-    int[] requestKeys = IntStream.range(0, keyCount + 3).map(index -> keyCount - 1 - index % keyCount).toArray();
+    int[] requestKeys =
+        IntStream.range(0, keyCount + 3).map(index -> keyCount - 1 - index % keyCount).toArray();
     for (int from = 0; from < requestKeys.length; from += 16) {
-      checkLookup(engine, version, Arrays.copyOfRange(requestKeys, from, Math.min(requestKeys.length, from + 16)));
+      checkLookup(
+          engine,
+          version,
+          Arrays.copyOfRange(requestKeys, from, Math.min(requestKeys.length, from + 16)));
     }
   }
 
   void checkLookup(TableEngine engine, Version version, int... keys) {
     LookupResult result = engine.lookUpRows(definition, version.buckets()::get, buildKeyRows(keys));
-    int[] expectedIndexes = IntStream.range(0, keys.length).filter(index -> version.values().containsKey(keys[index])).toArray();
+    int[] expectedIndexes =
+        IntStream.range(0, keys.length)
+            .filter(index -> version.values().containsKey(keys[index]))
+            .toArray();
     assertThat(result.requestIndexes()).isEqualTo(expectedIndexes);
-    assertThat(parseRows(result.rows())).isEqualTo(Arrays.stream(expectedIndexes).mapToObj(index -> put(keys[index], version.values().get(keys[index]))).toList());
+    assertThat(parseRows(result.rows()))
+        .isEqualTo(
+            Arrays.stream(expectedIndexes)
+                .mapToObj(index -> put(keys[index], version.values().get(keys[index])))
+                .toList());
   }
 
-  /** Scans the value column, or no column, where the value is at least {@code minimumValue} and the text is not null. */
+  /**
+   * Scans the value column, or no column, where the value is at least {@code minimumValue} and the
+   * text is not null.
+   */
   void checkFilteredScan(TableEngine engine, Version version, long minimumValue) {
     ColumnDefinition text = columns.get(columns.size() - 2);
     List<ColumnFilter> filters =
         List.of(
-            new ColumnFilter(columns.getFirst(), ColumnFilter.Operator.GREATER_OR_EQUAL, new LongColumn(1, new long[] {minimumValue}, null)),
-            new ColumnFilter(text, ColumnFilter.Operator.IS_NOT_NULL, ColumnValues.buildColumn(text.type(), List.of())));
+            new ColumnFilter(
+                columns.getFirst(),
+                ColumnFilter.Operator.GREATER_OR_EQUAL,
+                new LongColumn(1, new long[] {minimumValue}, null)),
+            new ColumnFilter(
+                text,
+                ColumnFilter.Operator.IS_NOT_NULL,
+                ColumnValues.buildColumn(text.type(), List.of())));
     List<Long> scanned = new ArrayList<>();
     AtomicLong rowCount = new AtomicLong();
     for (BucketState bucket : version.buckets()) {
-      engine.scanBucket(definition, bucket, List.of(0), filters)
-          .forEachRemaining(batch -> ColumnValues.getRows(columns.subList(0, 1), batch).forEach(row -> scanned.add((Long) row.getFirst())));
-      engine.scanBucket(definition, bucket, List.of(), List.of()).forEachRemaining(batch -> rowCount.addAndGet(batch.rowCount()));
+      engine
+          .scanBucket(definition, bucket, List.of(0), filters)
+          .forEachRemaining(batch ->
+              ColumnValues.getRows(columns.subList(0, 1), batch)
+                  .forEach(row -> scanned.add((Long) row.getFirst())));
+      engine
+          .scanBucket(definition, bucket, List.of(), List.of())
+          .forEachRemaining(batch -> rowCount.addAndGet(batch.rowCount()));
     }
-    assertThat(scanned.stream().sorted().toList()).isEqualTo(version.values().values().stream().filter(value -> value >= minimumValue && value % 5 != 0).sorted().toList());
+    assertThat(scanned.stream().sorted().toList())
+        .isEqualTo(
+            version.values().values().stream()
+                .filter(value -> value >= minimumValue && value % 5 != 0)
+                .sorted()
+                .toList());
     assertThat(rowCount).hasValue(version.values().size());
   }
 
@@ -271,7 +358,13 @@ return files;
         for (int row = 0; row < rows.size(); row++) {
           Write write = rows.get(row);
           assertThat(keyBuckets[write.key()]).isBetween(file.firstBucket(), file.lastBucket());
-          changes.computeIfAbsent(write.key(), key -> new ArrayList<>()).add(List.of("+I ", "-U ", "+U ", "-D ").get(kinds[row]) + write.value() + " @" + commitIndexes[row]);
+          changes
+              .computeIfAbsent(write.key(), key -> new ArrayList<>())
+              .add(
+                  List.of("+I ", "-U ", "+U ", "-D ").get(kinds[row])
+                      + write.value()
+                      + " @"
+                      + commitIndexes[row]);
         }
         changeCount += rows.size();
       }
@@ -302,7 +395,10 @@ return files;
     List<Object> row = new ArrayList<>();
     row.add(value);
     row.addAll(keyShape.createKey(key));
-    row.add(value < 0 ? "x".repeat((int) -value) : value % 5 == 0 ? null : "text " + value + "-".repeat((int) (value % 13)));
+    row.add(
+        value < 0
+            ? "x".repeat((int) -value)
+            : value % 5 == 0 ? null : "text " + value + "-".repeat((int) (value % 13)));
     row.add(value % 3 == 0 ? null : BigDecimal.valueOf(value - key));
     return row;
   }
@@ -312,7 +408,10 @@ return files;
     List<Write> writes = new ArrayList<>();
     for (List<Object> values : ColumnValues.getRows(columns, batch)) {
       List<Object> row = makeComparable(values);
-      Write write = new Write(requireNonNull(keyNumbers.get(row.subList(1, row.size() - 2))), (Long) row.getFirst());
+      Write write =
+          new Write(
+              requireNonNull(keyNumbers.get(row.subList(1, row.size() - 2))),
+              (Long) row.getFirst());
       if (!row.equals(makeComparable(createRow(write.key(), write.value())))) {
         throw new AssertionError("row=%s differs from the written row of %s".formatted(row, write));
       }
@@ -323,7 +422,8 @@ return files;
 
   private static List<Object> makeComparable(List<Object> values) {
     List<Object> comparable = new ArrayList<>(values);
-    comparable.replaceAll(value -> value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value);
+    comparable.replaceAll(
+        value -> value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value);
     return comparable;
   }
 }

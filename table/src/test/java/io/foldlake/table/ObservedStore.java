@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+
 /** An in-memory store that lets a test act on, or fail, each write and read. */
 final class ObservedStore implements ObjectStore {
   private final ObjectStore objects = new MemoryObjectStore();
@@ -22,7 +23,11 @@ final class ObservedStore implements ObjectStore {
   public ByteBuffer readRange(String name, long offset, int length) {
     readListener.accept(name);
     // A nonzero array offset, as the network gives it.
-    return ByteBuffer.allocate(length + 3).position(3).slice().put(objects.readRange(name, offset, length)).flip();
+    return ByteBuffer.allocate(length + 3)
+        .position(3)
+        .slice()
+        .put(objects.readRange(name, offset, length))
+        .flip();
   }
 
   @Override

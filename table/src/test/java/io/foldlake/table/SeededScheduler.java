@@ -4,6 +4,7 @@ import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+
 /** Runs every task at once on the calling thread, with seeded ids. */
 final class SeededScheduler implements Scheduler {
   private final SplittableRandom random;

@@ -5,6 +5,7 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.KeyHash;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
@@ -17,7 +18,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import io.foldlake.format.ColumnType.Kind;
 
 /**
  * Shipments of 138 bytes a row: 10% inserts, 88% updates and 2% deletes, of which 80% fall on a
@@ -25,7 +25,8 @@ import io.foldlake.format.ColumnType.Kind;
  */
 final class ShipmentTraffic {
   static final TableSchema SCHEMA = createSchema();
-  private static final byte[] ALPHABET = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] ALPHABET =
+      "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ".getBytes(StandardCharsets.US_ASCII);
 
   private final SplittableRandom random = new SplittableRandom();
   private final long initialRowCount;
@@ -45,9 +46,21 @@ final class ShipmentTraffic {
     List<ColumnType> types = new ArrayList<>(Collections.nCopies(2, ColumnType.of(Kind.INT64)));
     types.addAll(Collections.nCopies(5, ColumnType.of(Kind.STRING)));
     types.addAll(Collections.nCopies(3, ColumnType.of(Kind.DOUBLE)));
-    types.addAll(List.of(new ColumnType(Kind.DECIMAL, 12, 2, null), timestamp, timestamp, ColumnType.of(Kind.INT32)));
-    String[] names = "shipment_id customer_id status origin destination carrier tracking_number weight_kg latitude longitude charge eta updated_at event_count".split(" ");
-    return new TableSchema(IntStream.range(0, names.length).mapToObj(index -> new ColumnDefinition(index + 1, names[index], types.get(index), index > 0)).toList(), List.of(0));
+    types.addAll(
+        List.of(
+            new ColumnType(Kind.DECIMAL, 12, 2, null),
+            timestamp,
+            timestamp,
+            ColumnType.of(Kind.INT32)));
+    String[] names =
+        "shipment_id customer_id status origin destination carrier tracking_number weight_kg latitude longitude charge eta updated_at event_count"
+            .split(" ");
+    return new TableSchema(
+        IntStream.range(0, names.length)
+            .mapToObj(
+                index -> new ColumnDefinition(index + 1, names[index], types.get(index), index > 0))
+            .toList(),
+        List.of(0));
   }
 
   /** Returns a key that was inserted at some time. */
@@ -76,7 +89,8 @@ final class ShipmentTraffic {
             generateStrings(keys, 9, key -> deriveValue(key, 3, 2000)),
             generateStrings(keys, 8, key -> deriveValue(key, 4, 40)),
             generateStrings(keys, 18, key -> key),
-            generateLongs(keys, key -> Double.doubleToLongBits(deriveValue(key, 5, 100_000) / 100.0)),
+            generateLongs(
+                keys, key -> Double.doubleToLongBits(deriveValue(key, 5, 100_000) / 100.0)),
             generateLongs(keys, key -> Double.doubleToLongBits(random.nextDouble(-90, 90))),
             generateLongs(keys, key -> Double.doubleToLongBits(random.nextDouble(-180, 180))),
             generateLongs(keys, key -> deriveValue(key, 6, 1_000_000)),
@@ -94,7 +108,8 @@ final class ShipmentTraffic {
     return new LongColumn(keys.length, Arrays.stream(keys).map(value).toArray(), null);
   }
 
-  private static BytesColumn generateStrings(long[] keys, int length, java.util.function.LongUnaryOperator seed) {
+  private static BytesColumn generateStrings(
+      long[] keys, int length, java.util.function.LongUnaryOperator seed) {
     byte[] data = new byte[keys.length * length];
     for (int row = 0; row < keys.length; row++) {
       long state = KeyHash.hashLong(seed.applyAsLong(keys[row]));
@@ -103,6 +118,10 @@ final class ShipmentTraffic {
         data[row * length + index] = ALPHABET[(int) (((state >>> 32) * ALPHABET.length) >>> 32)];
       }
     }
-    return new BytesColumn(keys.length, IntStream.rangeClosed(0, keys.length).map(row -> row * length).toArray(), data, null);
+    return new BytesColumn(
+        keys.length,
+        IntStream.rangeClosed(0, keys.length).map(row -> row * length).toArray(),
+        data,
+        null);
   }
 }

@@ -1,8 +1,14 @@
 package io.foldlake.table;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.ModelTable.Attempt;
+import io.foldlake.table.ModelTable.Version;
+import io.foldlake.table.ModelTable.Write;
+import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
@@ -11,18 +17,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.table.ModelTable.Attempt;
-import io.foldlake.table.ModelTable.Version;
-import io.foldlake.table.ModelTable.Write;
-import io.foldlake.table.TableEngine.CompactionTask;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories on two engines, compared with a map at every snapshot. */
 final class TableEnginePropertyTest {
   private static final int STEP_COUNT = 160;
- private static final List<KeyShape> KEY_SHAPES = List.of(KeyShape.values());
+  private static final List<KeyShape> KEY_SHAPES = List.of(KeyShape.values());
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 4 * KEY_SHAPES.size()));
@@ -57,7 +58,12 @@ final class TableEnginePropertyTest {
       keyCount = choose(6, 60, 300);
       deletePercent = choose(5, 30, 60);
       isAscending = random.nextInt(3) == 0;
-      table = new ModelTable(KEY_SHAPES.get(seed % KEY_SHAPES.size()), keyCount, choose(1, 2, 5), choose(4, 8, 12, 32));
+      table =
+          new ModelTable(
+              KEY_SHAPES.get(seed % KEY_SHAPES.size()),
+              keyCount,
+              choose(1, 2, 5),
+              choose(4, 8, 12, 32));
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -66,7 +72,12 @@ final class TableEnginePropertyTest {
     }
 
     private TableEngine createEngine() {
-      return new TableEngine(ModelTable.TABLE_ID, table.store, new TableMemory(choose(0, 200_000, 64 << 20, 64 << 20)), scheduler, limits);
+      return new TableEngine(
+          ModelTable.TABLE_ID,
+          table.store,
+          new TableMemory(choose(0, 200_000, 64 << 20, 64 << 20)),
+          scheduler,
+          limits);
     }
 
     void runSteps() {
@@ -86,24 +97,31 @@ final class TableEnginePropertyTest {
         } else if (action < 97) {
           engines[random.nextInt(2)] = createEngine();
         } else {
-          table.checkVersion(createEngine(), table.history.get(random.nextInt(table.history.size())));
+          table.checkVersion(
+              createEngine(), table.history.get(random.nextInt(table.history.size())));
         }
       }
       table.store.putListener = name -> {};
- table.omittedBucket = -1;
+      table.omittedBucket = -1;
       tasks.forEach(CompactionTask::runTask);
       table.finishCompactions(engines[ownerIndex], true);
       table.checkVersion(engines[ownerIndex], table.getHead());
       for (BucketState bucket : table.getHead().buckets()) {
         assertThat(bucket.runs().size()).isLessThanOrEqualTo(1);
-        assertThat(bucket.runs().stream().flatMap(run -> run.slices().stream()).mapToLong(Slice::rowCount).sum()).isEqualTo(bucket.liveRowCount());
+        assertThat(
+                bucket.runs().stream()
+                    .flatMap(run -> run.slices().stream())
+                    .mapToLong(Slice::rowCount)
+                    .sum())
+            .isEqualTo(bucket.liveRowCount());
       }
     }
 
     /** Fails a write, or publishes snapshots in the middle of a merge. */
     private void disturbPut(String name) {
       if (random.nextInt(100) == 0) {
-        throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "injected failure of name=" + name);
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED, "injected failure of name=" + name);
       }
       if (isInTask && random.nextInt(3) == 0) {
         isInTask = false;
@@ -122,11 +140,13 @@ final class TableEnginePropertyTest {
 
     private void commitRandomWrites() {
       attempts.clear();
- table.omittedBucket = random.nextInt(12) == 0 ? 0 : -1;
+      table.omittedBucket = random.nextInt(12) == 0 ? 0 : -1;
       // Of several attempts on one base, as hedging and retries cause them, one is published.
       for (int count = choose(1, 1, 1, 3); count > 0; count--) {
         TableEngine engine = engines[random.nextInt(6) == 0 ? 1 - ownerIndex : ownerIndex];
-        ignoreInjectedFailure(() -> attempts.add(table.prepareAttempt(engine, createCommits(), choose(1, 1, 3), choose(3, 1000))));
+        ignoreInjectedFailure(() ->
+            attempts.add(
+                table.prepareAttempt(engine, createCommits(), choose(1, 1, 3), choose(3, 1000))));
       }
       if (attempts.isEmpty()) {
         return;
@@ -145,8 +165,13 @@ final class TableEnginePropertyTest {
       for (int commitCount = random.nextInt(4); commitCount > 0; commitCount--) {
         List<Write> writes = new ArrayList<>();
         for (int writeCount = random.nextInt(choose(3, 10, 60)); writeCount > 0; writeCount--) {
-          int key = isAscending && random.nextInt(40) > 0 ? nextKey++ % keyCount : random.nextInt(choose(4, keyCount));
-          if (table.getBucket(key) != table.omittedBucket && table.getHead().buckets().get(table.getBucket(key)).runs().size() < table.definition.options().maxSortedRuns()) {
+          int key =
+              isAscending && random.nextInt(40) > 0
+                  ? nextKey++ % keyCount
+                  : random.nextInt(choose(4, keyCount));
+          if (table.getBucket(key) != table.omittedBucket
+              && table.getHead().buckets().get(table.getBucket(key)).runs().size()
+                  < table.definition.options().maxSortedRuns()) {
             writes.add(new Write(key, random.nextInt(100) < deletePercent ? null : nextValue++));
           }
         }

@@ -1,19 +1,19 @@
 package io.foldlake.table;
 
+import static io.foldlake.table.ModelTable.delete;
+import static io.foldlake.table.ModelTable.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.ModelTable.Attempt;
+import io.foldlake.table.ModelTable.Write;
+import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.metadata.SortedRun;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.foldlake.table.ModelTable.delete;
-import static io.foldlake.table.ModelTable.put;
-
-import io.foldlake.table.ModelTable.Attempt;
-import io.foldlake.table.ModelTable.Write;
-import io.foldlake.table.TableEngine.CompactionTask;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,7 +53,8 @@ final class TableEngineScenarioTest {
     table.finishCompactions(engine, false);
     assertThat(getRuns()).hasSize(2).startsWith(oldestRun);
     assertThat(getRuns().getLast().slices().getFirst().tombstoneCount()).isEqualTo(1);
-    assertThat(table.commitWrites(isWarm ? engine : createEngine(), put(1, newValue))).isEqualTo(Map.of(1, List.of("+I " + newValue)));
+    assertThat(table.commitWrites(isWarm ? engine : createEngine(), put(1, newValue)))
+        .isEqualTo(Map.of(1, List.of("+I " + newValue)));
   }
 
   @Test
@@ -82,24 +83,36 @@ final class TableEngineScenarioTest {
   @Test
   void emitsExactlyOneUpdatePair() {
     table.commitWrites(engine, putRange(1, 4, 7));
-    assertThat(table.commitWrites(engine, put(3, 30))).isEqualTo(Map.of(3, List.of("-U 7", "+U 30")));
+    assertThat(table.commitWrites(engine, put(3, 30)))
+        .isEqualTo(Map.of(3, List.of("-U 7", "+U 30")));
   }
 
   @Test
   void acceptsDeletesInFirstCommit() {
-    assertThat(table.commitWrites(engine, put(1, 1), delete(2), put(3, 3), delete(3))).isEqualTo(Map.of(1, List.of("+I 1")));
+    assertThat(table.commitWrites(engine, put(1, 1), delete(2), put(3, 3), delete(3)))
+        .isEqualTo(Map.of(1, List.of("+I 1")));
   }
 
   @Test
   void keepsLastRowOfCommitThatSpansBatches() {
-    Attempt attempt = table.prepareAttempt(engine, List.of(List.of(put(1, 1), put(2, 1), put(1, 2), delete(2))), 1, 1);
+    Attempt attempt =
+        table.prepareAttempt(
+            engine, List.of(List.of(put(1, 1), put(2, 1), put(1, 2), delete(2))), 1, 1);
     assertThat(table.publishAttempt(attempt)).isEqualTo(Map.of(1, List.of("+I 2")));
   }
 
   @Test
   void emitsNetChangeOfEachCommitInSharedSnapshot() {
-    List<List<Write>> commits = List.of(List.of(put(1, 1)), List.of(put(1, 9), put(1, 2)), List.of(delete(1)), List.of(delete(1)), List.of(put(1, 3)), List.of(delete(1)));
-    assertThat(table.publishAttempt(table.prepareAttempt(engine, commits, 1, 2))).isEqualTo(Map.of(1, List.of("+I 1", "-U 1", "+U 2", "-D 2", "+I 3", "-D 3")));
+    List<List<Write>> commits =
+        List.of(
+            List.of(put(1, 1)),
+            List.of(put(1, 9), put(1, 2)),
+            List.of(delete(1)),
+            List.of(delete(1)),
+            List.of(put(1, 3)),
+            List.of(delete(1)));
+    assertThat(table.publishAttempt(table.prepareAttempt(engine, commits, 1, 2)))
+        .isEqualTo(Map.of(1, List.of("+I 1", "-U 1", "+U 2", "-D 2", "+I 3", "-D 3")));
     assertThat(getRuns()).isEmpty();
   }
 
@@ -137,7 +150,8 @@ final class TableEngineScenarioTest {
   void ignoresDiscardedAttempt() {
     table.commitWrites(engine, put(1, 1));
     table.prepareAttempt(engine, List.of(List.of(put(1, 2), put(2, 2))), 1, 10);
-    assertThat(table.commitWrites(engine, put(1, 3), put(2, 3))).isEqualTo(Map.of(1, List.of("-U 1", "+U 3"), 2, List.of("+I 3")));
+    assertThat(table.commitWrites(engine, put(1, 3), put(2, 3)))
+        .isEqualTo(Map.of(1, List.of("-U 1", "+U 3"), 2, List.of("+I 3")));
   }
 
   @Test

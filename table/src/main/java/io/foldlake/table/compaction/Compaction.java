@@ -83,7 +83,7 @@ public final class Compaction {
   }
 
   /** Ends the merge and keeps its output from being installed. */
-public void cancelMerge() {
+  public void cancelMerge() {
     isCancelled = true;
   }
 

@@ -17,13 +17,15 @@ public final class CompactionBatch {
   private final PositionStore positionStore;
   private final TableSchema schema;
   private final List<Compaction> compactions;
- private final Object completionLock;
+  private final Object completionLock;
 
   CompactionBatch(
       SliceStore store,
       PositionStore positionStore,
-      TableSchema schema, List<Compaction> compactions, Object completionLock) {
- this.completionLock = completionLock;
+      TableSchema schema,
+      List<Compaction> compactions,
+      Object completionLock) {
+    this.completionLock = completionLock;
     this.store = store;
     this.positionStore = positionStore;
     this.schema = schema;
@@ -73,7 +75,9 @@ public final class CompactionBatch {
     if (!completions.isEmpty()) {
       writer.flushFile();
       uploads.awaitUploads();
-      synchronized (completionLock) { completions.forEach(Runnable::run); }
+      synchronized (completionLock) {
+        completions.forEach(Runnable::run);
+      }
     }
     if (firstFailure != null) {
       throw firstFailure;

@@ -42,11 +42,11 @@ public final class CompactionManager {
   private final SliceStore store;
   private final PositionStore positionStore;
   private final ReentrantLock planningLock = new ReentrantLock();
-  
-/** Makes the compactions of one batch finish at the same instant. */
-private final Object completionLock = new Object();
 
- private final List<Runnable> deferredReleases = new ArrayList<>();
+  /** Makes the compactions of one batch finish at the same instant. */
+  private final Object completionLock = new Object();
+
+  private final List<Runnable> deferredReleases = new ArrayList<>();
   private final Set<Integer> fullMergeBuckets = new TreeSet<>();
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
@@ -86,10 +86,16 @@ private final Object completionLock = new Object();
   }
 
   /**
- * Returns the compactions whose output is durable. The caller installs or cancels each, since expiry
- * requires that all slices of a shared file enter the table in the same snapshot or never.
- */
-public List<Compaction> getFinishedCompactions() { synchronized (completionLock) { return pendingCompactions.stream().filter(compaction -> compaction.getOutput() != null && !compaction.isCancelled()).toList(); } }
+   * Returns the compactions whose output is durable. The caller installs or cancels each, since
+   * expiry requires that all slices of a shared file enter the table in the same snapshot or never.
+   */
+  public List<Compaction> getFinishedCompactions() {
+    synchronized (completionLock) {
+      return pendingCompactions.stream()
+          .filter(compaction -> compaction.getOutput() != null && !compaction.isCancelled())
+          .toList();
+    }
+  }
 
   public boolean hasPendingCompactions() {
     return isFullMergeWaiting

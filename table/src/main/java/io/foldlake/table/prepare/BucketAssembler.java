@@ -56,7 +56,11 @@ public final class BucketAssembler {
                   .add(change));
     }
     changesByBucket.forEach(this::addRun);
-for (Compaction compaction : compactions) { if (!installCompaction(compaction)) { compaction.cancelMerge(); } }
+    for (Compaction compaction : compactions) {
+      if (!installCompaction(compaction)) {
+        compaction.cancelMerge();
+      }
+    }
     storePositions();
     chunks.forEach(chunk -> chunk.uploads().awaitUploads());
     uploads.awaitUploads();
@@ -72,14 +76,20 @@ for (Compaction compaction : compactions) { if (!installCompaction(compaction)) 
     return states;
   }
 
-private boolean installCompaction(Compaction compaction) {
- BucketState base = baseStates.get(compaction.getBucket());
- if (base == null) { return false; }
- BucketDraft draft = drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
- boolean isInstalled = compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong());
- if (isInstalled) { drafts.put(base.bucket(), draft); }
- return isInstalled;
-}
+  private boolean installCompaction(Compaction compaction) {
+    BucketState base = baseStates.get(compaction.getBucket());
+    if (base == null) {
+      return false;
+    }
+    BucketDraft draft =
+        drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
+    boolean isInstalled =
+        compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong());
+    if (isInstalled) {
+      drafts.put(base.bucket(), draft);
+    }
+    return isInstalled;
+  }
 
   private void addRun(int bucket, List<ChunkOutput.BucketChange> changes) {
     BucketState base = baseStates.get(bucket);

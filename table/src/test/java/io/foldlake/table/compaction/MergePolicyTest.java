@@ -1,9 +1,10 @@
 package io.foldlake.table.compaction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,12 @@ final class MergePolicyTest {
       runs.add(RUN_BYTES);
       assertThat(policy.isUrgent(runs.size())).isFalse();
       if (runs.size() >= policy.getTriggerRunCount(0, false)) {
-        MergePolicy.RunRange range = policy.chooseRange(runs.stream().mapToLong(Long::longValue).toArray(), new boolean[runs.size()], Long.MAX_VALUE, Long.MAX_VALUE);
+        MergePolicy.RunRange range =
+            policy.chooseRange(
+                runs.stream().mapToLong(Long::longValue).toArray(),
+                new boolean[runs.size()],
+                Long.MAX_VALUE,
+                Long.MAX_VALUE);
         runs.subList(range.from(), range.to()).clear();
         runs.add(range.from(), range.sizeBytes());
         rewrittenBytes += range.sizeBytes();
@@ -37,7 +43,8 @@ final class MergePolicyTest {
     long[] runBytes = {9_000_000, 9_000_000, 9_000_000, 9_000_000, 50_000, 50_000, 50_000};
     boolean[] isBusy = new boolean[runBytes.length];
     assertThat(policy.chooseRange(runBytes, isBusy, Long.MAX_VALUE, 0).from()).isZero();
-    assertThat(policy.chooseRange(runBytes, isBusy, 1_000_000, 1_000_000)).isEqualTo(new MergePolicy.RunRange(4, 7, 150_000));
+    assertThat(policy.chooseRange(runBytes, isBusy, 1_000_000, 1_000_000))
+        .isEqualTo(new MergePolicy.RunRange(4, 7, 150_000));
     isBusy[5] = true;
     assertThat(policy.chooseRange(runBytes, isBusy, 1_000_000, 1_000_000)).isNull();
   }

@@ -1,5 +1,8 @@
 package io.foldlake.table.positions;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.table.files.SliceId;
@@ -9,8 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.roaringbitmap.RoaringBitmap;
 
 final class PositionCodecTest {
@@ -30,14 +31,26 @@ final class PositionCodecTest {
 
   @Test
   void encodesExampleOfSpecification() {
-    DeletedPositions positions = new DeletedPositions(Map.of(new SliceId(0x0102030405060708L, 16), RoaringBitmap.bitmapOf(3, 5)));
+    DeletedPositions positions =
+        new DeletedPositions(
+            Map.of(new SliceId(0x0102030405060708L, 16), RoaringBitmap.bitmapOf(3, 5)));
     assertThat(HexFormat.of().formatHex(encodePositions(positions)))
-        .isEqualTo("464c4450" + "01000000" + "01000000" + "0807060504030201" + "10000000" + "14000000" + "3a30000001000000000001001000000003000500");
+        .isEqualTo(
+            "464c4450"
+                + "01000000"
+                + "01000000"
+                + "0807060504030201"
+                + "10000000"
+                + "14000000"
+                + "3a30000001000000000001001000000003000500");
   }
 
   @Test
   void decodesWhatItEncodes() {
-    assertThat(PositionCodec.decodePositions(ByteBuffer.wrap(encodePositions(createPositions())), "list")).isEqualTo(createPositions());
+    assertThat(
+            PositionCodec.decodePositions(
+                ByteBuffer.wrap(encodePositions(createPositions())), "list"))
+        .isEqualTo(createPositions());
   }
 
   @Test
@@ -45,10 +58,12 @@ final class PositionCodecTest {
     byte[] bytes = encodePositions(createPositions());
     for (int length = 0; length < bytes.length; length++) {
       ByteBuffer truncated = ByteBuffer.wrap(bytes, 0, length);
-      assertThatThrownBy(() -> PositionCodec.decodePositions(truncated, "list")).hasMessageStartingWith("DATA_UNAVAILABLE");
+      assertThatThrownBy(() -> PositionCodec.decodePositions(truncated, "list"))
+          .hasMessageStartingWith("DATA_UNAVAILABLE");
     }
     bytes[4] = 2;
-    assertThatThrownBy(() -> PositionCodec.decodePositions(ByteBuffer.wrap(bytes), "list")).hasMessageContaining("version=2");
+    assertThatThrownBy(() -> PositionCodec.decodePositions(ByteBuffer.wrap(bytes), "list"))
+        .hasMessageContaining("version=2");
   }
 
   @Test
@@ -59,7 +74,11 @@ final class PositionCodecTest {
       byte[] bytes = encodePositions(createPositions());
       bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
       try {
-        assertThat(PositionCodec.decodePositions(ByteBuffer.wrap(bytes), "list").rowsByTarget().values()).allMatch(RoaringBitmap::validate);
+        assertThat(
+                PositionCodec.decodePositions(ByteBuffer.wrap(bytes), "list")
+                    .rowsByTarget()
+                    .values())
+            .allMatch(RoaringBitmap::validate);
       } catch (FoldlakeException e) {
         assertThat(e.getCode()).isEqualTo(ErrorCode.DATA_UNAVAILABLE);
         refusedCount++;
