@@ -66,7 +66,7 @@ final class ClusterMonitor {
 
   ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount) {
     this.leadership = leadership;
-    this.initialPlacement = new PlacementMap(0, replicaCount, List.of());
+    this.initialPlacement = PlacementMap.createEmpty(replicaCount);
     this.view = ClusterView.createEmpty();
     loadViewChanges();
     view.nodes().values().stream()

@@ -8,6 +8,7 @@ import io.foldlake.coordinator.raft.RaftProtocol.LogPosition;
 import io.foldlake.coordinator.raft.RaftProtocol.Report;
 import io.foldlake.coordinator.state.RecordEnvelope;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +81,7 @@ final class MemberStorage implements AutoCloseable {
         Throwable rootCause = findRootCause(e);
         if (rootCause instanceof Error
             || rootCause instanceof InterruptedException
+            || rootCause instanceof OverlappingFileLockException
             || rootCause instanceof RecordEnvelope.UnsupportedVersionException) {
           throw e;
         }

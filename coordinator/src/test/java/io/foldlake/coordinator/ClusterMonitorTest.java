@@ -1,0 +1,98 @@
+package io.foldlake.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
+import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.CoordinatorState;
+import io.foldlake.coordinator.state.LogEntry;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterMonitorTest {
+  private final CoordinatorState state = new CoordinatorState();
+
+  private ClusterMonitor createMonitor(int nodeCount, String previousLeaderAddress) {
+    for (int index = 0; index < nodeCount; index++) {
+      applyCommand(
+          new Command.RegisterNode(
+              new NodeInfo(
+                  "n" + index, "host:" + index, null, List.of(NodeRole.WORKER), "host", false)));
+    }
+    return new ClusterMonitor(
+        new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress), 3);
+  }
+
+  private void applyCommand(Command command) {
+    state.applyEntry(new LogEntry(0, null, command)).requireSuccess();
+  }
+
+  private CompletableFuture<ViewUpdate> sendHeartbeat(
+      ClusterMonitor monitor, String nodeId, String... suspectedNodeIds) {
+    return monitor.receiveHeartbeat(
+        new Heartbeat(1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null));
+  }
+
+  private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      if (monitor.advanceTick()) {
+        monitor.suspectSilentNodes();
+      }
+    }
+    return monitor.getStatus("leader").view().suspectedNodeIds();
+  }
+
+  @Test
+  void suspectsPreviousLeaderAfter3TicksAndOtherNodesAfter11() {
+    ClusterMonitor monitor = createMonitor(3, "host:0");
+    assertThat(advanceTicks(monitor, 2)).isEmpty();
+    assertThat(advanceTicks(monitor, 1)).containsExactly("n0");
+    var _ = sendHeartbeat(monitor, "n2");
+    assertThat(advanceTicks(monitor, 7)).containsExactly("n0");
+    assertThat(advanceTicks(monitor, 1)).containsExactly("n0", "n1");
+    var _ = sendHeartbeat(monitor, "n0");
+    assertThat(advanceTicks(monitor, 3)).containsExactly("n1", "n2");
+  }
+
+  @Test
+  void inheritsSuspicionsOnlyOfNodesThatItHasNotHeard() {
+    ClusterMonitor monitor = createMonitor(3, null);
+    var _ = sendHeartbeat(monitor, "n1");
+    var _ = sendHeartbeat(monitor, "n0", "n0", "n1", "n2");
+    assertThat(advanceTicks(monitor, 0)).containsExactly("n2");
+  }
+
+  @Test
+  void answersHeldHeartbeatWithOnlyTheChange() {
+    ClusterMonitor monitor = createMonitor(3, null);
+    CompletableFuture<ViewUpdate> response = sendHeartbeat(monitor, "n0");
+    assertThat(response).isNotDone();
+    applyCommand(new Command.SetNodeDraining("n1", true));
+    monitor.publishChanges();
+    assertThat(response.resultNow().delta().changedNodes())
+        .extracting(NodeInfo::nodeId)
+        .containsExactly("n1");
+    assertThat(response.resultNow().delta().placement()).isNull();
+    assertThat(response.resultNow().suspectedNodeIds()).isNull();
+  }
+
+  @Test
+  void spreadsResponsesOfLargeClusterOverOneInterval() {
+    ClusterMonitor monitor = createMonitor(1_000, null);
+    List<CompletableFuture<ViewUpdate>> responses =
+        IntStream.range(0, 1_000).mapToObj(index -> sendHeartbeat(monitor, "n" + index)).toList();
+    applyCommand(new Command.CreateTable("t", "orders", new byte[0]));
+    monitor.publishChanges();
+    advanceTicks(monitor, 1);
+    assertThat(responses.stream().filter(CompletableFuture::isDone).count()).isBetween(300L, 370L);
+    advanceTicks(monitor, 2);
+    assertThat(responses)
+        .allMatch(response -> response.resultNow().delta().changedTables().size() == 1);
+  }
+}

@@ -1,0 +1,192 @@
+package io.foldlake.coordinator;
+
+import static io.foldlake.coordinator.TestNetwork.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.runtime.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Runs the real service, client and membership over an in-memory log. */
+@Execution(ExecutionMode.CONCURRENT)
+class CoordinatorServiceTest {
+  private static final List<String> ADDRESSES = List.of("a:1", "b:1");
+
+  private final TestNetwork network = new TestNetwork();
+  private final InMemoryLogGroup group = new InMemoryLogGroup();
+  private final List<TestNetwork.Endpoint> endpoints = new ArrayList<>();
+  private CoordinatorClient client;
+
+  @BeforeEach
+  void startGroup() {
+    for (String address : ADDRESSES) {
+      TestNetwork.Endpoint endpoint = openEndpoint(address);
+      new CoordinatorService(
+          endpoint, endpoint.getScheduler(), address.substring(0, 1), 1, group.addMember(address));
+    }
+    group.electLeader("a:1");
+    client = createClient("client:1");
+  }
+
+  @AfterEach
+  void stopGroup() {
+    endpoints.forEach(TestNetwork.Endpoint::close);
+  }
+
+  private TestNetwork.Endpoint openEndpoint(String address) {
+    endpoints.add(network.openEndpoint(address));
+    return endpoints.getLast();
+  }
+
+  private CoordinatorClient createClient(String address) {
+    TestNetwork.Endpoint endpoint = openEndpoint(address);
+    return new CoordinatorClient(endpoint, endpoint.getScheduler(), ADDRESSES);
+  }
+
+  private ClusterMembership startNode(String nodeId, NodeRole role) {
+    ClusterMembership membership =
+        ClusterMembership.start(
+            createClient(nodeId + ":1"),
+            new NodeInfo(nodeId, nodeId + ":1", null, List.of(role), nodeId, false));
+    assertThat(membership.awaitRegistration(Duration.ofSeconds(30))).isTrue();
+    assertThat(membership.getView().nodes()).containsKey(nodeId);
+    return membership;
+  }
+
+  @Test
+  void createsReadsAndDropsTables() {
+    TableState created = client.createTable("orders", new byte[] {1, 2});
+    assertThat(created.tableId()).matches("[0-9a-f]{16}");
+    assertThat(client.getTableByName("orders").definition()).containsExactly(1, 2);
+    client.createTag(created.tableId(), "empty", 0);
+    assertThat(client.getTableByName("orders").tags()).containsEntry("empty", 0L);
+    client.dropTable(created.tableId());
+    assertThatThrownBy(() -> client.getTable(created.tableId()))
+        .hasMessageStartingWith("TABLE_NOT_FOUND");
+    assertThat(client.listDroppedTableIds()).containsExactly(created.tableId());
+    client.forgetDroppedTable(created.tableId());
+    assertThat(client.listDroppedTableIds()).isEmpty();
+    String recreatedId = client.createTable("orders", new byte[0]).tableId();
+    assertThat(client.getTableByName("orders").tableId()).isEqualTo(recreatedId);
+    assertThatThrownBy(() -> client.createTable("", new byte[0]))
+        .hasMessageStartingWith("INVALID_ARGUMENT");
+    assertThatThrownBy(() -> client.createTable("large", new byte[(1 << 20) + 1]))
+        .hasMessageStartingWith("LIMIT_EXCEEDED");
+    assertThat(client.listTables()).hasSize(1);
+  }
+
+  @Test
+  void appliesRetriedAndDuplicatedCommandsOnce() {
+    network.loseResponses(CoordinatorProtocol.WRITE.name(), 2);
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    network.loseResponses(CoordinatorProtocol.WRITE.name(), 2);
+    assertThat(client.raiseTerm(tableId, 0, "n0")).isPresent();
+    assertThat(client.raiseTerm(tableId, 0, "n0")).isEmpty();
+    network.loseResponses(CoordinatorProtocol.WRITE.name(), 2);
+    client.advanceCollectionEpoch(tableId, 1, 0);
+    assertThat(client.getTable(tableId).collectionEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOnlyForCommandsThatWereSent() {
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    group.deposeLeader();
+    CoordinatorClient newClient = createClient("new:1");
+    CompletableFuture<?> unsent =
+        newClient.getScheduler().submit(() -> newClient.raiseTerm(tableId, 0, "n0"));
+    assertThatThrownBy(() -> client.raiseTerm(tableId, 0, "n0"))
+        .hasMessageStartingWith("COMMIT_UNKNOWN");
+    assertThatThrownBy(() -> Futures.join(unsent)).hasMessageStartingWith("TEMPORARILY_REFUSED");
+  }
+
+  @Test
+  void concurrentReadsSeeEveryEarlierCommitAcrossLeaderChanges() {
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    CoordinatorClient reader = createClient("reader:1");
+    AtomicLong acknowledgedId = new AtomicLong();
+    List<CompletableFuture<Long>> readCounts =
+        IntStream.range(0, 4)
+            .mapToObj(_ ->
+                reader
+                    .getScheduler()
+                    .submit(() -> {
+                      long readCount = 0;
+                      for (long expectedId = 0; expectedId < 300; readCount++) {
+                        expectedId = acknowledgedId.get();
+                        assertThat(reader.getTable(tableId).headSnapshotId())
+                            .isGreaterThanOrEqualTo(expectedId);
+                      }
+                      return readCount;
+                    }))
+            .toList();
+    for (int snapshotId = 1; snapshotId <= 300; snapshotId++) {
+      if (snapshotId % 50 == 0) {
+        group.electLeader(ADDRESSES.get(snapshotId / 50 % 2));
+      }
+      acknowledgedId.set(client.updateHead(tableId, 0, snapshotId, "m", 0).headSnapshotId());
+    }
+    readCounts.forEach(readCount -> assertThat(readCount.join()).isPositive());
+  }
+
+  @Test
+  void sendsUnchangedTableOnce() {
+    String tableId = client.createTable("orders", new byte[10_000]).tableId();
+    for (int index = 0; index < 20; index++) {
+      assertThat(client.getTable(tableId).definition()).hasSize(10_000);
+    }
+    assertThat(network.getResponseBytes(CoordinatorProtocol.GET_TABLE.name())).isLessThan(20_000);
+  }
+
+  @Test
+  void suspectsNodeThatCannotReceiveAndFollowsTheNextLeader() {
+    ClusterMembership observer = startNode("n0", NodeRole.WORKER);
+    startNode("n1", NodeRole.WORKER);
+    AtomicReference<ClusterView> notifiedView = new AtomicReference<>(ClusterView.createEmpty());
+    observer.addViewListener(notifiedView::set);
+    network.blockLink("*", "n1:1");
+    waitUntil("n1 is suspected", () -> notifiedView.get().suspectedNodeIds().contains("n1"));
+    network.healLinks();
+    network.isolateAddress("a:1");
+    group.electLeader("b:1");
+    waitUntil("n1 is alive", () -> observer.getView().isAlive("n1"));
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    assertThat(observer.refreshView().tables()).containsKey(tableId);
+    assertThat(client.getClusterStatus().leaderNodeId()).isEqualTo("b");
+  }
+
+  @Test
+  void placesDrainsAndRemovesStorageNodes() {
+    ClusterMembership node = startNode("n0", NodeRole.STORAGE);
+    StorageStatus status = new StorageStatus(1L << 40, 1, 2, 0, 0);
+    node.setStorageStatus(status);
+    waitUntil("n0 is placed", () -> node.getView().placement().containsNode("n0"));
+    waitUntil(
+        "the status has arrived",
+        () -> status.equals(client.getClusterStatus().storage().get("n0")));
+    waitUntil("n0 is alive", () -> client.getClusterStatus().view().isAlive("n0"));
+    assertThatThrownBy(() -> client.removeNode("n0")).hasMessageContaining("drain it");
+    client.setNodeDraining("n0", true);
+    node.close();
+    ClusterMembership restarted = startNode("n0", NodeRole.STORAGE);
+    assertThat(restarted.getLocalNode().isDraining()).isTrue();
+    restarted.close();
+    waitUntil("n0 is suspected", () -> !client.getClusterStatus().view().isAlive("n0"));
+    client.removeNode("n0");
+    assertThat(client.getClusterStatus().view().nodes()).isEmpty();
+  }
+}
