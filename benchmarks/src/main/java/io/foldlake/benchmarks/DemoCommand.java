@@ -30,6 +30,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
+  private static final String NODE_MEMORY = "1g";
   private static final int ROW_COUNT = 100_000;
   private static final int CHANGES_PER_SECOND = 4000;
   private static final int DURATION_SECONDS = 16;
@@ -61,7 +62,7 @@ public final class DemoCommand implements Callable<Integer> {
     JsonNode report;
     try (LocalCluster cluster =
             LocalCluster.startCluster(
-                new LocalCluster.Options(NODE_COUNT, NODE_COUNT, null, basePort, null));
+                new LocalCluster.Options(NODE_COUNT, NODE_COUNT, NODE_MEMORY, basePort, null));
         Connections connections = new Connections(cluster.listEndpoints())) {
       report =
           new Driver(

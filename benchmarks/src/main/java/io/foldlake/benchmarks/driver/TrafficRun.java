@@ -238,7 +238,8 @@ final class TrafficRun implements AutoCloseable {
           (double)
                   ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
               / 1000);
-      if (second > workload.readers().pauseSeconds()
+      if (!pausedReaders.isEmpty()
+          && second > workload.readers().pauseSeconds()
           && Double.isNaN(catchUpSecond)
           && findSlowest(pausedReaders).snapshotId() >= previousSnapshotId) {
         catchUpSecond = second;

@@ -1,0 +1,113 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableWriter;
+import io.foldlake.integration.ProcessCluster.CommandResult;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class BenchCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void twoDriversVerifyARunDuringWhichANodeRestarts() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      cluster.startNodes(3);
+      String options =
+          "--profile dunmore --duration 6 --lookup-rate 200 --readers 5 --run-id restart --driver-count 2 --driver-index ";
+      CompletableFuture<CommandResult> leader = startBench(cluster, options + 0);
+      CompletableFuture<CommandResult> follower = startBench(cluster, options + 1);
+      try (FoldlakeClient client = cluster.connectClient()) {
+        awaitTraffic(client, leader);
+        cluster.sendSignal(2, "KILL");
+        cluster.startNodes(3);
+
+        assertThat(leader.get().output()).as("%s", leader.get()).isNotEmpty();
+        JsonNode report = ProcessCluster.parseJson(leader.get().output());
+        assertThat(report.get("answers_verified").asBoolean()).as("%s", report).isTrue();
+        assertThat(report.get("readers").asInt()).isEqualTo(6);
+        assertThat(
+                List.of(
+                    "checked_write_count",
+                    "checked_lookup_count",
+                    "checked_scan_count",
+                    "server_cores"))
+            .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
+        assertThat(follower.get().exitCode()).isEqualTo(leader.get().exitCode());
+        assertThat(follower.get().output()).isEmpty();
+        assertThat(client.listTables()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void failsWhenTheTableLosesRowsThatNoWriterDeleted() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      cluster.startNodes(1);
+      CompletableFuture<CommandResult> run = startBench(cluster, "--profile peer --duration 8");
+      try (FoldlakeClient client = cluster.connectClient()) {
+        Table table = awaitTraffic(client, run);
+        List<List<Object>> deletes =
+            LongStream.range(0, 100).mapToObj(key -> List.<Object>of(key, "D")).toList();
+        Schema schema =
+            new Schema(
+                List.of(
+                    table.getSchema().findField("shipment_id"),
+                    Field.nullable("_op", ArrowType.Utf8.INSTANCE)));
+        try (TableWriter writer = table.openWriter();
+            VectorSchemaRoot rows =
+                ArrowValues.createBatch(schema, deletes, client.getAllocator())) {
+          writer.commitRows(rows);
+        }
+      }
+      assertThat(run.get().exitCode()).isEqualTo(1);
+      JsonNode report = ProcessCluster.parseJson(run.get().output());
+      assertThat(report.get("verified").asBoolean()).isFalse();
+      assertThat(report.get("violations").toString())
+          .contains("differs from the acknowledged writes");
+    }
+  }
+
+  @Test
+  void demoSurvivesTheLossOfItsCommitter() throws IOException {
+    try (ProcessCluster ports = new ProcessCluster(directory)) {
+      assertThat(ports.runCommand("demo")).contains("Killed node", "Verified:");
+    }
+  }
+
+  private static CompletableFuture<CommandResult> startBench(
+      ProcessCluster cluster, String options) {
+    String command =
+        "bench --rows 20000 --rate 1000 --buckets 4 --writers 4 --warmup 0 --seed 7 --format json "
+            + options;
+    return CompletableFuture.supplyAsync(
+        () -> cluster.tryCommand(command.split(" ")), task -> new Thread(task).start());
+  }
+
+  /** Returns the benchmark's table once it has more rows than were preloaded. */
+  private static Table awaitTraffic(FoldlakeClient client, CompletableFuture<CommandResult> run)
+      throws InterruptedException {
+    ProcessCluster.waitUntil(() -> {
+      assertThat(run.getNow(null)).as("the result of a run that has not begun").isNull();
+      return client.listTables().stream().anyMatch(table -> table.table().equals("shipments_7"))
+          && client.openTable("shipments_7").describeTable().rowCount() > 20_000;
+    });
+    return client.openTable("shipments_7");
+  }
+}
