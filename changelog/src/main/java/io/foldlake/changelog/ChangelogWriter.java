@@ -41,8 +41,6 @@ public final class ChangelogWriter {
   /** A batch ends at the first change that is not a +U once it has this many uncompressed bytes. */
   private static final int BATCH_BYTES = 2 << 20;
 
-  private static final int ZSTD_LEVEL = 1;
-
   private final List<ColumnDefinition> columns;
   private final Schema arrowSchema;
   private final long snapshotId;
@@ -218,7 +216,7 @@ public final class ChangelogWriter {
             : RowBatch.concatenateBatches(pendingParts);
     pendingParts.clear();
     pendingBytes = 0;
-    EncodedBatch batch = ColumnEncoder.encodeCompressedBatch(columns, rows, ZSTD_LEVEL);
+    EncodedBatch batch = ColumnEncoder.encodeCompressedBatch(columns, rows);
     long offset = fileBytes;
     int headerBytes = appendHeader(batch.encodeHeader());
     batch.columns().forEach(column -> appendBytes(column.bytes()));

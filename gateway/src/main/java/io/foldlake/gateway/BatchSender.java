@@ -12,7 +12,6 @@ import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
 import io.grpc.Drainable;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.CompositeByteBuf;
 import java.io.IOException;
@@ -43,17 +42,17 @@ final class BatchSender {
   private static final int MAX_FIELD_PREFIX_BYTES = 8;
 
   private final FlightCall call;
-  private final ByteBufAllocator allocator;
+  private final DirectMemory pool;
   private final List<ColumnDefinition> columns;
 
   /** Sends the schema. */
   BatchSender(
       FlightCall call,
-      ByteBufAllocator allocator,
+      DirectMemory pool,
       List<ColumnDefinition> columns,
       Map<String, String> schemaMetadata) {
     this.call = call;
-    this.allocator = allocator;
+    this.pool = pool;
     this.columns = columns;
     ByteBuffer header =
         MessageSerializer.serializeMetadata(
@@ -96,7 +95,7 @@ final class BatchSender {
   /** Encodes and sends {@code rows} in one batch. */
   void sendUnsplitRows(RowBatch rows, byte @Nullable [] metadata) {
     int sizeBytes = ColumnEncoder.getEncodedBytes(columns, rows);
-    ByteBuf memory = allocator.directBuffer(sizeBytes, sizeBytes).writerIndex(sizeBytes);
+    ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
     try {
       sendBatch(ColumnEncoder.encodeBatch(columns, rows, memory.nioBuffer()), memory, metadata);
     } finally {
@@ -113,7 +112,7 @@ final class BatchSender {
     int bodyBytes = batch.getBodyBytes();
     boolean isCopied = bodyBytes <= MAX_COPIED_BYTES;
     ByteBuf message =
-        allocator.directBuffer(
+        pool.allocateBuffer(
             3 * MAX_FIELD_PREFIX_BYTES
                 + header.remaining()
                 + (metadata == null ? 0 : metadata.length)
@@ -132,7 +131,9 @@ final class BatchSender {
         }
       } else {
         CompositeByteBuf composite =
-            allocator.compositeDirectBuffer(Integer.MAX_VALUE).addComponent(true, message);
+            pool.getAllocator()
+                .compositeDirectBuffer(Integer.MAX_VALUE)
+                .addComponent(true, message);
         message = composite;
         addBodySlices(composite, batch, memory);
       }

@@ -82,7 +82,7 @@ final class ChangeSource implements MessageSource {
     this.latestSnapshotId = state.headSnapshotId();
     this.listedSnapshotId = afterSnapshotId;
     this.sender =
-        new BatchSender(call, context.allocator(), columns, Map.of("table_id", table.getTableId()));
+        new BatchSender(call, context.memory(), columns, Map.of("table_id", table.getTableId()));
   }
 
   private static void checkRange(
@@ -188,7 +188,7 @@ final class ChangeSource implements MessageSource {
                 isLive(requestedSnapshotId),
                 () -> {
                   context.counters().fetchedChangelogBytes.add(segment.sizeBytes());
-                  return segment.loadContent(context.allocator());
+                  return segment.loadContent(context.memory());
                 },
                 loaded -> loaded.memory().release());
     readAheadBytes += content.getSizeBytes();

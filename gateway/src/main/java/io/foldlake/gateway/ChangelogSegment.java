@@ -6,7 +6,6 @@ import io.foldlake.format.RangeReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -76,9 +75,9 @@ record ChangelogSegment(
   }
 
   /** Fetches the segment into direct memory, from which sockets send it. Blocks. */
-  Content loadContent(ByteBufAllocator allocator) {
+  Content loadContent(DirectMemory pool) {
     ByteBuffer fetched = fetcher.get();
-    ByteBuf memory = allocator.directBuffer(sizeBytes, sizeBytes);
+    ByteBuf memory = pool.allocateBuffer(sizeBytes);
     try {
       return new Content(memory, parser.apply(memory.writeBytes(fetched.duplicate()).nioBuffer()));
     } catch (RuntimeException e) {

@@ -6,8 +6,6 @@ import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -18,6 +16,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 
 /** The Arrow Flight server of one node, which serves the calls of docs/protocol.md. */
 public final class FlightGateway implements AutoCloseable {
@@ -32,13 +33,16 @@ public final class FlightGateway implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = Math.clamp(CORE_COUNT / 2, 1, 8);
   private static final int RECEIVE_WINDOW_BYTES = 2 << 20;
   private static final long MAX_CACHE_BYTES = 512 << 20;
-  private static final int PAGE_BYTES = 8192;
-  private static final int CHUNK_ORDER = 10;
 
-  /** Shared by the gateways of one process, because a pool never returns its last chunks. */
-  private static final ByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(
-          true, 1, Math.min(EVENT_LOOP_COUNT, 2), PAGE_BYTES, CHUNK_ORDER, 64, 0, false);
+  /** Held strongly, because the filter would be collected with its logger. */
+  private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    // gRPC logs a stack trace whenever a client cancels a stream that has unsent messages.
+    TRANSPORT_LOG.setFilter(entry ->
+        !(entry.getThrown() instanceof Http2Exception failure
+            && failure.error() == Http2Error.STREAM_CLOSED));
+  }
 
   private final GatewayContext context;
   private final EventLoopGroup eventLoops;
@@ -47,8 +51,8 @@ public final class FlightGateway implements AutoCloseable {
   /**
    * Binds {@code bindAddress} and starts to serve. Throws UncheckedIOException.
    *
-   * @param memoryBytes the direct memory for cached changelog files (a quarter) and for messages
-   *     that are being received (the rest, which also limits the size of one message)
+   * @param memoryBytes the direct memory of all calls. A quarter can hold cached changelog files,
+   *     and the rest is also the limit of one received message
    */
   public FlightGateway(
       TableService tables,
@@ -58,12 +62,13 @@ public final class FlightGateway implements AutoCloseable {
       NodeDescriber nodes) {
     long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
     GatewayCounters counters = new GatewayCounters();
+    DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
     context =
         new GatewayContext(
             tables,
             scheduler,
             nodes,
-            ALLOCATOR,
+            memory,
             new ChangelogCache(scheduler, cacheBytes, counters),
             new Semaphore(2 * CORE_COUNT),
             counters);
@@ -79,7 +84,7 @@ public final class FlightGateway implements AutoCloseable {
             .workerEventLoopGroup(eventLoops)
             .channelType(hasEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
-            .withChildOption(ChannelOption.ALLOCATOR, ALLOCATOR)
+            .withChildOption(ChannelOption.ALLOCATOR, memory.getAllocator())
             .withChildOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new AdaptiveRecvByteBufAllocator(512, 4096, 256 << 10))

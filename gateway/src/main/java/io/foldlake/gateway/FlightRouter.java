@@ -85,6 +85,7 @@ final class FlightRouter {
     JsonRequest request =
         JsonRequest.parseRequest(
             parseProtobuf(Flight.Ticket.parser(), message).getTicket().toByteArray());
+    context.memory().checkAdmission();
     MessageSource source =
         request.getChoice("op", "scan", "changes").equals("scan")
             ? new ScanSource(context, call, request)

@@ -3,7 +3,6 @@ package io.foldlake.gateway;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -15,7 +14,7 @@ record GatewayContext(
     TableService tables,
     Scheduler scheduler,
     NodeDescriber nodes,
-    ByteBufAllocator allocator,
+    DirectMemory memory,
     ChangelogCache changelogCache,
     Semaphore scanPermits,
     GatewayCounters counters) {

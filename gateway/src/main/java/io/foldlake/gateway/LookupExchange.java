@@ -87,7 +87,7 @@ final class LookupExchange implements CallListener, MessageSource {
     List<ColumnDefinition> columns =
         Stream.concat(columnIndexes.stream().map(schema.columns()::get), Stream.of(REQUEST_INDEX))
             .toList();
-    this.sender = new BatchSender(call, context.allocator(), columns, Map.of());
+    this.sender = new BatchSender(call, context.memory(), columns, Map.of());
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
     this.pump = new StreamPump(call, this, Runnable::run);
   }

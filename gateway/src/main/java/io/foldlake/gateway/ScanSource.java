@@ -68,7 +68,7 @@ final class ScanSource implements MessageSource {
       this.sender =
           new BatchSender(
               call,
-              context.allocator(),
+              context.memory(),
               columnIndexes.stream().map(schema.columns()::get).toList(),
               metadata);
     } catch (RuntimeException e) {

@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table of {@code id} and {@code value} whose commit outcomes and changelog a test controls. */
+@SuppressWarnings("FutureReturnValueIgnored") // Stubs return futures as objects.
 final class FakeTable {
   static final TableSchema SCHEMA =
       new TableSchema(

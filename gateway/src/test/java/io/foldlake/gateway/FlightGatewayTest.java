@@ -149,7 +149,9 @@ class FlightGatewayTest {
       for (FlightStream reader : readers) {
         assertThat(readSnapshotIds(reader))
             .isEqualTo(
-                reader == readers.getLast() ? ids.subList(rowCount / 4, rowCount * 3 / 4) : ids);
+                reader.equals(readers.getLast())
+                    ? ids.subList(rowCount / 4, rowCount * 3 / 4)
+                    : ids);
       }
     }
     assertThat(table.readBytes).hasValue(fileBytes);
@@ -197,6 +199,23 @@ class FlightGatewayTest {
       assertThat(table.openSnapshotCount).hasValue(1);
     }
     waitUntil(() -> table.openSnapshotCount.get() == 0);
+  }
+
+  @Test
+  void refusesNewStreamsWhileStalledOnesHoldTheMemory() throws Exception {
+    List<FlightStream> scans = new ArrayList<>();
+    assertThatThrownBy(() ->
+            IntStream.range(0, 200)
+                .forEach(_ -> scans.add(openStream("{'op':'scan','table':'t'}"))))
+        .hasMessageStartingWith("BACKPRESSURE: ");
+    for (FlightStream scan : scans) {
+      scan.cancel("end of test", null);
+      scan.close();
+    }
+    waitUntil(() -> table.openSnapshotCount.get() == 0);
+    table.publishSnapshot(FakeTable.generateRows(1000, 1000));
+    assertThat(countRows("{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':1}"))
+        .isEqualTo(1000);
   }
 
   @Test

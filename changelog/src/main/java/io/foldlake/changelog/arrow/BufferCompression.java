@@ -15,8 +15,8 @@ import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.LongConsumer;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.arrow.flatbuf.CompressionType;
+import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 
 /**
  * Arrow IPC buffer compression: a buffer is empty, or its uncompressed length as a little-endian
@@ -25,6 +25,14 @@ import org.apache.arrow.flatbuf.CompressionType;
 public final class BufferCompression {
   private static final long NOT_COMPRESSED = -1;
   private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int ZSTD_LEVEL = 1;
+
+  // Short values repeat in neighboring rows, and distant matches cost more than they save; see
+  // journal/changelog-compression.md. Other columns keep the level's defaults, selected by 0.
+  private static final int MAX_SHORT_VALUE_BYTES = 32;
+  private static final int SHORT_VALUE_MIN_MATCH = 7;
+  private static final int SHORT_VALUE_HASH_LOG = 10;
+
   private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
   private static final int MAX_IDLE_CONTEXT_COUNT = 16;
   private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
@@ -43,10 +51,14 @@ public final class BufferCompression {
    * Compresses the buffers of a heap column into {@code scratch} and returns an exact copy. A
    * buffer that is small or does not shrink stays plain.
    */
-  public static EncodedColumn compressColumn(EncodedColumn column, int level, byte[] scratch) {
+  public static EncodedColumn compressColumn(EncodedColumn column, int rowCount, byte[] scratch) {
     ZstdCompressCtx context =
         Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
-    context.setLevel(level);
+    boolean hasShortValues = column.bytes().remaining() / MAX_SHORT_VALUE_BYTES <= rowCount;
+    context
+        .setLevel(ZSTD_LEVEL)
+        .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
+        .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0);
     ByteBuffer output = ByteBuffer.wrap(scratch).order(ByteOrder.LITTLE_ENDIAN);
     int[] lengths = new int[column.bufferLengths().length];
     for (int index = 0; index < lengths.length; index++) {
@@ -113,7 +125,7 @@ public final class BufferCompression {
         throw FoldlakeException.invalidArgument(
             "malformed compressed buffer: length=%d, expected=%d", actualLength, length);
       }
-    } catch (IOException | ZstdException e) {
+    } catch (IOException | ZstdException | IllegalArgumentException | IllegalStateException e) {
       throw FoldlakeException.invalidArgument("malformed compressed buffer: %s", e);
     }
     return ByteRange.wrapBuffer(ByteBuffer.wrap(plain));
@@ -132,7 +144,7 @@ public final class BufferCompression {
   }
 
   private static int decompressLz4(byte[] frame, byte[] plain) throws IOException {
-    try (InputStream input = new LZ4FrameInputStream(new ByteArrayInputStream(frame))) {
+    try (InputStream input = new FramedLZ4CompressorInputStream(new ByteArrayInputStream(frame))) {
       return input.readNBytes(plain, 0, plain.length);
     }
   }

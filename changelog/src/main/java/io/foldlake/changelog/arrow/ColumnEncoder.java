@@ -57,9 +57,9 @@ public final class ColumnEncoder {
     return new EncodedBatch(rows.rowCount(), columns, false);
   }
 
-  /** Returns {@code rows} with each buffer compressed at the zstd {@code level}. */
+  /** Returns {@code rows} with each buffer compressed. */
   public static EncodedBatch encodeCompressedBatch(
-      List<ColumnDefinition> definitions, RowBatch rows, int level) {
+      List<ColumnDefinition> definitions, RowBatch rows) {
     int maxBytes = 0;
     for (int index = 0; index < definitions.size(); index++) {
       maxBytes =
@@ -72,7 +72,7 @@ public final class ColumnEncoder {
     for (int index = 0; index < definitions.size(); index++) {
       EncodedColumn column =
           encodeColumn(definitions.get(index).type(), rows.columns().get(index), plain.clear());
-      columns.add(BufferCompression.compressColumn(column, level, scratch));
+      columns.add(BufferCompression.compressColumn(column, rows.rowCount(), scratch));
     }
     return new EncodedBatch(rows.rowCount(), columns, true);
   }
