@@ -168,7 +168,7 @@ final class CopyFetcher {
 
   private void restoreCopy(String name, String sourceNodeId) throws IOException {
     // The copy can have arrived since the offer, and a read error can have been transient.
-    if (objects.isDeleted(name) || objects.verifyCopy(name, verifyLimiter)) {
+    if (objects.verifyCopy(name, verifyLimiter) || objects.isDeleted(name)) {
       return;
     }
     if (!objects.getDamagedNames().contains(name) && space.isBelowReserve()) {

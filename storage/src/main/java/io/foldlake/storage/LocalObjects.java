@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +33,8 @@ final class LocalObjects {
 
   private final Disk disk;
   private final Runnable damageListener;
+  private final TransferBuffers buffers = new TransferBuffers();
+  private final RecycledFiles recycledFiles = new RecycledFiles();
   private final OpenFileCache openFiles = new OpenFileCache();
   private final Set<String> durableNamespaces = ConcurrentHashMap.newKeySet();
   private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
@@ -66,10 +70,11 @@ final class LocalObjects {
   ObjectFileWriter createWriter(String name, int sizeBytes) throws IOException {
     String namespace = ObjectName.parseName(name).namespace();
     String directory = getDirectory(namespace);
-    String path = directory + "/" + TEMPORARY_PREFIX + temporaryFileCount.incrementAndGet();
+    String recycledPath = recycledFiles.takePath(namespace);
+    String path = recycledPath != null ? recycledPath : createTemporaryPath(namespace);
     if (durableNamespaces.contains(namespace)) {
       try {
-        return new ObjectFileWriter(disk, path, name, sizeBytes);
+        return new ObjectFileWriter(disk, buffers, path, name, sizeBytes);
       } catch (NoSuchFileException e) {
         durableNamespaces.remove(namespace);
       }
@@ -77,7 +82,7 @@ final class LocalObjects {
     disk.createDirectories(ROOT);
     disk.createDirectories(directory);
     durableNamespaces.add(namespace);
-    return new ObjectFileWriter(disk, path, name, sizeBytes);
+    return new ObjectFileWriter(disk, buffers, path, name, sizeBytes);
   }
 
   /** Gives a complete file its name durably, replacing any earlier copy. */
@@ -127,7 +132,7 @@ final class LocalObjects {
       return range;
     }
     try (ObjectFileReader reader =
-        openFiles.openReader(disk, getPath(ObjectName.parseName(name)), name)) {
+        openFiles.openReader(disk, buffers, getPath(ObjectName.parseName(name)), name)) {
       return reader.readRange(offset, maxLength);
     } catch (NoSuchFileException e) {
       throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no copy");
@@ -140,7 +145,7 @@ final class LocalObjects {
   /** Reads a whole copy, updates its damage mark, and returns whether it exists and is intact. */
   boolean verifyCopy(String name, RateLimiter rateLimiter) {
     try (ObjectFileReader reader =
-        new ObjectFileReader(disk, getPath(ObjectName.parseName(name)), name)) {
+        new ObjectFileReader(disk, buffers, getPath(ObjectName.parseName(name)), name)) {
       reader.verifyContent(rateLimiter);
       damagedNames.remove(name);
       return true;
@@ -162,16 +167,60 @@ final class LocalObjects {
   }
 
   /**
-   * Deletes a copy of a deleted object and remembers the name, so that repair does not restore it.
+   * Deletes the copies of deleted objects and remembers the names, so that repair does not restore
+   * them.
    */
-  void deleteObject(String name) throws IOException {
-    ObjectName.parseName(name);
-    synchronized (tombstones) {
-      if (tombstones.add(name) && tombstones.size() > MAX_TOMBSTONE_COUNT) {
-        tombstones.removeFirst();
+  void deleteObjects(List<String> names) throws IOException {
+    Map<String, List<String>> namesByNamespace = new TreeMap<>();
+    for (String name : names) {
+      namesByNamespace
+          .computeIfAbsent(ObjectName.parseName(name).namespace(), _ -> new ArrayList<>())
+          .add(name);
+      synchronized (tombstones) {
+        if (tombstones.add(name) && tombstones.size() > MAX_TOMBSTONE_COUNT) {
+          tombstones.removeFirst();
+        }
       }
     }
-    trimCopy(name);
+    for (Map.Entry<String, List<String>> entry : namesByNamespace.entrySet()) {
+      recycleFiles(entry.getKey(), entry.getValue());
+    }
+  }
+
+  private void recycleFiles(String namespace, List<String> names) throws IOException {
+    List<String> renamedPaths = new ArrayList<>();
+    try {
+      for (String name : names) {
+        String targetPath = recycledFiles.hasCapacity() ? createTemporaryPath(namespace) : null;
+        if (removeFile(name, targetPath) && targetPath != null) {
+          renamedPaths.add(targetPath);
+        }
+      }
+      if (!renamedPaths.isEmpty()) {
+        // Otherwise a power loss could leave an emptied file under an object's name.
+        syncNamespace(namespace);
+      }
+      while (!renamedPaths.isEmpty()) {
+        disk.createFile(renamedPaths.getLast()).close();
+        recycledFiles.addPath(namespace, renamedPaths.removeLast());
+      }
+    } catch (IOException e) {
+      // A full disk can refuse a rename or a sync, and must still be able to free space.
+      LOG.debug("Cannot recycle files of namespace {}", namespace, e);
+      for (String path : renamedPaths) {
+        disk.delete(path);
+      }
+      for (String name : names) {
+        trimCopy(name);
+      }
+    }
+  }
+
+  /** Deletes the recycled files of the namespaces that had no write since the previous call. */
+  void deleteIdleFiles() throws IOException {
+    for (String path : recycledFiles.takeIdlePaths()) {
+      disk.delete(path);
+    }
   }
 
   boolean isDeleted(String name) {
@@ -182,14 +231,25 @@ final class LocalObjects {
 
   /** Deletes the copy of an object that continues to exist elsewhere. */
   void trimCopy(String name) throws IOException {
+    removeFile(name, null);
+  }
+
+  /** Deletes an object's file, or renames it to {@code targetPath}. Returns whether it existed. */
+  private boolean removeFile(String name, @Nullable String targetPath) throws IOException {
     String path = getPath(ObjectName.parseName(name));
     long fileBytes = findFileSizeBytes(path);
-    if (fileBytes >= 0 && disk.delete(path)) {
+    if (fileBytes >= 0) {
+      if (targetPath == null) {
+        disk.delete(path);
+      } else {
+        disk.rename(path, targetPath);
+      }
       objectCount.decrementAndGet();
       usedBytes.addAndGet(-fileBytes);
     }
     openFiles.invalidateReader(name);
     damagedNames.remove(name);
+    return fileBytes >= 0;
   }
 
   /** Returns the names in {@code namespace}. Files that are not objects are ignored. */
@@ -248,7 +308,8 @@ final class LocalObjects {
 
   private void markDamaged(String name, IOException failure) {
     openFiles.invalidateReader(name);
-    if (damagedNames.add(name)) {
+    // A read that overlaps a deletion can find the file emptied or recycled.
+    if (!isDeleted(name) && damagedNames.add(name)) {
       LOG.warn("The local copy of object {} is damaged: {}", name, failure.toString());
       damageListener.run();
     }
@@ -265,6 +326,10 @@ final class LocalObjects {
     } catch (NoSuchFileException e) {
       return -1;
     }
+  }
+
+  private String createTemporaryPath(String namespace) {
+    return getDirectory(namespace) + "/" + TEMPORARY_PREFIX + temporaryFileCount.incrementAndGet();
   }
 
   private static String getDirectory(String namespace) {

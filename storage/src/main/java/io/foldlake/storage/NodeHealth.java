@@ -93,6 +93,14 @@ final class NodeHealth {
     startProbing(nodeId, state);
   }
 
+  /** Records a copy that a put counted, so the node is not slower than the other holders. */
+  void recordTimelyWrite(String nodeId) {
+    NodeState state = states.get(nodeId);
+    if (state != null) {
+      state.isSlow = false;
+    }
+  }
+
   void recordBelowReserve(String nodeId) {
     NodeState state = getState(nodeId);
     state.isBelowReserve = true;

@@ -20,14 +20,17 @@ final class ObjectFileReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectFileReader.class);
 
   private final Disk.InputFile file;
+  private final TransferBuffers buffers;
   private final ObjectFormat format;
   private final int sizeBytes;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ObjectFileReader(Disk disk, String path, String name) throws IOException {
+  ObjectFileReader(Disk disk, TransferBuffers buffers, String path, String name)
+      throws IOException {
+    this.buffers = buffers;
     format = new ObjectFormat(name);
     file = disk.openFile(path);
-    ByteBuffer block = TransferBuffers.acquireBuffer();
+    ByteBuffer block = buffers.acquireBuffer();
     try {
       file.read(block.limit(BLOCK_BYTES), 0);
       sizeBytes = format.decodeHeader(block.flip());
@@ -35,7 +38,7 @@ final class ObjectFileReader implements AutoCloseable {
       close();
       throw e;
     } finally {
-      TransferBuffers.releaseBuffer(block);
+      buffers.releaseBuffer(block);
     }
   }
 
@@ -70,7 +73,7 @@ final class ObjectFileReader implements AutoCloseable {
     int endBlockIndex = ObjectFormat.countBlocks(end);
     int fileBytes = ObjectFormat.computeFileBytes(totalPayloadBytes);
     CRC32C crc = new CRC32C();
-    ByteBuffer blocks = TransferBuffers.acquireBuffer();
+    ByteBuffer blocks = buffers.acquireBuffer();
     try {
       for (int blockIndex = start / BLOCK_PAYLOAD_BYTES; blockIndex < endBlockIndex; ) {
         int blockCount = Math.min(TransferBuffers.BLOCK_COUNT, endBlockIndex - blockIndex);
@@ -92,7 +95,7 @@ final class ObjectFileReader implements AutoCloseable {
         }
       }
     } finally {
-      TransferBuffers.releaseBuffer(blocks);
+      buffers.releaseBuffer(blocks);
     }
   }
 

@@ -24,6 +24,7 @@ final class ObjectFileWriter implements AutoCloseable {
   private final Disk disk;
   private final String temporaryPath;
   private final String name;
+  private final TransferBuffers buffers;
   private final ObjectFormat format;
   private final int totalPayloadBytes;
   private final Disk.OutputFile file;
@@ -31,10 +32,13 @@ final class ObjectFileWriter implements AutoCloseable {
   private int syncedBytes;
   private boolean isClosed;
 
-  ObjectFileWriter(Disk disk, String temporaryPath, String name, int sizeBytes) throws IOException {
+  ObjectFileWriter(
+      Disk disk, TransferBuffers buffers, String temporaryPath, String name, int sizeBytes)
+      throws IOException {
     this.disk = disk;
     this.temporaryPath = temporaryPath;
     this.name = name;
+    this.buffers = buffers;
     format = new ObjectFormat(name);
     totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
     file = disk.createFile(temporaryPath);
@@ -70,7 +74,7 @@ final class ObjectFileWriter implements AutoCloseable {
     }
     ByteBuffer remainingChecksums = checksums.duplicate();
     CRC32C crc = new CRC32C();
-    ByteBuffer blocks = TransferBuffers.acquireBuffer();
+    ByteBuffer blocks = buffers.acquireBuffer();
     try {
       while (cursor.getRemainingBytes() > 0) {
         int offset = blocks.position();
@@ -89,7 +93,7 @@ final class ObjectFileWriter implements AutoCloseable {
         }
       }
     } finally {
-      TransferBuffers.releaseBuffer(blocks);
+      buffers.releaseBuffer(blocks);
     }
   }
 

@@ -27,12 +27,13 @@ final class OpenFileCache {
   }
 
   /** Opens a file and returns a reference to it, which the caller closes. */
-  ObjectFileReader openReader(Disk disk, String path, String name) throws IOException {
+  ObjectFileReader openReader(Disk disk, TransferBuffers buffers, String path, String name)
+      throws IOException {
     long initialInvalidationCount;
     synchronized (this) {
       initialInvalidationCount = invalidationCount;
     }
-    ObjectFileReader reader = new ObjectFileReader(disk, path, name);
+    ObjectFileReader reader = new ObjectFileReader(disk, buffers, path, name);
     ObjectFileReader evicted = null;
     synchronized (this) {
       // After a concurrent invalidation, the file that was opened may be deleted or replaced.

@@ -34,6 +34,9 @@ final class RepairLoop {
   private static final long MIN_FULL_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MAX_FULL_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /** A long drain trims in several passes, so that it does not postpone other repairs. */
+  private static final long MAX_TRIM_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Scheduler scheduler;
   private final StorageCluster cluster;
   private final LocalObjects objects;
@@ -188,7 +191,8 @@ final class RepairLoop {
                   200 * offerDurationNanos, MIN_FULL_INTERVAL_NANOS, MAX_FULL_INTERVAL_NANOS);
     }
     passListener.run();
-    pass.trimCopies(pendingNames);
+    long trimStartNanos = scheduler.getNanoTime();
+    pass.trimCopies(pendingNames, () -> scheduler.getNanoTime() - trimStartNanos < MAX_TRIM_NANOS);
 
     inheritedNames.retainAll(pendingNames);
     if (inheritedNames.isEmpty()) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ final class RepairPass {
   private final Placement placement;
   private final Set<String> failedNodeIds = new HashSet<>();
   private final List<String> trimmableNames = new ArrayList<>();
+  private final List<String> deletedNames = new ArrayList<>();
   private long underReplicatedCount;
 
   /**
@@ -69,6 +71,8 @@ final class RepairPass {
           names.remove(copy.name());
         }
       }
+      objects.deleteObjects(deletedNames);
+      deletedNames.clear();
     }
   }
 
@@ -76,9 +80,9 @@ final class RepairPass {
    * Trims the copies that {@link #offerCopies} found on all replicas, and removes them from {@code
    * names}.
    */
-  void trimCopies(Set<String> names) throws IOException {
+  void trimCopies(Set<String> names, BooleanSupplier hasTimeLeft) throws IOException {
     for (int index = 0;
-        index < trimmableNames.size() && isGenerationCurrent();
+        index < trimmableNames.size() && hasTimeLeft.getAsBoolean();
         index += VERIFY_BATCH_NAME_COUNT) {
       List<String> batch =
           trimmableNames.subList(
@@ -97,9 +101,9 @@ final class RepairPass {
   }
 
   /** Acts on the replicas' answers, and returns whether the copy needs no further work. */
-  private boolean evaluateCopy(Copy copy) throws IOException {
+  private boolean evaluateCopy(Copy copy) {
     if (copy.states().containsValue(CopyState.DELETED)) {
-      objects.deleteObject(copy.name());
+      deletedNames.add(copy.name());
       return true;
     }
     boolean isComplete = isPresentOnOtherReplicas(copy);

@@ -163,6 +163,7 @@ final class ReplicatedPut {
       isFenced = true;
     } else {
       durableMembers.add(upload.member);
+      health.recordTimelyWrite(nodeId);
       lastCopyNanos = nowNanos;
     }
   }

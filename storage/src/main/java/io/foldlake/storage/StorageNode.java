@@ -33,6 +33,8 @@ public final class StorageNode implements AutoCloseable {
   private static final long SCRUB_BYTES_PER_SECOND = 16L << 20;
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_CONCURRENT_READ_COUNT = 48;
+  private static final int MAX_CONCURRENT_PROBE_COUNT = 8;
   private static final String PROBE_PATH = "probe";
 
   private final Scheduler scheduler;
@@ -44,7 +46,8 @@ public final class StorageNode implements AutoCloseable {
   private final UploadReceiver uploads;
   private final CopyFetcher fetcher;
   private final RepairLoop repairLoop;
-  private final Semaphore probePermits = new Semaphore(8);
+  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READ_COUNT);
+  private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private interface DiskHandler<Q, R> {
@@ -147,15 +150,20 @@ public final class StorageNode implements AutoCloseable {
               .formatted(request.offset(), request.maxLength()));
     }
     int maxLength = Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES);
-    ObjectRange range = objects.readRange(request.name(), request.offset(), maxLength);
+    ObjectRange range;
+    // Bounds the response buffers that are allocated while the disk is slow.
+    readPermits.acquireUninterruptibly();
+    try {
+      range = objects.readRange(request.name(), request.offset(), maxLength);
+    } finally {
+      readPermits.release();
+    }
     return new ReadResponse(
         range.objectSizeBytes(), range.content(), ObjectFormat.computeChecksum(range.content()));
   }
 
   private Empty handleDelete(Names request) throws IOException {
-    for (String name : request.names()) {
-      objects.deleteObject(name);
-    }
+    objects.deleteObjects(request.names());
     return new Empty();
   }
 
@@ -219,9 +227,10 @@ public final class StorageNode implements AutoCloseable {
     Duration pause = FIRST_SCRUB_DELAY;
     while (true) {
       try {
+        objects.deleteIdleFiles();
         objects.recountUsage();
       } catch (IOException e) {
-        LOG.warn("Cannot compute the disk usage: {}", e.toString());
+        LOG.warn("Cannot delete idle files or compute the disk usage: {}", e.toString());
       }
       if (scheduler.await(closed, pause)) {
         return;

@@ -3,34 +3,45 @@ package io.foldlake.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Semaphore;
 
 /**
- * A pool of the direct buffers through which all object files of a process are read and written.
+ * A bounded pool of the direct buffers through which object files are read and written.
+ * Thread-safe.
  */
 final class TransferBuffers {
   /** Small enough to stay in the L2 cache between the copy and the checksum. */
   static final int BLOCK_COUNT = 64;
 
-  private static final int MAX_POOLED_COUNT = 64;
-  private static final Deque<ByteBuffer> POOL = new ArrayDeque<>();
+  /** More than the concurrent writes, so that stalled syncs do not block reads. */
+  private static final int MAX_BUFFER_COUNT = 96;
 
-  private TransferBuffers() {}
+  private final Semaphore permits = new Semaphore(MAX_BUFFER_COUNT);
 
-  static ByteBuffer acquireBuffer() {
+  /** Allocated on demand, most recently used last. Guarded by itself. */
+  private final Deque<ByteBuffer> freeBuffers = new ArrayDeque<>();
+
+  /** Blocks while all buffers are in use. A task holds at most one. */
+  ByteBuffer acquireBuffer() {
+    permits.acquireUninterruptibly();
     ByteBuffer buffer;
-    synchronized (POOL) {
-      buffer = POOL.pollLast();
+    synchronized (freeBuffers) {
+      buffer = freeBuffers.pollLast();
     }
-    return buffer != null
-        ? buffer.clear()
-        : ByteBuffer.allocateDirect(BLOCK_COUNT * ObjectFormat.BLOCK_BYTES);
+    try {
+      return buffer != null
+          ? buffer.clear()
+          : ByteBuffer.allocateDirect(BLOCK_COUNT * ObjectFormat.BLOCK_BYTES);
+    } catch (OutOfMemoryError e) {
+      permits.release();
+      throw e;
+    }
   }
 
-  static void releaseBuffer(ByteBuffer buffer) {
-    synchronized (POOL) {
-      if (POOL.size() < MAX_POOLED_COUNT) {
-        POOL.addLast(buffer);
-      }
+  void releaseBuffer(ByteBuffer buffer) {
+    synchronized (freeBuffers) {
+      freeBuffers.addLast(buffer);
     }
+    permits.release();
   }
 }

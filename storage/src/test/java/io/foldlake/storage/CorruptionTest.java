@@ -27,6 +27,7 @@ class CorruptionTest {
   private static final String OTHER_NAME = "t/1/b";
   private static final int SIZE_BYTES = 13_000;
   private static final int BLOCK_BYTES = ObjectFormat.BLOCK_BYTES;
+  private static final TransferBuffers BUFFERS = new TransferBuffers();
 
   @TempDir Path directory;
 
@@ -138,7 +139,8 @@ class CorruptionTest {
         new EncodedObject(name, List.of(createContent(name, SIZE_BYTES)))
             .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
             .getFirst();
-    try (var writer = new ObjectFileWriter(new LocalDisk(directory), "encoded", name, SIZE_BYTES)) {
+    try (var writer =
+        new ObjectFileWriter(new LocalDisk(directory), BUFFERS, "encoded", name, SIZE_BYTES)) {
       writer.appendPayload(request.payload(), request.checksums());
       return Files.readAllBytes(directory.resolve("encoded"));
     }
@@ -152,7 +154,7 @@ class CorruptionTest {
   }
 
   private static void readFile(Disk disk) throws IOException {
-    try (var reader = new ObjectFileReader(disk, "file", NAME)) {
+    try (var reader = new ObjectFileReader(disk, BUFFERS, "file", NAME)) {
       reader.readRange(0, SIZE_BYTES);
     }
   }

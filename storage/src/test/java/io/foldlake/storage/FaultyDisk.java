@@ -15,6 +15,7 @@ final class FaultyDisk implements Disk {
   static final long CAPACITY_BYTES = 8L << 30;
 
   volatile long freeBytes = CAPACITY_BYTES;
+  volatile boolean tracksUnsyncedWrites = true;
   volatile boolean failsWrites;
   volatile boolean failsSyncs;
   volatile boolean failsReads;
@@ -105,7 +106,7 @@ final class FaultyDisk implements Disk {
   @Override
   public void syncDirectory(String directory) throws IOException {
     injectFailure(failsSyncs);
-    List<String> entries = disk.list(directory);
+    List<String> entries = tracksUnsyncedWrites ? disk.list(directory) : List.of();
     disk.syncDirectory(directory);
     entries.forEach(
         entry -> unsyncedEntries.remove(directory.isEmpty() ? entry : directory + "/" + entry));

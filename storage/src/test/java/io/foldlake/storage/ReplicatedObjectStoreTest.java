@@ -96,6 +96,44 @@ class ReplicatedObjectStoreTest {
   }
 
   @Test
+  void recyclesFilesOfDeletedObjectsAndDeletesIdleOnes() throws IOException {
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      TestNode node = cluster.getNode("n0");
+      var namespaceDirectory = directory.resolve("n0/objects/t").toFile();
+      node.store.delete(cluster.putObjects("n0", "large", 5, 100_000));
+      assertThat(namespaceDirectory.listFiles()).hasSize(5).allMatch(file -> file.length() == 0);
+
+      List<String> names = cluster.putObjects("n0", "small", 3, 100);
+      assertThat(namespaceDirectory.list()).hasSize(5);
+      cluster.assertCopiesAreIntact(names, 100);
+      node.storage.getObjects().deleteIdleFiles();
+      node.storage.getObjects().deleteIdleFiles();
+      assertThat(namespaceDirectory.list()).hasSize(3);
+
+      node.disk.failsSyncs = true;
+      node.store.delete(names);
+      assertThat(namespaceDirectory.list()).isEmpty();
+    }
+  }
+
+  @Test
+  void continuesBeyondMemoryBoundOfStalledReplicaAndRefillsIt() {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      TestNode stalled = cluster.getNode("n2");
+      stalled.disk.syncGate = new CompletableFuture<>();
+
+      List<String> names = cluster.putObjects("n0", "a", 100, 1_000_000);
+
+      assertThat(stalled.directory.resolve("objects/t").toFile().list())
+          .isNotEmpty()
+          .allMatch(name -> name.startsWith("tmp-"));
+      stalled.disk.syncGate.complete(null);
+      cluster.waitForReplication(names);
+      cluster.assertCopiesAreIntact(names, 1_000_000);
+    }
+  }
+
+  @Test
   void servesSingleNodeAndRejectsMalformedInput() {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       ObjectStore store = cluster.getNode("n0").store;
@@ -157,7 +195,7 @@ class ReplicatedObjectStoreTest {
   }
 
   @Test
-  void waitsForStalledReplicaOfThreeOnlyOnce() {
+  void marksStalledReplicaAsSlowUntilProbeSucceeds() {
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
       TestNode writer = cluster.getNode("n0");
       cluster.getNode("n2").disk.syncGate = new CompletableFuture<>();

@@ -68,7 +68,7 @@ class StorageProtocolTest {
   void refusesContentThatChangedAfterWriterComputedChecksums() {
     ByteBuffer content = createContent(NAME, 1000);
     WriteRequest chunk = createChunks("n0", content).getFirst();
-    content.array()[500] ^= 1;
+    content.put(500, (byte) ~content.get(500));
     assertFailure(
         () -> sendRequest(StorageProtocol.WRITE, chunk), ErrorCode.TEMPORARILY_REFUSED, "checksum");
     assertThat(directory.resolve("n0/objects/t")).isEmptyDirectory();
