@@ -1,15 +1,19 @@
 package io.foldlake.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +21,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,7 +37,7 @@ import java.util.stream.LongStream;
  * Measures three coordinator processes on loopback.
  *
  * <p>Arguments: an empty directory, the first of ten free ports, and {@code latency}, {@code
- * failover} or {@code scale}.
+ * failover}, {@code faults} or {@code scale}.
  */
 public final class CoordinatorBenchmark implements AutoCloseable {
   private static final RpcMethod<ReadTask, Latencies> READ_TABLE =
@@ -85,6 +92,7 @@ public final class CoordinatorBenchmark implements AutoCloseable {
         }
         case "latency" -> node.measureLatency(node.startGroup());
         case "failover" -> node.measureFailover(node.startGroup());
+        case "faults" -> node.checkFaults(node.startGroup());
         case "scale" -> node.measureScale(node.startGroup());
         default -> throw new IllegalArgumentException("Unknown mode=" + arguments[2]);
       }
@@ -236,6 +244,67 @@ public final class CoordinatorBenchmark implements AutoCloseable {
         sendSignal("CONT", index);
       }
     }
+  }
+
+  /** Pauses, kills and empties members while 4 tables commit, and checks every commit and read. */
+  private void checkFaults(String tableId) throws IOException, InterruptedException {
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    AtomicLong maxGapNanos = new AtomicLong();
+    List<CompletableFuture<Long>> writers =
+        IntStream.range(0, 4)
+            .mapToObj(index ->
+                scheduler.submit(() -> commitAndVerify("table-" + index, isRunning, maxGapNanos)))
+            .toList();
+    SplittableRandom random = new SplittableRandom(firstPort);
+    for (int trial = 0; trial < 20; trial++) {
+      scheduler.sleep(Duration.ofSeconds(1));
+      String fault = List.of("pause", "pause", "pause", "kill", "empty").get(random.nextInt(5));
+      int leaderIndex = findLeaderIndex();
+      int index = (leaderIndex + (random.nextInt(4) == 0 ? 1 : 0)) % 3;
+      maxGapNanos.set(0);
+      sendSignal(fault.equals("pause") ? "STOP" : "KILL", index);
+      scheduler.sleep(Duration.ofMillis(random.nextInt(300, 5_000)));
+      client.updateHead(tableId, 0, trial + 1, "manifest", 0);
+      if (fault.equals("pause")) {
+        sendSignal("CONT", index);
+      } else {
+        processes[index].waitFor();
+        if (fault.equals("empty")) {
+          Files.move(root.resolve("n" + index), root.resolve("removed-" + trial));
+        }
+        startMember(index);
+        String address = listAddresses().get(index);
+        TestNetwork.waitUntil(
+            "the member votes again",
+            () ->
+                transport
+                    .call(address, ReplicatedLog.REPORT_TERM, new Empty(), Duration.ofSeconds(1))
+                    .handle((report, _) -> report != null)
+                    .join());
+        // With 3 members, the next fault stops the group unless this member has caught up.
+        scheduler.sleep(Duration.ofSeconds(3));
+      }
+      scheduler.sleep(Duration.ofSeconds(1));
+      System.out.printf(
+          "%s %s: longest commit %d ms%n",
+          fault, index == leaderIndex ? "leader" : "follower", maxGapNanos.get() / 1_000_000);
+    }
+    isRunning.set(false);
+    System.out.printf(
+        "verified %d commits%n", writers.stream().mapToLong(CompletableFuture::join).sum());
+  }
+
+  private long commitAndVerify(String tableName, AtomicBoolean isRunning, AtomicLong maxGapNanos) {
+    String tableId = client.createTable(tableName, new byte[0]).tableId();
+    long snapshotId = 0;
+    while (isRunning.get()) {
+      long startNanos = System.nanoTime();
+      assertThat(client.updateHead(tableId, 0, ++snapshotId, "manifest", 0).headSnapshotId())
+          .isEqualTo(snapshotId);
+      assertThat(client.getTable(tableId).headSnapshotId()).isEqualTo(snapshotId);
+      maxGapNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
+    }
+    return snapshotId;
   }
 
   private void sendSignal(String signal, int index) throws IOException, InterruptedException {

@@ -125,9 +125,9 @@ final class MemberStorage implements AutoCloseable {
    */
   synchronized void restartStoppedServer() throws IOException {
     RatisServer current = server;
-    if (current != null && !current.getInfo().isAlive()) {
+    if (current != null && current.needsRestart()) {
       LOG.warn(
-          "The Raft server in directory={} has stopped and is restarted",
+          "The Raft server in directory={} has stopped working and is restarted",
           directory.getRaftDirectory());
       stopServer();
     }

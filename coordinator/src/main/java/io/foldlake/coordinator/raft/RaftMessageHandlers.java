@@ -4,6 +4,9 @@ import io.foldlake.coordinator.raft.RaftProtocol.RaftMessage;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -12,12 +15,20 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Passes incoming Raft requests through the recovery gate to Ratis. */
+/**
+ * Passes incoming Raft requests through the recovery gate to Ratis, one at a time.
+ *
+ * <p>Ratis appends outside its own monitor. Overlapping appends can fail it for good, and a vote
+ * that overlaps an append can ignore entries that are then acknowledged to the previous leader.
+ */
 final class RaftMessageHandlers {
   private interface Handler {
     MessageLite handleRequest(RatisServer server, byte[] content) throws IOException;
   }
 
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final ReentrantLock lock = new ReentrantLock(true);
   private final Transport transport;
   private final RecoveryGate gate;
   private final Supplier<RatisServer> requireServer;
@@ -73,21 +84,46 @@ final class RaftMessageHandlers {
     transport.register(
         method,
         request -> {
-          long fenceCount = gate.getFenceCount();
-          String clusterId = gate.requireClusterId(request.clusterId());
-          MessageLite reply;
+          gate.requireClusterId(request.clusterId());
+          acquireLock();
           try {
-            reply = handler.handleRequest(requireServer.get(), request.content());
-          } catch (IOException e) {
-            throw RecoveryGate.createRefusal(e.toString());
+            return handleMessage(request, handler);
+          } finally {
+            lock.unlock();
           }
-          // The report that follows a fence must cover everything acknowledged to the fenced
-          // member.
-          if (gate.getFenceCount() != fenceCount) {
-            throw RecoveryGate.createRefusal("A member was fenced during the request");
-          }
-          return new RaftMessage(clusterId, reply.toByteArray());
         });
+  }
+
+  private RaftMessage handleMessage(RaftMessage request, Handler handler) {
+    long fenceCount = gate.getFenceCount();
+    RatisServer server = requireServer.get();
+    String clusterId = gate.requireClusterId(request.clusterId());
+    MessageLite reply;
+    try {
+      reply = handler.handleRequest(server, request.content());
+      server.recordRequestResult(true);
+    } catch (IOException e) {
+      server.recordRequestResult(false);
+      throw RecoveryGate.createRefusal(e.toString());
+    }
+    // The report that follows a fence must cover everything acknowledged to the fenced member.
+    if (gate.getFenceCount() != fenceCount) {
+      throw RecoveryGate.createRefusal("A member was fenced during the request");
+    }
+    return new RaftMessage(clusterId, reply.toByteArray());
+  }
+
+  private void acquireLock() {
+    try {
+      if (lock.tryLock(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw RecoveryGate.createRefusal(
+        "An earlier Raft request has not finished within timeout=%d ms"
+            .formatted(QUEUE_TIMEOUT.toMillis()));
   }
 
   private static String getSender(RaftRpcRequestProto header) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -46,12 +47,15 @@ final class RatisServer implements AutoCloseable {
   /** The same in every cluster; {@link RecoveryGate} tells clusters apart. */
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
+  private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 30;
+
   private record CachedConfiguration(RaftConfiguration source, Configuration value) {}
 
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RatisStateMachine stateMachine;
   private final ClientId clientId = ClientId.randomId();
+  private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
   private final AtomicLong nextCallId = new AtomicLong();
   private volatile @Nullable CachedConfiguration configuration;
 
@@ -98,6 +102,8 @@ final class RatisServer implements AutoCloseable {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
     // The state machine deduplicates requests, and no call id is used twice.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, convertMillis(1_000));
+    // Appends arrive one at a time, so they need no queue inside Ratis.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // A commit-index entry would add a second fsync to each write.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
@@ -145,6 +151,15 @@ final class RatisServer implements AutoCloseable {
 
   RatisStateMachine getStateMachine() {
     return stateMachine;
+  }
+
+  void recordRequestResult(boolean hasSucceeded) {
+    consecutiveFailureCount.updateAndGet(count -> hasSucceeded ? 0 : count + 1);
+  }
+
+  /** Returns whether Ratis has closed itself or keeps failing other members' requests. */
+  boolean needsRestart() {
+    return !getInfo().isAlive() || consecutiveFailureCount.get() >= MAX_CONSECUTIVE_FAILURE_COUNT;
   }
 
   DivisionInfo getInfo() {

@@ -25,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -49,9 +50,11 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(150);
 
+  private record Follower(LeaderState leader, FollowerInfo info) {}
+
   private final Transport transport;
   private final RecoveryGate gate;
-  private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
   TransportRpc(Transport transport, RecoveryGate gate) {
     this.transport = transport;
@@ -84,7 +87,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     String address = getReceiver(request.getServerRequest());
-    FollowerInfo follower = requireNonNull(followers.get(address));
+    FollowerInfo follower = requireNonNull(followers.get(address)).info();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             callPeer(
@@ -92,6 +95,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 request.getServerRequest(),
                 request,
                 () -> checkLiveness(address, follower, request.getLeaderTerm())));
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      throw reportFollowerTerm(address, reply.getTerm());
+    }
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // The follower has lost entries. Ratis never resends below its match index, which this
@@ -116,8 +122,31 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        callPeer(RaftProtocol.INSTALL_SNAPSHOT, request.getServerRequest(), request, () -> {}));
+    InstallSnapshotReplyProto reply =
+        InstallSnapshotReplyProto.parseFrom(
+            callPeer(RaftProtocol.INSTALL_SNAPSHOT, request.getServerRequest(), request, () -> {}));
+    if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+      throw reportFollowerTerm(getReceiver(request.getServerRequest()), reply.getTerm());
+    }
+    return reply;
+  }
+
+  /**
+   * Asks the leader to step down, and returns the failure that replaces the reply. Given the reply,
+   * Ratis's appender would wait for the server's monitor, which a leader that is already stepping
+   * down holds for 5 seconds while it waits for the appender.
+   */
+  private IOException reportFollowerTerm(String address, long term) {
+    Follower follower = requireNonNull(followers.get(address));
+    IOException failure =
+        new IOException("The member at address=%s is in term=%d".formatted(address, term));
+    try {
+      follower.leader().onFollowerTerm(follower.info(), term);
+    } catch (IllegalStateException e) {
+      // The leader's term has already ended.
+      failure.addSuppressed(e);
+    }
+    return failure;
   }
 
   @Override
@@ -164,7 +193,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    followers.put(RatisServer.getAddress(follower.getId()), follower);
+    followers.put(RatisServer.getAddress(follower.getId()), new Follower(state, follower));
     return ServerFactory.super.newLogAppender(server, state, follower);
   }
 
