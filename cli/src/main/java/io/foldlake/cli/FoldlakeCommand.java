@@ -70,7 +70,7 @@ public final class FoldlakeCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
         .setExecutionExceptionHandler(
-            (exception, command, parseResult) -> reportFailure(exception, command.getErr()));
+            (exception, command, parseResult) -> reportFailure(exception, command));
     System.exit(commandLine.execute(orderedArguments));
   }
 
@@ -104,8 +104,11 @@ public final class FoldlakeCommand {
     command.getSubcommands().values().forEach(FoldlakeCommand::addHelpOptions);
   }
 
-  private static int reportFailure(Exception exception, PrintWriter errorOutput) {
-    if (exception instanceof FoldlakeException || exception instanceof CommandFailure) {
+  private static int reportFailure(Exception exception, CommandLine command) {
+    PrintWriter errorOutput = command.getErr();
+    // Workloads report a failed run as an IllegalStateException with a complete message.
+    boolean isWorkload = command.getCommand() instanceof BenchCommand || command.getCommand() instanceof DemoCommand;
+    if (exception instanceof FoldlakeException || exception instanceof CommandFailure || (isWorkload && exception instanceof IllegalStateException)) {
       errorOutput.println(exception.getMessage());
     } else if (exception instanceof IOException || exception instanceof UncheckedIOException) {
       // A reader such as `head` closes the pipe once it has enough.
