@@ -107,8 +107,11 @@ public final class FoldlakeCommand {
   private static int reportFailure(Exception exception, CommandLine command) {
     PrintWriter errorOutput = command.getErr();
     // Workloads report a failed run as an IllegalStateException with a complete message.
-    boolean isWorkload = command.getCommand() instanceof BenchCommand || command.getCommand() instanceof DemoCommand;
-    if (exception instanceof FoldlakeException || exception instanceof CommandFailure || (isWorkload && exception instanceof IllegalStateException)) {
+    boolean isWorkload =
+        command.getCommand() instanceof BenchCommand || command.getCommand() instanceof DemoCommand;
+    if (exception instanceof FoldlakeException
+        || exception instanceof CommandFailure
+        || (isWorkload && exception instanceof IllegalStateException)) {
       errorOutput.println(exception.getMessage());
     } else if (exception instanceof IOException || exception instanceof UncheckedIOException) {
       // A reader such as `head` closes the pipe once it has enough.

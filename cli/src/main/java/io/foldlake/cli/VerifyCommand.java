@@ -26,7 +26,7 @@ final class VerifyCommand extends SingleTableCommand {
     printer.printResult(
         report,
         report.verified()
-            ? "Verified table %s: the files are intact, and snapshot %d plus %d changes equals snapshot %d (%d rows)"
+            ? "Verified table %s: the data files are intact, and snapshot %d plus %d changes equals snapshot %d (%d rows)"
                 .formatted(
                     tableName,
                     report.baseSnapshotId(),

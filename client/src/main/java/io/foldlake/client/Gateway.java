@@ -27,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  * suspicion is safe.
  */
 final class Gateway {
+  /** What is known of a gateway, from best to worst. */
+  enum Health {
+    HEALTHY,
+    /** It answers, but cannot reach the coordinator. During an election that can be true of all. */
+    ISOLATED,
+    UNRESPONSIVE
+  }
+
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -44,7 +52,7 @@ final class Gateway {
   private long healthCheckNanos = System.nanoTime();
   private boolean isClosed;
   private volatile long lastResponseNanos = System.nanoTime();
-  private volatile boolean isSuspected;
+  private volatile boolean isUnresponsive;
   private volatile boolean isIsolated;
 
   Gateway(String endpoint) {
@@ -94,8 +102,8 @@ final class Gateway {
     return endpoint;
   }
 
-  boolean isSuspected() {
-    return isSuspected || isIsolated;
+  Health getHealth() {
+    return isUnresponsive ? Health.UNRESPONSIVE : isIsolated ? Health.ISOLATED : Health.HEALTHY;
   }
 
   synchronized GatewayCall startCall(FlightMethod method, GatewayCall.Listener listener) {
@@ -110,7 +118,7 @@ final class Gateway {
               .maxInboundMessageSize(Integer.MAX_VALUE)
               .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
               .build();
-    } else if (isSuspected) {
+    } else if (isUnresponsive) {
       channel.resetConnectBackoff();
     }
     GatewayCall call =
@@ -128,32 +136,33 @@ final class Gateway {
   void removeCall(GatewayCall call, Status status) {
     calls.remove(call);
     if (status.isOk()) {
-      isSuspected = false;
+      isUnresponsive = false;
     } else if (status.getCode() == Status.Code.UNAVAILABLE
         && CallFailure.parseStatus(endpoint, status).error() == null) {
-      isSuspected = true;
+      isUnresponsive = true;
     }
   }
 
   /**
-   * Runs one step of the failure detector; {@code hasAlternative} tells whether another gateway is
-   * usable.
+   * Runs one step of the failure detector; {@code bestAlternative} is the best health among the
+   * other gateways.
    */
-  synchronized void checkHealth(boolean hasAlternative) {
+  synchronized void checkHealth(Health bestAlternative) {
     if (isClosed) {
       return;
     }
     long nowNanos = System.nanoTime();
     long checkAgeNanos = nowNanos - healthCheckNanos;
     if (healthCheck != null) {
-      long timeoutNanos = hasAlternative ? TIMEOUT_NANOS : LAST_GATEWAY_TIMEOUT_NANOS;
+      long timeoutNanos =
+          bestAlternative != Health.UNRESPONSIVE ? TIMEOUT_NANOS : LAST_GATEWAY_TIMEOUT_NANOS;
       if (Math.min(checkAgeNanos, nowNanos - lastResponseNanos) > timeoutNanos) {
         closeConnection("the gateway did not answer a health check");
       }
-    } else if (isIsolated && hasAlternative && !calls.isEmpty()) {
+    } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
       closeConnection("the gateway cannot reach the coordinator");
     } else if (checkAgeNanos > SILENCE_NANOS
-        && ((isSuspected() && checkAgeNanos > RECHECK_NANOS)
+        && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
             || calls.stream().anyMatch(call -> call.getSilenceNanos(nowNanos) > SILENCE_NANOS))) {
       healthCheckNanos = nowNanos;
       GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener());
@@ -165,7 +174,7 @@ final class Gateway {
   }
 
   private void closeConnection(String reason) {
-    isSuspected = true;
+    isUnresponsive = true;
     healthCheck = null;
     calls.forEach(call -> call.cancelCall(reason));
     if (channel != null) {

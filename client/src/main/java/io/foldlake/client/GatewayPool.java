@@ -3,7 +3,9 @@ package io.foldlake.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -11,6 +13,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +65,18 @@ final class GatewayPool implements AutoCloseable {
   }
 
   /**
-   * Returns the next gateway in round-robin order, avoiding suspected ones and {@code previous} if
+   * Returns the next of the healthiest gateways in round-robin order, avoiding {@code previous} if
    * it can.
    */
   Gateway selectGateway(@Nullable Gateway previous) {
-    List<Gateway> candidates = new ArrayList<>(gateways);
-    if (candidates.stream().anyMatch(gateway -> !gateway.isSuspected())) {
-      candidates.removeIf(Gateway::isSuspected);
-    }
+    List<Gateway> candidates =
+        new TreeMap<>(
+                gateways.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            Gateway::getHealth, Collectors.toCollection(ArrayList::new))))
+            .firstEntry()
+            .getValue();
     if (candidates.size() > 1) {
       candidates.remove(previous);
     }
@@ -77,9 +84,14 @@ final class GatewayPool implements AutoCloseable {
   }
 
   private void checkGateways() {
-    long usableCount = gateways.stream().filter(gateway -> !gateway.isSuspected()).count();
+
     for (Gateway gateway : gateways) {
-      gateway.checkHealth(usableCount > (gateway.isSuspected() ? 0 : 1));
+      gateway.checkHealth(
+          gateways.stream()
+              .filter(other -> !other.equals(gateway))
+              .map(Gateway::getHealth)
+              .min(Comparator.naturalOrder())
+              .orElse(Gateway.Health.UNRESPONSIVE));
     }
     if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
       var unused = discoverGateways();
@@ -126,7 +138,8 @@ final class GatewayPool implements AutoCloseable {
       }
     }
     for (Gateway gateway : List.copyOf(gateways).subList(configuredCount, gateways.size())) {
-      if (gateway.isSuspected() && !aliveEndpoints.contains(gateway.getEndpoint())) {
+      if (gateway.getHealth() == Gateway.Health.UNRESPONSIVE
+          && !aliveEndpoints.contains(gateway.getEndpoint())) {
         gateways.remove(gateway);
         gateway.retireGateway();
       }

@@ -44,7 +44,7 @@ class ClientCommandsTest extends RunningClusterTest {
     assertThat(description.at("/options/max_sorted_runs").asText()).isEqualTo("16");
     assertThat(description.at("/columns/1/nullable").toString()).isEqualTo("false");
     assertThat(cluster.runCommand("table", "describe", "lifecycle"))
-        .containsPattern("charge +decimal\\(12, ?2\\) +false");
+        .containsPattern("charge +decimal128\\(12, 2\\) +false");
     assertThat(cluster.runJsonCommand("table", "list").findValuesAsText("table"))
         .contains("lifecycle");
     cluster.runCommand("table", "drop", "lifecycle");
@@ -61,7 +61,7 @@ class ClientCommandsTest extends RunningClusterTest {
         "name,id",
         "--columns",
         "id:int64,name:string,flag:boolean,tiny:int8,ratio:float,weight:double,charge:decimal(30,2),content:binary,day:date,"
-            + "local:timestamp,instant:timestamp(9,UTC)");
+            + "local:timestamp,instant:timestamp[ns, tz=UTC]");
     commitRows(
         client.openTable("types"),
         List.of(

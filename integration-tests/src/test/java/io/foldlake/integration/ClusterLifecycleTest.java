@@ -17,11 +17,14 @@ import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +171,35 @@ class ClusterLifecycleTest {
                 .errorOutput())
         .startsWith("INVALID_ARGUMENT: ")
         .contains("replicas=1");
+  }
+
+  @Test
+  void verifyFailsWhenOnlyReplicaIsCorrupt() throws IOException {
+    cluster.startNodes(1);
+    try (FoldlakeClient client = cluster.connectClient();
+        TableWriter writer = CounterTable.createTable(client, "damaged", Map.of()).openWriter();
+        VectorSchemaRoot rows =
+            CounterTable.generateChanges(
+                new Random(5), 5000, new HashMap<>(), client.getAllocator())) {
+      writer.commitRows(rows);
+    }
+    assertThat(cluster.runJsonCommand("verify", "damaged").get("change_count").asLong())
+        .isPositive();
+
+    try (Stream<Path> files = Files.walk(Path.of(cluster.getDataDirectory(), "n0", "storage"))) {
+      Path largestFile =
+          files
+              .filter(file -> file.toString().endsWith(".parquet"))
+              .max(Comparator.comparingLong(file -> file.toFile().length()))
+              .orElseThrow();
+      byte[] content = Files.readAllBytes(largestFile);
+      content[content.length / 2] ^= 1;
+      Files.write(largestFile, content);
+    }
+    ProcessCluster.CommandResult result =
+        cluster.tryCommand("verify", "damaged", "--retry-timeout", "1");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+    assertThat(result.output() + result.errorOutput()).contains("DATA_UNAVAILABLE");
   }
 
   @Test
