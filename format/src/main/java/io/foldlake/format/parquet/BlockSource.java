@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class BlockSource {
-  private final BlockStore store;
+  /** Receives the results of prefetching loads, which the compiler would otherwise remove. */
+long prefetchSink;
+
+private final BlockStore store;
   private final boolean shouldCache;
   private final Consumer<BitSet> planner;
   private @Nullable Block @Nullable [] heldBlocks;
