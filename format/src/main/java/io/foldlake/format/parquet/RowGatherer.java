@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
  * loads are independent, so that the processor overlaps their cache misses.
  */
 final class RowGatherer {
-  /** The most values that are prefetched at once, so that their cache lines stay in the second-level cache. */
-private static final int MAX_PREFETCH_VALUES = 4096;
-
-private final BlockStore store;
-private final Projection projection;
+  private final Projection projection;
   private final BlockSource blocks;
   private final int[] rows;
   private final int from;
@@ -36,8 +32,7 @@ private final Projection projection;
     for (int index = from; index < to; index++) {
       Objects.checkIndex(rows[index], store.directory.rowCount());
     }
-    this.store = store;
-this.rows = rows;
+    this.rows = rows;
     this.from = from;
     rowCount = to - from;
     projection = new Projection(store, columns);
@@ -48,43 +43,8 @@ this.rows = rows;
   }
 
   RowBatch gatherRows() {
-    @Nullable ColumnLayout[] layouts = projection.getLayouts();
-if ((long) rowCount * layouts.length <= MAX_PREFETCH_VALUES) {
-  prefetchValues(layouts);
-  return projection.decodeRows(rowCount, this::gatherColumn);
-}
-return projection.decodeRows(rowCount, layout -> {
-  prefetchValues(layout);
-  return gatherColumn(layout);
-});
-}
-
-/** Loads the page objects, and then the values, in loops that do nothing else. */
-private void prefetchValues(@Nullable ColumnLayout... layouts) {
-  for (ColumnLayout layout : layouts) {
-    if (layout != null) { blocks.prefetchSink += prefetchPages(layout.firstPageBlock(), layout.pageShift()); }
+    return projection.decodeRows(rowCount, this::gatherColumn);
   }
-  for (ColumnLayout layout : layouts) {
-    if (layout != null) { blocks.prefetchSink += prefetchRows(layout.firstPageBlock(), layout.pageShift()); }
-  }
-}
-
-private int prefetchPages(int firstBlock, int pageShift) {
-  int sum = 0;
-  for (int index = from; index < from + rowCount; index++) {
-    if (store.getCachedBlock(firstBlock + (rows[index] >>> pageShift)) instanceof DataPage page) { sum += page.prefetchFields(); }
-  }
-  return sum;
-}
-
-private long prefetchRows(int firstBlock, int pageShift) {
-  long sum = 0;
-  int rowMask = (1 << pageShift) - 1;
-  for (int index = from; index < from + rowCount; index++) {
-    if (store.getCachedBlock(firstBlock + (rows[index] >>> pageShift)) instanceof DataPage page) { sum += page.prefetchRow(rows[index] & rowMask); }
-  }
-  return sum;
-}
 
   private void planReads(BitSet indexes) {
     for (ColumnLayout column : projection.getStoredColumns()) {
