@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockSource {
   /** Receives the results of prefetching loads, which the compiler would otherwise remove. */
-long prefetchSink;
+  long prefetchSink;
 
-private final BlockStore store;
+  private final BlockStore store;
   private final boolean shouldCache;
   private final Consumer<BitSet> planner;
   private @Nullable Block @Nullable [] heldBlocks;

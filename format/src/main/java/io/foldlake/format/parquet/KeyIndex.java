@@ -61,17 +61,19 @@ final class KeyIndex {
               }
             });
     int prefetched = 0;
-// The probe loop is too long for the processor to overlap many of its cache misses, so a short loop takes them first.
-for (int index = from; index < to; index++) {
-  int offset = BloomFilter.getOffset(hashes[keyIndexes[index]], sizeBytes);
-  if (store.getCachedBlock(firstBlock + (offset >>> BloomFilter.PART_SHIFT)) instanceof Block.Raw part) {
-    int start = part.start + (offset & (BloomFilter.PART_BYTES - 1));
-    prefetched += part.data[start] + part.data[start + BloomFilter.BLOCK_BYTES - 1];
-  }
-}
-blocks.prefetchSink = prefetched;
-int passedCount = 0;
-for (int index = from; index < to; index++) {
+    // The probe loop is too long for the processor to overlap many of its cache misses, so a short
+    // loop takes them first.
+    for (int index = from; index < to; index++) {
+      int offset = BloomFilter.getOffset(hashes[keyIndexes[index]], sizeBytes);
+      if (store.getCachedBlock(firstBlock + (offset >>> BloomFilter.PART_SHIFT))
+          instanceof Block.Raw part) {
+        int start = part.start + (offset & (BloomFilter.PART_BYTES - 1));
+        prefetched += part.data[start] + part.data[start + BloomFilter.BLOCK_BYTES - 1];
+      }
+    }
+    blocks.prefetchSink = prefetched;
+    int passedCount = 0;
+    for (int index = from; index < to; index++) {
       int keyIndex = keyIndexes[index];
       long hash = hashes[keyIndex];
       int offset = BloomFilter.getOffset(hash, sizeBytes);

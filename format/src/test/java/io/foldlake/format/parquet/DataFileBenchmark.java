@@ -61,10 +61,13 @@ public final class DataFileBenchmark {
                 .map(batch -> batch.rows().selectColumns(schema.keyIndexes()))
                 .toList());
     KeyColumn keys = KeyColumn.encodeKeys(schema, keyRows);
-// Builds the hash tables and anchors, whose cost is measured separately.
-files.forEach(file -> accessEveryPage(file, schema, keys));
-measureOperation("first access, per row of the file", ROW_COUNT, _ -> accessEveryPage(stored.openFile(new PageCache(Long.MAX_VALUE)), schema, keys));
-measureKeys(keys, files);
+    // Builds the hash tables and anchors, whose cost is measured separately.
+    files.forEach(file -> accessEveryPage(file, schema, keys));
+    measureOperation(
+        "first access, per row of the file",
+        ROW_COUNT,
+        _ -> accessEveryPage(stored.openFile(new PageCache(Long.MAX_VALUE)), schema, keys));
+    measureKeys(keys, files);
     if (keyKind == Kind.INT64) {
       measureWrites(schema, batches, stored);
       measureReads(schema.columns(), files, stored);
@@ -72,13 +75,22 @@ measureKeys(keys, files);
   }
 
   private static RowBatch accessEveryPage(DataFile file, TableSchema schema, KeyColumn allKeys) {
-  int[] rows = IntStream.range(0, ROW_COUNT / 500).map(index -> 500 * index).toArray();
-  KeyColumn keys = allKeys.selectRows(rows, 0, rows.length);
-  file.findKeys(keys, keys.computeHashes(), IntStream.range(0, rows.length).toArray(), 0, rows.length, 0, ROW_COUNT, new int[rows.length], rows);
-  return file.gatherRows(schema.columns(), rows, 0, rows.length);
-}
+    int[] rows = IntStream.range(0, ROW_COUNT / 500).map(index -> 500 * index).toArray();
+    KeyColumn keys = allKeys.selectRows(rows, 0, rows.length);
+    file.findKeys(
+        keys,
+        keys.computeHashes(),
+        IntStream.range(0, rows.length).toArray(),
+        0,
+        rows.length,
+        0,
+        ROW_COUNT,
+        new int[rows.length],
+        rows);
+    return file.gatherRows(schema.columns(), rows, 0, rows.length);
+  }
 
-private void measureWrites(TableSchema schema, List<ChangeBatch> batches, MemoryFile stored) {
+  private void measureWrites(TableSchema schema, List<ChangeBatch> batches, MemoryFile stored) {
     measureOperation(
         "write 500,000 rows", ROW_COUNT, _ -> DataFileWriter.writeFile(schema, batches));
     for (int rowCount : new int[] {20_480, 1000, 1}) {
