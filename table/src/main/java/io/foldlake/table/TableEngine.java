@@ -1,5 +1,7 @@
 package io.foldlake.table;
 
+import io.foldlake.table.prepare.SortedChanges;
+
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -126,18 +128,9 @@ public final class TableEngine {
     if (rows.isEmpty()) {
       return new Chunk(new ChunkOutput(List.of(), List.of(), new UploadQueue()));
     }
-    ChangeBatch incoming =
-        SliceWriter.concatenateBatches(rows.stream().map(CommitRows::changes).toList());
-    int[] commitIndexes = concatenateCommitIndexes(rows, incoming.rows().rowCount());
-    return new Chunk(
-        new ChunkPreparer(
-                sliceStore,
-                internDefinition(base.definition()),
-                base.epoch(),
-                base.buckets(),
-                incoming,
-                commitIndexes)
-            .prepareChunk(base.snapshotId()));
+TableDefinition definition = internDefinition(base.definition());
+SortedChanges incoming = SortedChanges.sortChanges(definition, rows.stream().map(CommitRows::changes).toList(), rows.stream().map(CommitRows::commitIndexes).toList());
+return new Chunk(new ChunkPreparer(sliceStore, definition.schema(), base.epoch(), base.buckets(), incoming).prepareChunk(base.snapshotId()));
   }
 
   /**
@@ -252,21 +245,4 @@ public final class TableEngine {
     return definition;
   }
 
-  private static int[] concatenateCommitIndexes(List<CommitRows> rows, int rowCount) {
-    int[] commitIndexes = new int[rowCount];
-    int firstRow = 0;
-    for (CommitRows batch : rows) {
-      int batchRowCount = batch.changes().rows().rowCount();
-      System.arraycopy(batch.commitIndexes(), 0, commitIndexes, firstRow, batchRowCount);
-      firstRow += batchRowCount;
-    }
-    for (int row = 1; row < rowCount; row++) {
-      if (commitIndexes[row] < commitIndexes[row - 1]) {
-        throw new IllegalArgumentException(
-            "commitIndex=%d of row=%d follows commitIndex=%d"
-                .formatted(commitIndexes[row], row, commitIndexes[row - 1]));
-      }
-    }
-    return commitIndexes;
-  }
 }

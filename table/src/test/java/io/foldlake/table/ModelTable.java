@@ -379,7 +379,7 @@ final class ModelTable {
     return builder.buildBatch();
   }
 
-  private ChangeBatch buildChanges(List<Write> writes) {
+  ChangeBatch buildChanges(List<Write> writes) {
     RowBatchBuilder builder = new RowBatchBuilder(columns);
     BitSet deletes = new BitSet();
     for (int row = 0; row < writes.size(); row++) {

@@ -23,11 +23,10 @@ final class ChangeResolver {
   private final SortedKeys keys;
   private final int[] newRows;
 
-  /** The rows of {@code incoming} are in commit order. */
-  ChangeResolver(ChangeBatch incoming, int[] commitIndexes, SortedKeys keys) {
-    this.incoming = incoming;
-    this.commitIndexes = commitIndexes;
-    this.keys = keys;
+  ChangeResolver(SortedChanges changes) {
+incoming = changes.rows();
+commitIndexes = changes.commitIndexes();
+keys = changes.keys();
     newRows = new int[keys.getKeyCount()];
   }
 
@@ -48,7 +47,6 @@ final class ChangeResolver {
    * and returns the change count.
    */
   int resolveKeys(FetchedRows oldRows, ChangelogWriter changelog) {
-    int[] rowOrder = keys.rowOrder();
     int[] groupStarts = keys.groupStarts();
     BitSet deletes = incoming.deletes();
     int incomingSource = oldRows.sources().size();
@@ -60,10 +58,9 @@ final class ChangeResolver {
       boolean hasOldRow = source != FetchedRows.ABSENT;
       int bucket = keys.buckets()[key];
       int end = groupStarts[key + 1];
-      for (int index = groupStarts[key]; index < end; index++) {
-        int incomingRow = rowOrder[index];
+      for (int incomingRow = groupStarts[key]; incomingRow < end; incomingRow++) {
         int commitIndex = commitIndexes[incomingRow];
-        if (index + 1 < end && commitIndexes[rowOrder[index + 1]] == commitIndex) {
+        if (incomingRow + 1 < end && commitIndexes[incomingRow + 1] == commitIndex) {
           continue;
         }
         boolean isDelete = deletes.get(incomingRow);

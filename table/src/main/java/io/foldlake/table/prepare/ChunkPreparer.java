@@ -42,20 +42,19 @@ public final class ChunkPreparer {
   private record NewRows(
       int bucketIndex, SliceWriter.Segment segment, int rowCount, BitSet tombstones) {}
 
-  /** Sorts {@code incoming}, whose rows are in commit order. */
+  
   public ChunkPreparer(
       SliceStore store,
-      TableDefinition definition,
+      TableSchema schema,
       long epoch,
       SortedMap<Integer, BucketState> buckets,
-      ChangeBatch incoming,
-      int[] commitIndexes) {
+      SortedChanges incoming) {
     this.store = store;
     this.epoch = epoch;
     this.buckets = buckets;
-    schema = definition.schema();
-    keys = SortedKeys.sortKeys(definition, incoming.rows().selectColumns(schema.keyIndexes()));
-    resolver = new ChangeResolver(incoming, commitIndexes, keys);
+    this.schema = schema;
+    keys = incoming.keys();
+    resolver = new ChangeResolver(incoming);
   }
 
   /** Starts the writes of the chunk's data and changelog files. */
