@@ -1,7 +1,5 @@
 package io.foldlake.table;
 
-import io.foldlake.table.prepare.SortedChanges;
-
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -11,7 +9,6 @@ import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceStore;
-import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
@@ -21,6 +18,7 @@ import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.prepare.BucketAssembler;
 import io.foldlake.table.prepare.ChunkOutput;
 import io.foldlake.table.prepare.ChunkPreparer;
+import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
 import io.foldlake.table.read.PointLookup;
@@ -128,9 +126,15 @@ public final class TableEngine {
     if (rows.isEmpty()) {
       return new Chunk(new ChunkOutput(List.of(), List.of(), new UploadQueue()));
     }
-TableDefinition definition = internDefinition(base.definition());
-SortedChanges incoming = SortedChanges.sortChanges(definition, rows.stream().map(CommitRows::changes).toList(), rows.stream().map(CommitRows::commitIndexes).toList());
-return new Chunk(new ChunkPreparer(sliceStore, definition.schema(), base.epoch(), base.buckets(), incoming).prepareChunk(base.snapshotId()));
+    TableDefinition definition = internDefinition(base.definition());
+    SortedChanges incoming =
+        SortedChanges.sortChanges(
+            definition,
+            rows.stream().map(CommitRows::changes).toList(),
+            rows.stream().map(CommitRows::commitIndexes).toList());
+    return new Chunk(
+        new ChunkPreparer(sliceStore, definition.schema(), base.epoch(), base.buckets(), incoming)
+            .prepareChunk(base.snapshotId()));
   }
 
   /**
@@ -244,5 +248,4 @@ return new Chunk(new ChunkPreparer(sliceStore, definition.schema(), base.epoch()
     canonicalDefinition = definition;
     return definition;
   }
-
 }

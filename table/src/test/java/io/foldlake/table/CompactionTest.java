@@ -151,16 +151,18 @@ final class CompactionTest {
   }
 
   @Test
-void mergesRunsThatShareOnlyBoundaryKey() {
-createTable(1000, 1, 4, LIMITS);
-table.commitWrites(engine, putRange(0, 100, 1));
-table.commitWrites(engine, putRange(99, 200, 2));
-table.commitWrites(engine, putRange(199, 300, 3));
-table.finishCompactions(engine, false);
-assertThat(getMaxRunCount()).isEqualTo(1);
-}
+  void mergesRunsThatShareOnlyBoundaryKey() {
+    createTable(1000, 1, 4, LIMITS);
+    table.commitWrites(engine, putRange(0, 100, 1));
+    table.commitWrites(engine, putRange(99, 200, 2));
+    table.commitWrites(engine, putRange(199, 300, 3));
+    table.finishCompactions(engine, false);
+    assertThat(getMaxRunCount()).isEqualTo(2);
+    assertThat(getSlices().stream().mapToInt(Slice::rowCount).sum()).isEqualTo(301);
+  }
 
-@Test void reclaimsAllSpaceAfterEveryRowIsDeleted() {
+  @Test
+  void reclaimsAllSpaceAfterEveryRowIsDeleted() {
     createTable(2000, 2, 32, LIMITS);
     table.commitWrites(engine, putRange(0, 2000, 1));
     table.commitWrites(

@@ -1,11 +1,9 @@
 package io.foldlake.table;
 
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static io.foldlake.table.ModelTable.delete;
 import static io.foldlake.table.ModelTable.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.ModelTable.Attempt;
@@ -14,6 +12,7 @@ import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.metadata.SortedRun;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -150,16 +149,21 @@ final class TableEngineScenarioTest {
   }
 
   @Test
-void refusesRowsOutOfCommitOrderOrOfUnknownBucket() {
-var rows = new TableEngine.CommitRows(table.buildChanges(List.of(put(1, 1), put(1, 2))), new int[] {1, 0});
-var base = new TableEngine.PrepareBase(table.definition, 1, 0, new TreeMap<>());
-assertThatThrownBy(() -> engine.prepareChunk(base, List.of(rows))).hasMessage("commitIndex=0 of row=1 follows commitIndex=1");
-table.omittedBucket = 0;
-assertThatThrownBy(() -> table.commitWrites(engine, put(1, 1))).hasMessageContaining("bucket=0");
-table.checkLookup(engine, table.getHead());
-}
+  void refusesRowsOutOfCommitOrderOrOfUnknownBucket() {
+    var rows =
+        new TableEngine.CommitRows(
+            table.buildChanges(List.of(put(1, 1), put(1, 2))), new int[] {1, 0});
+    var base = new TableEngine.PrepareBase(table.definition, 1, 0, new TreeMap<>());
+    assertThatThrownBy(() -> engine.prepareChunk(base, List.of(rows)))
+        .hasMessage("commitIndex=0 of row=1 follows commitIndex=1");
+    table.omittedBucket = 0;
+    assertThatThrownBy(() -> table.commitWrites(engine, put(1, 1)))
+        .hasMessageContaining("bucket=0");
+    table.checkLookup(engine, table.getHead());
+  }
 
-@Test void ignoresDiscardedAttempt() {
+  @Test
+  void ignoresDiscardedAttempt() {
     table.commitWrites(engine, put(1, 1));
     table.prepareAttempt(engine, List.of(List.of(put(1, 2), put(2, 2))), 1, 10);
     assertThat(table.commitWrites(engine, put(1, 3), put(2, 3)))

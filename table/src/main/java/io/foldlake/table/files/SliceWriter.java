@@ -139,18 +139,24 @@ public final class SliceWriter {
         .getKey(0);
   }
 
-private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
- return new ChangeBatch(RowBatch.concatenateBatches(batches.stream().map(ChangeBatch::rows).toList()), concatenateDeletes(batches));
-}
+  private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
+    return new ChangeBatch(
+        RowBatch.concatenateBatches(batches.stream().map(ChangeBatch::rows).toList()),
+        concatenateDeletes(batches));
+  }
 
-/** Returns the indexes of the deletes among the rows of all {@code batches}. */
-public static BitSet concatenateDeletes(List<ChangeBatch> batches) {
-BitSet deletes = new BitSet();
-int firstRow = 0;
-for (ChangeBatch batch : batches) {
-for (int row = batch.deletes().nextSetBit(0); row >= 0; row = batch.deletes().nextSetBit(row + 1)) { deletes.set(firstRow + row); }
-firstRow += batch.rows().rowCount();
-}
-return deletes;
-}
+  /** Returns the indexes of the deletes among the rows of all {@code batches}. */
+  public static BitSet concatenateDeletes(List<ChangeBatch> batches) {
+    BitSet deletes = new BitSet();
+    int firstRow = 0;
+    for (ChangeBatch batch : batches) {
+      for (int row = batch.deletes().nextSetBit(0);
+          row >= 0;
+          row = batch.deletes().nextSetBit(row + 1)) {
+        deletes.set(firstRow + row);
+      }
+      firstRow += batch.rows().rowCount();
+    }
+    return deletes;
+  }
 }

@@ -24,9 +24,9 @@ final class ChangeResolver {
   private final int[] newRows;
 
   ChangeResolver(SortedChanges changes) {
-incoming = changes.rows();
-commitIndexes = changes.commitIndexes();
-keys = changes.keys();
+    incoming = changes.rows();
+    commitIndexes = changes.commitIndexes();
+    keys = changes.keys();
     newRows = new int[keys.getKeyCount()];
   }
 

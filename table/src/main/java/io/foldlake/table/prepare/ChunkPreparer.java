@@ -11,7 +11,6 @@ import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Slice;
-import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.read.KeySearch;
 import io.foldlake.table.read.SliceMatches;
@@ -42,7 +41,6 @@ public final class ChunkPreparer {
   private record NewRows(
       int bucketIndex, SliceWriter.Segment segment, int rowCount, BitSet tombstones) {}
 
-  
   public ChunkPreparer(
       SliceStore store,
       TableSchema schema,

@@ -10,20 +10,24 @@ import io.foldlake.table.read.SortedKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+
 /**
  * A chunk's rows in (bucket, key, commit) order. The rows of key {@code k} start at {@code
  * keys.groupStarts()[k]}.
  */
 public record SortedChanges(ChangeBatch rows, int[] commitIndexes, SortedKeys keys) {
   /**
-   * Sorts one or more batches whose rows are in commit order. Reordering a whole column at once loads
-   * each cache line once, whereas gathering bucket by bucket, for the changelog and again for the
-   * data file, would load it once per row.
+   * Sorts one or more batches whose rows are in commit order. Reordering a whole column at once
+   * loads each cache line once, whereas gathering bucket by bucket, for the changelog and again for
+   * the data file, would load it once per row.
    */
-  public static SortedChanges sortChanges(TableDefinition definition, List<ChangeBatch> batches, List<int[]> batchCommitIndexes) {
+  public static SortedChanges sortChanges(
+      TableDefinition definition, List<ChangeBatch> batches, List<int[]> batchCommitIndexes) {
     List<RowBatch> sources = batches.stream().map(ChangeBatch::rows).toList();
     List<Integer> keyIndexes = definition.schema().keyIndexes();
-    RowBatch keyRows = RowBatch.concatenateBatches(sources.stream().map(source -> source.selectColumns(keyIndexes)).toList());
+    RowBatch keyRows =
+        RowBatch.concatenateBatches(
+            sources.stream().map(source -> source.selectColumns(keyIndexes)).toList());
     int rowCount = keyRows.rowCount();
     int[] unsortedCommitIndexes = concatenateCommitIndexes(sources, batchCommitIndexes, rowCount);
     BitSet unsortedDeletes = SliceWriter.concatenateDeletes(batches);
@@ -39,21 +43,33 @@ public record SortedChanges(ChangeBatch rows, int[] commitIndexes, SortedKeys ke
     }
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < definition.schema().columns().size(); index++) {
-      columns.add(Columns.selectRows(Columns.concatenateColumns(RowBatch.getColumns(sources, index)), rowOrder, 0, rowCount));
+      columns.add(
+          Columns.selectRows(
+              Columns.concatenateColumns(RowBatch.getColumns(sources, index)),
+              rowOrder,
+              0,
+              rowCount));
     }
-    return new SortedChanges(new ChangeBatch(new RowBatch(rowCount, List.copyOf(columns)), deletes), commitIndexes, keys);
+    return new SortedChanges(
+        new ChangeBatch(new RowBatch(rowCount, List.copyOf(columns)), deletes),
+        commitIndexes,
+        keys);
   }
 
-  private static int[] concatenateCommitIndexes(List<RowBatch> sources, List<int[]> batchCommitIndexes, int rowCount) {
+  private static int[] concatenateCommitIndexes(
+      List<RowBatch> sources, List<int[]> batchCommitIndexes, int rowCount) {
     int[] commitIndexes = new int[rowCount];
     int firstRow = 0;
     for (int index = 0; index < sources.size(); index++) {
-      System.arraycopy(batchCommitIndexes.get(index), 0, commitIndexes, firstRow, sources.get(index).rowCount());
+      System.arraycopy(
+          batchCommitIndexes.get(index), 0, commitIndexes, firstRow, sources.get(index).rowCount());
       firstRow += sources.get(index).rowCount();
     }
     for (int row = 1; row < rowCount; row++) {
       if (commitIndexes[row] < commitIndexes[row - 1]) {
-        throw new IllegalArgumentException("commitIndex=%d of row=%d follows commitIndex=%d".formatted(commitIndexes[row], row, commitIndexes[row - 1]));
+        throw new IllegalArgumentException(
+            "commitIndex=%d of row=%d follows commitIndex=%d"
+                .formatted(commitIndexes[row], row, commitIndexes[row - 1]));
       }
     }
     return commitIndexes;
