@@ -8,6 +8,10 @@
   </parent>
   <artifactId>foldlake-fault-tests</artifactId>
   <description>Simulation and black-box fault tests</description>
+  <properties>
+    <!-- The simulation schedules virtual threads itself, and abandons those of crashed nodes. -->
+    <test.jvm.options>-Xmx2g --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>

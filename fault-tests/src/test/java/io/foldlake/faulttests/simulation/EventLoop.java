@@ -1,0 +1,109 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.runtime.Futures;
+import java.lang.reflect.Constructor;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Virtual time and the single thread that runs every simulated task. A task is a virtual thread
+ * whose continuations are events, so blocking code interleaves only where it blocks, in an order
+ * that the seed determines.
+ */
+final class EventLoop {
+  private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
+
+  private final SplittableRandom random;
+  private final Thread loopThread = Thread.currentThread();
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::number));
+  private long nowNanos;
+  private long eventCount;
+  private long traceHash;
+  private Throwable failure;
+
+  private record Event(long timeNanos, long number, Runnable action) {}
+
+  EventLoop(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  private static Constructor<?> findBuilderConstructor() {
+    try {
+      Constructor<?> constructor =
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+              .getDeclaredConstructor(Executor.class);
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK has no virtual thread builder with a custom scheduler", e);
+    }
+  }
+
+  /** Returns a builder of virtual threads whose continuations run on {@code executor}. */
+  static Thread.Builder createThreadBuilder(Executor executor) {
+    try {
+      return (Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create a virtual thread builder", e);
+    }
+  }
+
+  SplittableRandom getRandom() {
+    return random;
+  }
+
+  boolean drawChance(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns a digest of the times of all events so far, which two runs of one seed must share. */
+  long getTraceHash() {
+    return traceHash;
+  }
+
+  void addEvent(long delayNanos, Runnable action) {
+    if (!Thread.currentThread().isVirtual() && !Thread.currentThread().equals(loopThread)) {
+      reportFailure(
+          new IllegalStateException(
+              "thread="
+                  + Thread.currentThread().getName()
+                  + " resumed a task: a task blocked in a monitor or a timed JDK wait"));
+      return;
+    }
+    events.add(new Event(nowNanos + Math.max(0, delayNanos), eventCount++, action));
+  }
+
+  void reportFailure(Throwable cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+  }
+
+  /** Runs events until {@code completion} is done, and rethrows the first failure of any task. */
+  void runUntil(CompletableFuture<?> completion, Duration timeLimit) {
+    while (!completion.isDone() && failure == null) {
+      Event event = events.poll();
+      if (event == null || event.timeNanos() > timeLimit.toNanos()) {
+        throw new AssertionError("the simulation did not finish within timeLimit=" + timeLimit);
+      }
+      nowNanos = event.timeNanos();
+      traceHash = traceHash * 31 + nowNanos;
+      event.action().run();
+    }
+    if (failure != null) {
+      throw new AssertionError(
+          "a task failed at time=" + Duration.ofNanos(nowNanos) + ": " + failure, failure);
+    }
+    Futures.join(completion);
+  }
+}

@@ -1,0 +1,50 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.server.api.CommitResult;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the simulated clients sent and received. A table has the key {@code id} and one string
+ * value.
+ */
+final class History {
+  final Map<String, Commit> commits = new LinkedHashMap<>();
+  final List<List<Change>> changesBySnapshot = new ArrayList<>(List.of(List.of()));
+  final List<ChangelogRead> changelogReads = new ArrayList<>();
+  final List<SnapshotRead> snapshotReads = new ArrayList<>();
+  long latestAcknowledgedSnapshotId;
+
+  /** An upsert, or a delete if {@code value} is null. */
+  record Operation(long key, String value) {}
+
+  /** One row of a changelog. */
+  record Change(byte kind, int commitIndex, long key, String value) {}
+
+  /** What a reader without a consumer got for one snapshot. */
+  record ChangelogRead(long snapshotId, List<Change> changes) {}
+
+  /** A scan, or a lookup of {@code keys}, that had to see at least {@code minimumSnapshotId}. */
+  record SnapshotRead(
+      long snapshotId, long minimumSnapshotId, List<Long> keys, Map<Long, String> rows) {}
+
+  /**
+   * A commit. Its last operation writes its name to a negative key, which reveals its position in
+   * the changelog.
+   */
+  static final class Commit {
+    final String name;
+    final List<Operation> operations;
+    final long minimumSnapshotId;
+    CommitResult result;
+    boolean mayBeApplied;
+
+    Commit(String name, List<Operation> operations, long minimumSnapshotId) {
+      this.name = name;
+      this.operations = operations;
+      this.minimumSnapshotId = minimumSnapshotId;
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.InMemoryLogGroup;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.api.TableService;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * The nodes of one simulation. Raft itself is replaced by an in-memory log whose leader changes
+ * when Raft's would.
+ */
+final class SimulatedCluster {
+  static final int REPLICA_COUNT = 3;
+
+  private static final int COORDINATOR_COUNT = 3;
+  private static final long ELECTION_NANOS = 400_000_000;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(12);
+
+  private final EventLoop loop;
+  private final SimulatedNetwork network;
+  private final SimulatedProcess client;
+  private final ServerSettings settings;
+  private final InMemoryLogGroup logGroup = new InMemoryLogGroup();
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private SimulatedNode leader;
+  private SimulatedProcess leaderProcess;
+
+  SimulatedCluster(EventLoop loop, int nodeCount, ServerSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    network = new SimulatedNetwork(loop);
+    client = new SimulatedProcess(loop);
+    IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, "n" + index)));
+    nodes.forEach(SimulatedNode::startNode);
+    loop.addEvent(ELECTION_NANOS / 10, this::reviewLeader);
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  /** Returns the process of the workload and the fault injector, which never fails. */
+  SimulatedProcess getClient() {
+    return client;
+  }
+
+  ServerSettings getSettings() {
+    return settings;
+  }
+
+  InMemoryLogGroup getLogGroup() {
+    return logGroup;
+  }
+
+  List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  List<String> listCoordinatorAddresses() {
+    return nodes.stream().limit(COORDINATOR_COUNT).map(SimulatedNode::getAddress).toList();
+  }
+
+  SimulatedNode chooseNode() {
+    return nodes.get(loop.getRandom().nextInt(nodes.size()));
+  }
+
+  /**
+   * Runs a request on a gateway. Without an answer, it throws COMMIT_UNKNOWN, as a client does for
+   * a broken call.
+   */
+  <T> T callGateway(SimulatedNode node, Function<TableService, T> request) {
+    if (!node.isServing()) {
+      client.sleep(Duration.ofMillis(20));
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED, "node=" + node.getNodeId() + " refused the connection");
+    }
+    SimulatedProcess process = node.getProcess();
+    TableService service = node.getTableService();
+    CompletableFuture<T> response = process.submit(() -> request.apply(service));
+    long deadlineNanos = loop.getNowNanos() + CALL_TIMEOUT.toNanos();
+    boolean isDone;
+    do {
+      isDone = client.await(response, Duration.ofMillis(500));
+    } while (!isDone
+        && process.isAlive()
+        && !process.isPaused()
+        && loop.getNowNanos() < deadlineNanos);
+    if (!isDone || !process.isAlive()) {
+      throw new FoldlakeException(
+          ErrorCode.COMMIT_UNKNOWN, "node=" + node.getNodeId() + " did not answer");
+    }
+    return Futures.join(response);
+  }
+
+  private void reviewLeader() {
+    if (leader == null || !leader.getProcess().equals(leaderProcess) || !hasQuorum(leader)) {
+      List<SimulatedNode> candidates =
+          nodes.stream().limit(COORDINATOR_COUNT).filter(this::hasQuorum).toList();
+      leader =
+          candidates.isEmpty() ? null : candidates.get(loop.getRandom().nextInt(candidates.size()));
+      if (leader == null) {
+        logGroup.deposeLeader();
+      } else {
+        leaderProcess = leader.getProcess();
+        logGroup.electLeader(leader.getAddress());
+      }
+    }
+    loop.addEvent(ELECTION_NANOS, this::reviewLeader);
+  }
+
+  private boolean hasQuorum(SimulatedNode candidate) {
+    return candidate.canLead()
+        && nodes.stream()
+                .limit(COORDINATOR_COUNT)
+                .filter(node ->
+                    node.canLead()
+                        && network.isConnected(node.getAddress(), candidate.getAddress()))
+                .count()
+            > COORDINATOR_COUNT / 2;
+  }
+}

@@ -1,0 +1,245 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Files that outlive processes. A power loss keeps an arbitrary part of what was not synced. */
+final class SimulatedDisk {
+  private static final long CAPACITY_BYTES = 64L << 30;
+
+  private final EventLoop loop;
+  private final SortedSet<String> directories = new TreeSet<>(List.of(""));
+  private final SortedMap<String, FileContent> files = new TreeMap<>();
+  private final SortedMap<String, FileContent> durableFiles = new TreeMap<>();
+  private double errorProbability;
+  private long maxLatencyNanos = 1_000_000;
+  private boolean isFull;
+
+  private static final class FileContent {
+    byte[] bytes = new byte[0];
+    int syncedLength;
+  }
+
+  SimulatedDisk(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void setConditions(double errorProbability, Duration maxLatency, boolean isFull) {
+    this.errorProbability = errorProbability;
+    maxLatencyNanos = maxLatency.toNanos();
+    this.isFull = isFull;
+  }
+
+  /** Undoes some unsynced directory changes, and truncates or zeroes some unsynced content. */
+  void losePower() {
+    SortedSet<String> paths = new TreeSet<>(files.keySet());
+    paths.addAll(durableFiles.keySet());
+    for (String path : paths) {
+      if (loop.drawChance(0.7)) {
+        files.compute(path, (_, _) -> durableFiles.get(path));
+      }
+    }
+    for (FileContent file : files.values()) {
+      if (file.syncedLength < file.bytes.length) {
+        int intactLength = loop.getRandom().nextInt(file.syncedLength, file.bytes.length + 1);
+        file.bytes =
+            Arrays.copyOf(
+                Arrays.copyOf(file.bytes, intactLength),
+                loop.drawChance(0.5) ? intactLength : file.bytes.length);
+        file.syncedLength = file.bytes.length;
+      }
+    }
+    durableFiles.clear();
+    durableFiles.putAll(files);
+  }
+
+  /** Returns a disk with the present durable content, to stand in later for a restored backup. */
+  SimulatedDisk copyDisk() {
+    SimulatedDisk copy = new SimulatedDisk(loop);
+    copy.directories.addAll(directories);
+    durableFiles.forEach((path, file) -> {
+      FileContent content = new FileContent();
+      content.bytes = Arrays.copyOf(file.bytes, file.syncedLength);
+      content.syncedLength = file.syncedLength;
+      copy.files.put(path, content);
+    });
+    copy.durableFiles.putAll(copy.files);
+    return copy;
+  }
+
+  /** Flips a bit in, or truncates, each file with the given probability. */
+  void corruptFiles(double probability) {
+    for (FileContent file : files.values()) {
+      if (file.bytes.length > 0 && loop.drawChance(probability)) {
+        int offset = loop.getRandom().nextInt(file.bytes.length);
+        file.bytes[offset] ^= 16;
+        file.bytes = loop.drawChance(0.3) ? Arrays.copyOf(file.bytes, offset) : file.bytes;
+        file.syncedLength = Math.min(file.syncedLength, file.bytes.length);
+      }
+    }
+  }
+
+  Disk mountDisk(SimulatedProcess process) {
+    return new Mount(process);
+  }
+
+  private static String getParent(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  private static <V> SortedMap<String, V> selectSubtree(
+      SortedMap<String, V> entries, String directory) {
+    return directory.isEmpty() ? entries : entries.subMap(directory + "/", directory + "0");
+  }
+
+  private final class Mount implements Disk {
+    private final SimulatedProcess process;
+
+    Mount(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    private void beginOperation(boolean isSlow) throws IOException {
+      if (isSlow) {
+        process.sleep(Duration.ofNanos(loop.getRandom().nextLong(maxLatencyNanos)));
+      }
+      if (!process.takeStep() || loop.drawChance(errorProbability)) {
+        throw new IOException("Input/output error");
+      }
+    }
+
+    private FileContent getFile(String path) throws IOException {
+      FileContent file = files.get(path);
+      if (file == null) {
+        throw new NoSuchFileException(path);
+      }
+      return file;
+    }
+
+    @Override
+    public void createDirectories(String directory) throws IOException {
+      beginOperation(false);
+      for (String path = directory; !path.isEmpty(); path = getParent(path)) {
+        directories.add(path);
+      }
+    }
+
+    @Override
+    public OutputFile createFile(String path) throws IOException {
+      beginOperation(false);
+      if (!directories.contains(getParent(path))) {
+        throw new NoSuchFileException(path);
+      }
+      FileContent file = files.computeIfAbsent(path, _ -> new FileContent());
+      file.bytes = new byte[0];
+      file.syncedLength = 0;
+      return new OutputFile() {
+        @Override
+        public void write(ByteBuffer source) throws IOException {
+          beginOperation(false);
+          if (isFull) {
+            throw new IOException("No space left on device");
+          }
+          int offset = file.bytes.length;
+          file.bytes = Arrays.copyOf(file.bytes, offset + source.remaining());
+          source.get(file.bytes, offset, source.remaining());
+        }
+
+        @Override
+        public void sync() throws IOException {
+          beginOperation(true);
+          file.syncedLength = file.bytes.length;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public InputFile openFile(String path) throws IOException {
+      beginOperation(false);
+      FileContent file = getFile(path);
+      return new InputFile() {
+        @Override
+        public int read(ByteBuffer target, long offset) throws IOException {
+          beginOperation(true);
+          int length = Math.clamp(file.bytes.length - offset, 0, target.remaining());
+          target.put(file.bytes, (int) Math.min(offset, file.bytes.length), length);
+          return length;
+        }
+
+        @Override
+        public void close() {}
+      };
+    }
+
+    @Override
+    public void rename(String sourcePath, String targetPath) throws IOException {
+      beginOperation(false);
+      if (!directories.contains(getParent(targetPath))) {
+        throw new NoSuchFileException(targetPath);
+      }
+      files.put(targetPath, getFile(sourcePath));
+      files.remove(sourcePath);
+    }
+
+    @Override
+    public void syncDirectory(String directory) throws IOException {
+      beginOperation(true);
+      selectSubtree(durableFiles, directory)
+          .keySet()
+          .removeIf(path -> getParent(path).equals(directory));
+      selectSubtree(files, directory)
+          .forEach((path, file) -> {
+            if (getParent(path).equals(directory)) {
+              durableFiles.put(path, file);
+            }
+          });
+    }
+
+    @Override
+    public boolean delete(String path) throws IOException {
+      beginOperation(false);
+      if (directories.contains(path) && !list(path).isEmpty()) {
+        throw new java.nio.file.DirectoryNotEmptyException(path);
+      }
+      return files.remove(path) != null || directories.remove(path);
+    }
+
+    @Override
+    public List<String> list(String directory) throws IOException {
+      beginOperation(false);
+      return Stream.concat(selectSubtree(files, directory).keySet().stream(), directories.stream())
+          .filter(path -> !path.isEmpty() && getParent(path).equals(directory))
+          .map(path -> path.substring(path.lastIndexOf('/') + 1))
+          .sorted()
+          .toList();
+    }
+
+    @Override
+    public long getFileSizeBytes(String path) throws IOException {
+      return getFile(path).bytes.length;
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return isFull ? 0 : CAPACITY_BYTES / 2;
+    }
+
+    @Override
+    public long getCapacityBytes() {
+      return CAPACITY_BYTES;
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.MessageCodec;
+import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Futures;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Carries encoded messages between simulated processes, and loses, delays, duplicates and blocks
+ * them.
+ */
+final class SimulatedNetwork {
+  private final EventLoop loop;
+  private final Map<String, Endpoint> endpoints = new HashMap<>();
+  private final Set<List<String>> blockedLinks = new HashSet<>();
+  private double faultProbability;
+
+  SimulatedNetwork(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  Transport connectProcess(String address, SimulatedProcess process) {
+    Endpoint endpoint = new Endpoint(address, process);
+    endpoints.put(address, endpoint);
+    return endpoint;
+  }
+
+  /**
+   * Fails the calls that a crashed process was serving, as its operating system does by resetting
+   * connections.
+   */
+  void resetConnections(String address) {
+    List.copyOf(endpoints.get(address).openCalls.values()).forEach(Runnable::run);
+  }
+
+  void blockLink(String from, String to) {
+    blockedLinks.add(List.of(from, to));
+  }
+
+  boolean isConnected(String first, String second) {
+    return !blockedLinks.contains(List.of(first, second))
+        && !blockedLinks.contains(List.of(second, first));
+  }
+
+  void healLinks() {
+    blockedLinks.clear();
+  }
+
+  /**
+   * Sets the probability with which a message is lost, the same with which it is duplicated, and
+   * with which it is late.
+   */
+  void setFaultProbability(double probability) {
+    faultProbability = probability;
+  }
+
+  private void sendMessage(String from, String to, Runnable delivery) {
+    if (blockedLinks.contains(List.of(from, to)) || loop.drawChance(faultProbability)) {
+      return;
+    }
+    for (int copy = loop.drawChance(faultProbability) ? 2 : 1; copy > 0; copy--) {
+      boolean isLate = loop.drawChance(copy == 2 ? 0.5 : faultProbability);
+      loop.addEvent(
+          loop.getRandom().nextLong(100_000, isLate ? 4_000_000_000L : 1_500_000), delivery);
+    }
+  }
+
+  private static byte[] encodeMessage(RpcMethod<?, ?> method, Object value) {
+    List<ByteBuffer> parts = MessageCodec.encodeMessage(method.name(), value);
+    ByteBuffer message = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(part -> message.put(part.duplicate()));
+    return message.array();
+  }
+
+  private final class Endpoint implements Transport {
+    private final String address;
+    private final SimulatedProcess process;
+    private final Map<String, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+    private final Map<Long, Runnable> openCalls = new LinkedHashMap<>();
+    private long callCount;
+
+    Endpoint(String address, SimulatedProcess process) {
+      this.address = address;
+      this.process = process;
+    }
+
+    @Override
+    public String getLocalAddress() {
+      return address;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(
+        String target, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      CompletableFuture<R> result = new CompletableFuture<>();
+      if (!process.takeStep()) {
+        return result;
+      }
+      process.runLater(
+          timeout.toNanos(),
+          () -> {
+            if (!result.isDone()) {
+              result.completeExceptionally(
+                  new RpcException(
+                      "method=" + method.name() + " to address=" + target + " timed out", null));
+            }
+          });
+      if (target.equals(address)) {
+        invokeHandler(
+            method, request, (response, failure) -> completeCall(result, response, failure));
+      } else {
+        byte[] message = encodeMessage(method, request);
+        sendMessage(address, target, () -> deliverRequest(target, method, message, result));
+      }
+      return result;
+    }
+
+    private <Q, R> void deliverRequest(
+        String target, RpcMethod<Q, R> method, byte[] message, CompletableFuture<R> result) {
+      Endpoint server = endpoints.get(target);
+      Runnable reset =
+          () ->
+              sendMessage(
+                  target,
+                  address,
+                  () ->
+                      process.runLater(
+                          0,
+                          () ->
+                              result.completeExceptionally(
+                                  new RpcException(
+                                      "the connection to address=" + target + " was reset",
+                                      null))));
+      if (server == null || !server.process.isAlive()) {
+        reset.run();
+        return;
+      }
+      long callNumber = server.callCount++;
+      server.openCalls.put(callNumber, reset);
+      server.process.runLater(
+          0,
+          () ->
+              server.invokeHandler(
+                  method,
+                  MessageCodec.decodeMessage(message.clone(), method.requestType()),
+                  (response, failure) -> {
+                    if (server.process.takeStep()) {
+                      server.openCalls.remove(callNumber);
+                      byte[] reply = failure == null ? encodeMessage(method, response) : null;
+                      sendMessage(
+                          target,
+                          address,
+                          () ->
+                              process.runLater(
+                                  0,
+                                  () ->
+                                      completeCall(
+                                          result,
+                                          reply == null
+                                              ? null
+                                              : MessageCodec.decodeMessage(
+                                                  reply.clone(), method.responseType()),
+                                          failure)));
+                    }
+                  }));
+    }
+
+    private <Q, R> void invokeHandler(
+        RpcMethod<Q, R> method, Q request, BiConsumer<R, RuntimeException> reply) {
+      CompletableFuture<?> response;
+      try {
+        response =
+            handlers
+                .getOrDefault(
+                    method.name(),
+                    _ ->
+                        CompletableFuture.failedFuture(
+                            new RpcException("no handler for method=" + method.name(), null)))
+                .apply(request);
+      } catch (RuntimeException e) {
+        response = CompletableFuture.failedFuture(e);
+      }
+      var _ =
+          response
+              .whenComplete((value, failure) ->
+                  reply.accept(
+                      method.responseType().cast(value),
+                      failure == null ? null : translateFailure(Futures.unwrapFailure(failure))))
+              .exceptionally(_ -> null);
+    }
+
+    /**
+     * Returns what the caller sees. A handler that fails in an unplanned way is a defect, and ends
+     * the simulation.
+     */
+    private RuntimeException translateFailure(Throwable failure) {
+      if (failure instanceof FoldlakeException typed) {
+        return new FoldlakeException(typed.getCode(), typed.getDetail());
+      }
+      if (process.isAlive()
+          && !(failure instanceof RpcException
+              || failure instanceof UncheckedIOException
+              || failure instanceof CancellationException)) {
+        loop.reportFailure(failure);
+      }
+      return new RpcException(failure.toString(), null);
+    }
+
+    private static <R> void completeCall(
+        CompletableFuture<R> result, R response, RuntimeException failure) {
+      if (failure == null) {
+        result.complete(response);
+      } else {
+        result.completeExceptionally(failure);
+      }
+    }
+
+    @Override
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
+      registerAsync(method, request -> process.submit(() -> handler.apply(request)));
+    }
+
+    @Override
+    public <Q, R> void registerAsync(
+        RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+      handlers.put(method.name(), request -> handler.apply(method.requestType().cast(request)));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.coordinator.CoordinatorClient;
+import io.foldlake.coordinator.CoordinatorService;
+import io.foldlake.rpc.Transport;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.TableServer;
+import io.foldlake.server.api.TableService;
+import io.foldlake.storage.ObjectStore;
+import io.foldlake.storage.ReplicatedObjectStore;
+import io.foldlake.storage.StorageNode;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A machine that runs the real storage, worker and gateway-side code, and the coordinator service
+ * on an in-memory log.
+ */
+final class SimulatedNode {
+  private final SimulatedCluster cluster;
+  private final String nodeId;
+  private SimulatedDisk disk;
+  private SimulatedProcess process;
+  private boolean isCoordinatorRunning;
+  private TableServer server;
+  private ObjectStore store;
+
+  SimulatedNode(SimulatedCluster cluster, String nodeId) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    disk = new SimulatedDisk(cluster.getLoop());
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  String getAddress() {
+    return nodeId + ":1";
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  void replaceDisk(SimulatedDisk replacement) {
+    disk = replacement;
+  }
+
+  boolean canLead() {
+    return isCoordinatorRunning && process.isAlive() && !process.isPaused();
+  }
+
+  boolean isServing() {
+    return server != null && process.isAlive();
+  }
+
+  TableService getTableService() {
+    return server.getTableService();
+  }
+
+  ObjectStore getStore() {
+    return store;
+  }
+
+  void startNode() {
+    SimulatedProcess started = new SimulatedProcess(cluster.getLoop());
+    process = started;
+    server = null;
+    isCoordinatorRunning = false;
+    Transport transport = cluster.getNetwork().connectProcess(getAddress(), started);
+    started.execute(() -> {
+      try {
+        runNode(started, transport);
+      } catch (UncheckedIOException e) {
+        // A node whose disk fails at start-up exits, and its supervisor starts it again.
+        crashNode(false, Duration.ofSeconds(1));
+      }
+    });
+  }
+
+  private void runNode(SimulatedProcess started, Transport transport) {
+    List<NodeRole> roles =
+        new ArrayList<>(List.of(NodeRole.STORAGE, NodeRole.WORKER, NodeRole.GATEWAY));
+    if (cluster.listCoordinatorAddresses().contains(getAddress())) {
+      roles.addFirst(NodeRole.COORDINATOR);
+      var _ =
+          new CoordinatorService(
+              transport,
+              started,
+              nodeId,
+              SimulatedCluster.REPLICA_COUNT,
+              cluster.getLogGroup().addMember(getAddress()));
+      isCoordinatorRunning = true;
+    }
+    CoordinatorClient coordinator =
+        new CoordinatorClient(transport, started, cluster.listCoordinatorAddresses());
+    ClusterMembership membership =
+        ClusterMembership.start(
+            coordinator,
+            new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, nodeId, false));
+    StorageNode storage = new StorageNode(started, transport, membership, disk.mountDisk(started));
+    storage.start();
+    store = new ReplicatedObjectStore(started, transport, membership, storage);
+    server =
+        new TableServer(
+            new ServerContext(started, transport, membership, coordinator, store),
+            new SimulatedDisk(cluster.getLoop()).mountDisk(started),
+            cluster.getSettings());
+  }
+
+  /** Kills the process, if it runs, and starts it again after {@code downtime}. */
+  void crashNode(boolean isPowerLoss, Duration downtime) {
+    if (!process.isAlive()) {
+      return;
+    }
+    process.killProcess();
+    if (isPowerLoss) {
+      disk.losePower();
+    } else {
+      cluster.getNetwork().resetConnections(getAddress());
+    }
+    cluster.getLoop().addEvent(downtime.toNanos(), this::startNode);
+  }
+}

@@ -1,0 +1,151 @@
+package io.foldlake.faulttests.simulation;
+
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * One run of a process, from its start to its crash. It can be paused, and its wall clock can jump.
+ */
+final class SimulatedProcess implements Scheduler {
+  private static final long START_TIME_MILLIS = 1_800_000_000_000L;
+  private static final long MAX_SWITCH_NANOS = 100_000;
+
+  private final EventLoop loop;
+  private final Thread.Builder threadBuilder;
+  private final long monotonicOffsetNanos;
+  private final long maxBackgroundDelayNanos;
+  private long clockOffsetMillis;
+  private long pausedUntilNanos;
+  private boolean isAlive = true;
+  private long stepsUntilFault = -1;
+  private Runnable stepFault = () -> {};
+
+  SimulatedProcess(EventLoop loop) {
+    this.loop = loop;
+    threadBuilder =
+        EventLoop.createThreadBuilder(
+            continuation -> runLater(loop.getRandom().nextLong(MAX_SWITCH_NANOS), continuation));
+    monotonicOffsetNanos = loop.getRandom().nextLong() >> 2;
+    maxBackgroundDelayNanos = loop.drawChance(0.5) ? 1_000_000 : 1_000_000_000;
+  }
+
+  boolean isAlive() {
+    return isAlive;
+  }
+
+  boolean isPaused() {
+    return loop.getNowNanos() < pausedUntilNanos;
+  }
+
+  /** Drops all present and future events of the process. */
+  void killProcess() {
+    isAlive = false;
+  }
+
+  void pauseProcess(Duration duration) {
+    pausedUntilNanos = loop.getNowNanos() + duration.toNanos();
+  }
+
+  void shiftClock(long offsetMillis) {
+    clockOffsetMillis = offsetMillis;
+  }
+
+  /**
+   * Runs {@code fault} just before the process's {@code stepCount}-th next message or disk
+   * operation.
+   */
+  void armFault(long stepCount, Runnable fault) {
+    stepsUntilFault = stepCount;
+    stepFault = fault;
+  }
+
+  /**
+   * Counts a step with an effect outside the process, and returns whether the process is alive to
+   * take it.
+   */
+  boolean takeStep() {
+    if (isAlive && --stepsUntilFault == 0) {
+      stepFault.run();
+    }
+    return isAlive;
+  }
+
+  /** Runs an action that does not block, once the process is not paused. */
+  void runLater(long delayNanos, Runnable action) {
+    loop.addEvent(
+        delayNanos,
+        () -> {
+          if (isAlive && isPaused()) {
+            runLater(
+                pausedUntilNanos - loop.getNowNanos() + loop.getRandom().nextLong(MAX_SWITCH_NANOS),
+                action);
+          } else if (isAlive) {
+            action.run();
+          }
+        });
+  }
+
+  @Override
+  public long getNanoTime() {
+    return loop.getNowNanos() + monotonicOffsetNanos;
+  }
+
+  @Override
+  public long getCurrentTimeMillis() {
+    return START_TIME_MILLIS + loop.getNowNanos() / 1_000_000 + clockOffsetMillis;
+  }
+
+  @Override
+  public long generateRandomLong() {
+    return loop.getRandom().nextLong();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    threadBuilder.start(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        if (isAlive) {
+          loop.reportFailure(e);
+        }
+      }
+    });
+  }
+
+  @Override
+  public Runnable schedule(Duration delay, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    runLater(
+        delay.toNanos(),
+        () -> {
+          if (!isCancelled.get()) {
+            execute(task);
+          }
+        });
+    return () -> isCancelled.set(true);
+  }
+
+  @Override
+  public void executeInBackground(Runnable task) {
+    runLater(loop.getRandom().nextLong(maxBackgroundDelayNanos), () -> execute(task));
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    await(new CompletableFuture<>(), duration);
+  }
+
+  @Override
+  public boolean await(CompletableFuture<?> future, Duration timeout) {
+    if (!future.isDone()) {
+      CompletableFuture<Void> wakeup = new CompletableFuture<>();
+      var _ = future.whenComplete((_, _) -> wakeup.complete(null));
+      runLater(timeout.toNanos(), () -> wakeup.complete(null));
+      wakeup.join();
+    }
+    return future.isDone();
+  }
+}

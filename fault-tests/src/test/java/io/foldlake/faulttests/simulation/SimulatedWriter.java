@@ -1,0 +1,157 @@
+package io.foldlake.faulttests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.TableHandle;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Commits random operations on few keys. With a writer id it pipelines and retries, as the client
+ * library does.
+ */
+final class SimulatedWriter {
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final SplittableRandom random;
+  private final int writerIndex;
+  private final String writerId;
+  private final int keyCount;
+  private final List<History.Commit> unansweredCommits = new ArrayList<>();
+  private long commitCount;
+
+  SimulatedWriter(
+      SimulatedCluster cluster,
+      History history,
+      int writerIndex,
+      boolean hasWriterId,
+      int keyCount) {
+    this.cluster = cluster;
+    this.history = history;
+    this.writerIndex = writerIndex;
+    this.keyCount = keyCount;
+    random = cluster.getLoop().getRandom();
+    writerId = hasWriterId ? "writer-" + writerIndex : null;
+  }
+
+  /**
+   * Writes until {@code isStopping}, and then until every commit with a writer id is acknowledged.
+   */
+  void runWriter(BooleanSupplier isStopping) {
+    while (!isStopping.getAsBoolean() || !unansweredCommits.isEmpty()) {
+      for (int count = writerId == null ? 1 : random.nextInt(1, 4);
+          unansweredCommits.size() < count && !isStopping.getAsBoolean(); ) {
+        unansweredCommits.add(generateCommit());
+      }
+      sendCommits();
+      if (writerId == null) {
+        unansweredCommits.clear();
+      }
+      cluster.getClient().sleep(Duration.ofMillis(random.nextInt(400)));
+    }
+  }
+
+  private History.Commit generateCommit() {
+    String name = writerIndex + "-" + ++commitCount;
+    List<History.Operation> operations = new ArrayList<>();
+    for (int count = random.nextInt(random.nextInt(10) == 0 ? 150 : 8); count > 0; count--) {
+      operations.add(
+          new History.Operation(
+              random.nextInt(random.nextBoolean() ? 4 : keyCount),
+              random.nextInt(4) == 0 ? null : name + "/" + count));
+    }
+    operations.add(new History.Operation(-1 - writerIndex, name));
+    History.Commit commit =
+        new History.Commit(name, operations, history.latestAcknowledgedSnapshotId);
+    history.commits.put(name, commit);
+    return commit;
+  }
+
+  private void sendCommits() {
+    List<History.Commit> commits = List.copyOf(unansweredCommits);
+    long firstSequence = commitCount - commits.size() + 1;
+    List<Object> outcomes;
+    try {
+      outcomes =
+          cluster.callGateway(
+              cluster.chooseNode(),
+              service ->
+                  submitCommits(
+                      service.openTable(SimulatedTable.NAME, null), commits, firstSequence));
+    } catch (FoldlakeException e) {
+      outcomes = Collections.nCopies(commits.size(), e);
+    }
+    boolean isPrefixAcknowledged = true;
+    for (int index = 0; index < outcomes.size(); index++) {
+      History.Commit commit = commits.get(index);
+      if (outcomes.get(index) instanceof CommitResult result) {
+        recordResult(commit, result);
+        if (isPrefixAcknowledged) {
+          unansweredCommits.removeFirst();
+        }
+      } else {
+        FoldlakeException failure = (FoldlakeException) outcomes.get(index);
+        assertThat(
+                failure.getCode().isRetryable()
+                    || (!isPrefixAcknowledged && failure.getCode() == ErrorCode.SEQUENCE_GAP))
+            .as("commit=%s can be retried after %s", commit.name, failure)
+            .isTrue();
+        commit.mayBeApplied |= failure.getCode() == ErrorCode.COMMIT_UNKNOWN;
+        isPrefixAcknowledged = false;
+      }
+    }
+  }
+
+  private void recordResult(History.Commit commit, CommitResult result) {
+    assertThat(!result.isDuplicate() || commit.mayBeApplied)
+        .as("commit=%s is a duplicate only after an unknown outcome", commit.name)
+        .isTrue();
+    if (commit.result != null) {
+      assertThat(result)
+          .as("the repeated result of commit=%s", commit.name)
+          .isEqualTo(
+              new CommitResult(commit.result.snapshotId(), commit.result.commitIndex(), true));
+    }
+    commit.result = result;
+    commit.mayBeApplied = true;
+    history.latestAcknowledgedSnapshotId =
+        Math.max(history.latestAcknowledgedSnapshotId, result.snapshotId());
+  }
+
+  /** Returns a result or an exception for each commit that was begun. */
+  private List<Object> submitCommits(
+      TableHandle table, List<History.Commit> commits, long firstSequence) {
+    List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+    CommitBuilder previous = null;
+    for (History.Commit commit : commits) {
+      try (CommitBuilder builder =
+          previous == null
+              ? table.beginCommit(writerId, firstSequence)
+              : previous.beginNextCommit()) {
+        SimulatedTable.appendOperations(builder, commit.operations, random.nextInt(1, 100));
+        results.add(builder.submitCommit());
+        previous = builder;
+      } catch (FoldlakeException e) {
+        results.add(CompletableFuture.failedFuture(e));
+        break;
+      }
+    }
+    return results.stream()
+        .map(result ->
+            result
+                .<Object>handle(
+                    (value, failure) -> value != null ? value : Futures.unwrapFailure(failure))
+                .join())
+        .toList();
+  }
+}

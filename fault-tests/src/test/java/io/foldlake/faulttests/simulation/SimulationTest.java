@@ -1,0 +1,32 @@
+package io.foldlake.faulttests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 40;
+
+  @Test
+  void keepsEveryPromiseUnderRandomFaults() {
+    List<Simulation.Summary> summaries =
+        LongStream.rangeClosed(1, SEED_COUNT)
+            .mapToObj(seed -> new Simulation(seed).runSimulation())
+            .toList();
+
+    assertThat(summaries.stream().mapToInt(Simulation.Summary::snapshotCount).sum())
+        .isGreaterThan(20 * SEED_COUNT);
+    assertThat(summaries.stream().mapToInt(Simulation.Summary::faultCount).sum())
+        .isGreaterThan(4 * SEED_COUNT);
+  }
+
+  @Test
+  void repeatsTheScheduleOfASeed() {
+    for (long seed = 1; seed <= 4; seed++) {
+      assertThat(new Simulation(seed).runSimulation())
+          .isEqualTo(new Simulation(seed).runSimulation());
+    }
+  }
+}
