@@ -44,7 +44,7 @@ final class FilterKernels {
       for (int index = 0; index < count; index++) {
         int row = rowIndexes[index];
         rowIndexes[matchCount] = row;
-        matchCount += (outcomes >>> (Long.compare(data[row], operand) + 1)) & 1;
+        matchCount += (outcomes >>> (Integer.signum(Long.compare(data[row], operand)) + 1)) & 1;
       }
       return matchCount;
     }

@@ -16,7 +16,7 @@ final class BlockSource {
   long prefetchSink;
 
   private final BlockStore store;
-  private final boolean shouldCache;
+  private boolean shouldCache;
   private final Consumer<BitSet> planner;
   private @Nullable Block @Nullable [] heldBlocks;
 
@@ -25,6 +25,15 @@ final class BlockSource {
     this.store = store;
     this.shouldCache = shouldCache;
     this.planner = planner;
+  }
+
+  /** Returns whether no miss has been served yet. */
+  boolean isFirstMiss() {
+    return heldBlocks == null;
+  }
+
+  void enableCaching() {
+    shouldCache = true;
   }
 
   Block getBlock(int index) {

@@ -68,6 +68,7 @@ final class BlockStore {
    * Stores in {@code blocks} every block of {@code indexes} that it lacks. Adjacent blocks that are
    * not cached take one read.
    */
+  @SuppressWarnings("ByteBufferBackingArray") // Only the length of the array is used.
   void loadBlocks(BitSet indexes, @Nullable Block[] blocks, boolean shouldCache) {
     int[] blockOffsets = directory.blockOffsets();
     int maxReadBytes = shouldCache ? MAX_CACHED_READ_BYTES : MAX_UNCACHED_READ_BYTES;

@@ -88,7 +88,7 @@ public final class DataFile {
 
   /**
    * Returns a reader that reads ahead up to {@code endRow}. It uses cached pages, and adds the
-   * others to the cache only if {@code shouldCache}.
+   * others to the cache only if {@code shouldCache} or if the range is shorter than a page.
    */
   public RowReader createReader(List<ColumnDefinition> columns, int endRow, boolean shouldCache) {
     int readAheadEnd = Math.min(endRow, getRowCount());

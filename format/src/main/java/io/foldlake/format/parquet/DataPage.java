@@ -163,7 +163,7 @@ final class DataPage extends Block {
             bitWidth,
             Math.min(index, anchorIndex),
             Math.max(index, anchorIndex));
-    long sign = (index - anchorIndex) >> 31;
+    long sign = ((long) index - anchorIndex) >> 63;
     return getAnchors()[anchor] + (index - anchorIndex) * base + ((sum ^ sign) - sign);
   }
 
@@ -223,6 +223,7 @@ final class DataPage extends Block {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   boolean retainsArray(byte[] array) {
     return data == array;
   }

@@ -172,11 +172,11 @@ final class KeyIndex {
       for (int remaining = groupCount; remaining > 1; remaining -= remaining >>> 1) {
         int half = remaining >>> 1;
         for (int index = 0; index < keyCount; index++) {
-          int isLess =
-              Long.compareUnsigned(
-                      prefixes[keyIndexes[index]], fencePrefixes[groupIndexes[index] + half])
-                  >> 31;
-          groupIndexes[index] += half & ~isLess;
+          long key = prefixes[keyIndexes[index]];
+          long fence = fencePrefixes[groupIndexes[index] + half];
+          // The borrow of the unsigned subtraction: all ones if key < fence.
+          long borrow = ((~key & fence) | (~(key ^ fence) & (key - fence))) >> 63;
+          groupIndexes[index] += half & ~(int) borrow;
         }
       }
     } else {

@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 /** Reads row ranges of chosen columns, with read-ahead when the ranges ascend. Not thread-safe. */
 public final class RowReader {
   private static final int READ_AHEAD_BYTES = 2 << 20;
+  private static final int MIN_UNCACHED_ROW_COUNT = 2048;
 
   private final FileDirectory directory;
   private final Projection projection;
@@ -72,6 +73,10 @@ public final class RowReader {
    * the read-ahead size.
    */
   void planReadAhead(int endRow, BitSet indexes) {
+    // A short slice shares its pages with its neighbors, whose readers would each read them again.
+    if (blocks.isFirstMiss() && endRow - fromRow < MIN_UNCACHED_ROW_COUNT) {
+      blocks.enableCaching();
+    }
     List<ColumnLayout> columns = new ArrayList<>(projection.getStoredColumns());
     if (readsTombstones) {
       columns.addAll(tombstoneProjection.getStoredColumns());

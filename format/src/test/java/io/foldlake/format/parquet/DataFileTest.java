@@ -92,6 +92,16 @@ class DataFileTest {
   }
 
   @Test
+  void readersOfShortSlicesSharePages() {
+    MemoryFile stored = new MemoryFile(SHIPMENTS);
+    DataFile file = stored.openFile(cache);
+    for (int row = 0; row < ROW_COUNT; row += 100) {
+      file.createReader(SCHEMA.columns(), row + 100, false).readRows(row, row + 100);
+    }
+    assertThat(stored.readBytes).isLessThanOrEqualTo(SHIPMENTS.sizeBytes());
+  }
+
+  @Test
   void referencedPagesSurviveEviction() {
     MemoryFile stored = new MemoryFile(SHIPMENTS);
     DataFile file = stored.openFile(new PageCache(200_000));
