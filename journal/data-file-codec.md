@@ -41,6 +41,8 @@ and huge pages, on a shared 32-thread AMD EPYC at a load average of 40 to 80. Sh
 A row takes 65.0 bytes, of which 24 are random doubles, 18 a random string and 2 the bloom filter. The largest part of
 a write, in a profile, is dictionary building.
 
+A second run, at a load average of about 110, wrote at 137, 146, 182 and 15,500 ns a row and scanned at 31, 39, 52 and 4.0.
+
 Once, pyarrow 23.0.1 read 40 random files of all types with 1.58 million values equal and the field ids intact, and
 polars 1.44.2 read the same files with the right row counts. The tests compare with parquet-java and DuckDB.
 
