@@ -52,6 +52,14 @@ Server-side timers were rejected: a lookup's cost is spread over gRPC threads, t
 and garbage collection. Alternating analysts during the measurement was rejected because the headline would then carry half their
 load. Four extra phases (off, on, on, off) follow the measurement, and the report gives the spread of the two differences.
 
+## What the first real runs corrected
+
+- At 20 million changes/s offered and 540,000 reached, the report had no latencies at all: every commit that was sent had been
+  scheduled in the warm-up. Unsent commits now count, with a lower bound.
+- A healthy 6-second run failed the debt check, with 7.9 and then 13.4 runs per bucket. Tiered merging moves that mean between
+  about 9 and 19 every few seconds, so thirds of 2 s compare phases of one cycle. The trend is now checked from 30 s on; the
+  level is always checked.
+
 ## The moving hot set
 
 Its speed was open. It moves by one key per insert, the steady state in which each new shipment displaces an old one. This is

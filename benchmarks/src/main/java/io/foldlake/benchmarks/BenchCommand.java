@@ -192,7 +192,9 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
         reportStep("Run %d of %d: %s".formatted(run, runCount, peer.getName()));
         comparison.addReport(peer.getName(), peer.runWorkload(workload, parentDirectory));
       }
-      reportStep(comparison.formatText());
+      if (run < runCount) {
+        reportStep(comparison.formatText());
+      }
     }
     return comparison;
   }

@@ -71,7 +71,8 @@ final class LocalCluster implements AutoCloseable {
       if (options.memory() != null) {
         command.add("--memory=" + options.memory());
       }
-      cluster.workspace.setCleanupCommand(cluster.createCommand("stop"));
+      cluster.workspace.setCleanupCommand(
+          () -> Files.exists(cluster.getClusterFile()) ? cluster.createCommand("stop") : List.of());
       cluster.workspace.runCommand(new ProcessBuilder(command));
       return cluster;
     } catch (IOException | InterruptedException | RuntimeException failure) {
@@ -128,8 +129,12 @@ final class LocalCluster implements AutoCloseable {
     workspace.close();
   }
 
+  private Path getClusterFile() {
+    return dataDirectory.resolve("cluster.json");
+  }
+
   private JsonNode readNodes() throws IOException {
-    return Json.MAPPER.readTree(dataDirectory.resolve("cluster.json").toFile()).get("nodes");
+    return Json.MAPPER.readTree(getClusterFile().toFile()).get("nodes");
   }
 
   private List<String> createCommand(String action) {

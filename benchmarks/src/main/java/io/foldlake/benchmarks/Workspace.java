@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +23,7 @@ final class Workspace implements AutoCloseable {
 
   private final Path directory;
   private volatile @Nullable Process runningProcess;
-  private volatile @Nullable List<String> cleanupCommand;
+  private volatile Supplier<List<String>> cleanupCommand = List::of;
 
   Workspace(@Nullable Path parentDirectory) throws IOException {
     Path parent =
@@ -37,8 +38,8 @@ final class Workspace implements AutoCloseable {
     return directory;
   }
 
-  /** Sets a command that runs before the directory is deleted. */
-  void setCleanupCommand(List<String> command) {
+  /** Sets the source of a command that runs before the directory is deleted, unless it is empty. */
+  void setCleanupCommand(Supplier<List<String>> command) {
     cleanupCommand = command;
   }
 
@@ -75,8 +76,8 @@ final class Workspace implements AutoCloseable {
         process.destroyForcibly().waitFor();
         descendants.forEach(ProcessHandle::destroyForcibly);
       }
-      List<String> command = cleanupCommand;
-      if (command != null && process != null) {
+      List<String> command = cleanupCommand.get();
+      if (!command.isEmpty()) {
         runCleanupCommand(command);
       }
       try (Stream<Path> paths = Files.walk(directory)) {

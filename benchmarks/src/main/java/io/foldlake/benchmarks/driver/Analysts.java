@@ -39,6 +39,11 @@ final class Analysts {
   /** One lookup in this many, and every lookup of a sampled key, has all its columns recomputed. */
   private static final int ROW_CHECK_INTERVAL = 16;
 
+  /**
+   * A lookup that is this late is dropped, which lowers the reported rate and bounds the backlog.
+   */
+  private static final long MAX_LOOKUP_DELAY_MICROS = 10_000_000;
+
   private static final int SCAN_PARALLELISM = 8;
 
   /** A finished scan, scheduled {@code scheduledMicros} into the run. */
@@ -92,8 +97,10 @@ final class Analysts {
         if (Math.max(sendMicros, clock.getElapsedMicros()) >= schedule.getTotalMicros()) {
           break;
         }
-        if (!schedule.areAnalystsActive(sendMicros)
-            || !schedule.areAnalystsActive(Math.max(sendMicros, clock.getElapsedMicros()))) {
+        long nowMicros = Math.max(sendMicros, clock.getElapsedMicros());
+        if (nowMicros - sendMicros > MAX_LOOKUP_DELAY_MICROS
+            || !schedule.areAnalystsActive(sendMicros)
+            || !schedule.areAnalystsActive(nowMicros)) {
           continue;
         }
         clock.waitUntil(sendMicros);

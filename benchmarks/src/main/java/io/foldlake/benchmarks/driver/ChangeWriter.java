@@ -82,6 +82,7 @@ final class ChangeWriter {
   private final LongArrayList scheduledMicros = new LongArrayList();
   private final LongArrayList snapshotIds = new LongArrayList();
   private long acknowledgedMicros;
+  private long sentCount;
 
   ChangeWriter(TrafficContext context, Statistics statistics, int writerIndex) {
     this.context = context;
@@ -105,13 +106,10 @@ final class ChangeWriter {
     try (TableWriter writer = table.openWriter();
         ShipmentBatchBuilder builder =
             new ShipmentBatchBuilder(allocator, workload.traffic().seed(), commitRowCount)) {
-      for (long commitIndex = 0; ; commitIndex++) {
-        double commitPosition =
-            (double) commitIndex + (double) writerIndex / workload.writerCount();
-        long sendMicros = (long) (commitPosition * commitRowCount * microsPerChange);
-        if (Math.max(sendMicros, clock.getElapsedMicros()) >= endMicros) {
-          break;
-        }
+      for (;
+          Math.max(getSendMicros(sentCount), clock.getElapsedMicros()) < endMicros;
+          sentCount++) {
+        long sendMicros = getSendMicros(sentCount);
         Map<Long, Long> sampledVersions = new HashMap<>();
         for (int laterCount = commitRowCount - 1; laterCount >= 0; laterCount--) {
           generator.generateChange();
@@ -140,6 +138,24 @@ final class ChangeWriter {
     }
   }
 
+  private long getSendMicros(long commitIndex) {
+    double commitPosition =
+        (double) commitIndex + (double) writerIndex / context.workload().writerCount();
+    return (long) (commitPosition * commitRowCount * microsPerChange);
+  }
+
+  /**
+   * Records a lower bound for each scheduled commit that was never sent, so that overload cannot
+   * improve a percentile. Call it after the writer has stopped.
+   */
+  synchronized void recordUnsentCommits(LatencySeries latencies) {
+    long endMicros = context.workload().schedule().getTotalMicros();
+    for (long index = sentCount; getSendMicros(index) < endMicros; index++) {
+      latencies.recordLatency(
+          getSendMicros(index), Math.max(endMicros, acknowledgedMicros) - getSendMicros(index));
+    }
+  }
+
   private synchronized void recordCommit(
       long sendMicros, long nowMicros, CommitResult result, Map<Long, Long> sampledVersions) {
     scheduledMicros.add(sendMicros);
@@ -165,6 +181,9 @@ final class ChangeWriter {
             scheduledMicros.getLong(i),
             deliveredMicros[snapshotIndex] - scheduledMicros.getLong(i));
       }
+    }
+    if (deliveredMicros.length > 0) {
+      recordUnsentCommits(deliveries);
     }
   }
 }

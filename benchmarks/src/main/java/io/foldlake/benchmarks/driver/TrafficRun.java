@@ -211,6 +211,7 @@ final class TrafficRun implements AutoCloseable {
   DriverResult createResult(long[] deliveredMicros, RowSummary finalRows, long clockDriftMicros) {
     LatencySeries deliveries = new LatencySeries();
     writers.forEach(writer -> writer.recordDeliveries(deliveredMicros, deliveries));
+    writers.forEach(writer -> writer.recordUnsentCommits(writeStatistics.latencies));
     return new DriverResult(
         writeStatistics.getChangeCounts(),
         writeStatistics.getGapMicros(),

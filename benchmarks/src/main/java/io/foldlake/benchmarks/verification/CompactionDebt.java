@@ -16,6 +16,9 @@ public final class CompactionDebt {
 
   private static final double MAX_DELETED_FRACTION = 0.5;
 
+  /** In a shorter measurement a third is less than a merge cycle, so only the level is checked. */
+  private static final int MIN_TREND_SECONDS = 30;
+
   private CompactionDebt() {}
 
   /** Returns the reasons to say that debt grew between the two seconds; none if it is stable. */
@@ -27,9 +30,10 @@ public final class CompactionDebt {
     double lastRuns = meanRunCount.getMean(lastStart, endSecond);
     double middleDeleted = deletedFraction.getMean(middleStart, lastStart);
     double lastDeleted = deletedFraction.getMean(lastStart, endSecond);
+    boolean hasTrend = endSecond - startSecond >= MIN_TREND_SECONDS;
     List<String> reasons = new ArrayList<>();
     if (Double.isNaN(lastRuns)
-        || lastRuns > middleRuns * 1.25 + 2
+        || (hasTrend && lastRuns > middleRuns * 1.25 + 2)
         || lastRuns >= THROTTLING_RUN_COUNT) {
       reasons.add(
           String.format(
@@ -38,7 +42,7 @@ public final class CompactionDebt {
               middleRuns,
               lastRuns));
     }
-    if (lastDeleted > MAX_DELETED_FRACTION && lastDeleted > middleDeleted + 0.05) {
+    if (hasTrend && lastDeleted > MAX_DELETED_FRACTION && lastDeleted > middleDeleted + 0.05) {
       reasons.add(
           String.format(
               Locale.ROOT,
