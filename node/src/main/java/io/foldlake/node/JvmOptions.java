@@ -53,6 +53,12 @@ public final class JvmOptions {
         plan.hasTableRole()
             ? deriveLargeHeapOptions(plan, coreCount)
             : List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m"));
+    // The first write to a page, inside a collection, lengthened pauses from 120 ms to 540 ms.
+    // Nodes
+    // that share a machine do without, since it commits their heaps at once and slows their start.
+    if (plan.hasTableRole() && config.memoryLimitBytes() > getMachineMemoryBytes() / 2) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     String extraOptions =
         Objects.requireNonNullElse(System.getenv(EXTRA_OPTIONS_VARIABLE), "").strip();
     if (!extraOptions.isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles messages, copying each byte once: from the socket buffer to its message's array. */
+@SuppressWarnings("ByteBufferBackingArray") // It allocates every buffer whose array it uses.
 final class FrameReader {
   private final BiConsumer<FrameHeader, byte[]> messageConsumer;
   private final ByteBuffer headerBuffer = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);

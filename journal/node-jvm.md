@@ -1,0 +1,48 @@
+# The collector and memory of a node
+
+**Problem.** CPU per change is the headline figure, but a pause above 500 ms makes a node suspected, and the whole process
+must stay within one limit. The heap holds mostly primitive arrays: cached pages and decoded batches.
+
+**Method.** One node with all roles, `bench --profile peer --rows 8000000 --rate 200000 --duration 20 --warmup 10`, pauses from
+`-Xlog:gc`. The runs of a round ran at the same time on one 32-core virtual machine, whose load average was between 35 and
+190 from other work. Compare within a round only. Each cell is one run, and every run verified.
+
+| Round | Limit | Collector | Changes per CPU-second | Longest pause (ms) | Full collections | Peak RSS (MiB) |
+|---|---|---|---|---|---|---|
+| 1 | 8g | G1 | 170,000 | 410 | 0 | 5,664 |
+| 1 | 2g | G1 | 62,000 | 234 | 39 | 1,824 |
+| 2 | 2g | G1 | 63,000 | 119 | 35 | 1,809 |
+| 2 | 2g | G1, 4 MiB regions | 62,000 | 212 | 42 | 1,891 |
+| 2 | 2g | Parallel | 72,000 | 363 | 124 | 1,764 |
+| 3 | 8g | G1 | 152,000 | 540 | 0 | 6,528 |
+| 3 | 8g | G1, no huge pages | 160,000 | 323 | 0 | 6,444 |
+| 3 | 8g | Parallel | 165,000 | 1,141 | 2 | 5,334 |
+| 3 | 8g | ZGC | 154,000 | 0.1 | | 6,139 |
+| 4 (about 145,000/s reached) | 8g | G1 | 134,000 | 351 | 0 | 5,538 |
+| 4 | 8g | G1, pre-touched | 148,000 | 118 | 0 | 6,551 |
+| 4 | 8g | ZGC | 185,000 | 0.1 | | 5,808 |
+| 4 | 2g | G1 | 127,000 | 157 | 2 | 1,811 |
+| 4 | 2g | ZGC | 93,000 | 123, and allocation stalls of 321 | | 1,728 |
+| 5 (24 million rows, load average 190) | 8g | G1, pre-touched | 193,000 | 400 | 0 | 6,508 |
+| 5 | 8g | ZGC | 168,000 | 0.2 | | 6,612 |
+| 5 (3 million rows, 20,000/s, one shared core) | 3g | G1 | 32,000 | 349 | 0 | 2,261 |
+
+**Findings.**
+
+- Parallel saves 9 to 15% of the CPU, but one full collection of the larger heap took 1.1 s. Rejected.
+- G1's long pauses were not copying: the 540 ms pause had 0.00 s of user time and 1.00 s of system time, from the first write
+  to fresh pages. `AlwaysPreTouch` cut the longest pause from 351 to 118 ms, and added 3 s to the start.
+- The first guess for the full collections at 2g was humongous arrays in 1 MiB regions. It was wrong: 4 MiB regions changed
+  nothing. Between two full collections, 0.4 s apart, about 600 MiB were promoted and died while 530 MiB stayed live. That
+  is consistent with a cache that is smaller than its working set.
+- Huge pages showed no gain in the one pair measured, where first writes are a large share of a short run. They stay on for
+  the random reads of large caches, a benefit that is not yet measured.
+- ZGC has no pauses and was 1% better, 25% better and 13% worse than the G1 with huge pages of its round (pre-touched, where
+  there was one), but 27% worse with stalls at 2g. It deserves a comparison on an idle machine:
+  `FOLDLAKE_JAVA_OPTIONS="-XX:-UseG1GC -XX:+UseZGC"`.
+
+**Choice.** G1 for every worker and gateway. The heap is pre-touched if the node's limit is above half the machine. Nodes that
+share a machine are not, so that an idle local cluster does not commit its heaps; they can pause for 500 ms while their heaps are first used.
+
+Nodes without those roles use the serial collector with a small initial heap and no huge pages. A storage-only node had
+100 MiB resident after it joined and 106 MiB after the protocol checks; an idle node with all roles had 230 to 260 MiB.
