@@ -59,6 +59,8 @@ load. Four extra phases (off, on, on, off) follow the measurement, and the repor
 - A healthy 6-second run failed the debt check, with 7.9 and then 13.4 runs per bucket. Tiered merging moves that mean between
   about 9 and 19 every few seconds, so thirds of 2 s compare phases of one cycle. The trend is now checked from 30 s on; the
   level is always checked.
+- With 40 readers and cold JVMs, delivery began 10 s behind in both runs and took 17 to 19 s to recover.
+  JIT compilation is the likely cause, not confirmed. The default warm-up rose from half the duration to twice, at most 30 s.
 
 ## The moving hot set
 

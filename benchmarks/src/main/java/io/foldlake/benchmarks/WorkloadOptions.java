@@ -41,7 +41,7 @@ final class WorkloadOptions {
       names = "--warmup",
       paramLabel = "TIME",
       converter = SecondsConverter.class,
-      description = "Traffic before the measured period. Default: half of it, at most 30s.")
+      description = "Traffic before the measured period. Default: twice as long, at most 30s.")
   private @Nullable Long warmupSeconds;
 
   @Option(names = "--buckets", paramLabel = "N", description = "Buckets of the table.")
@@ -98,7 +98,7 @@ final class WorkloadOptions {
             selectValue(
                 "--warmup",
                 warmupSeconds,
-                Math.min(30, sizes.durationSeconds() / 2),
+                Math.min(30, 2 * sizes.durationSeconds()),
                 0,
                 MAX_SECONDS);
     return profile.createWorkload(
