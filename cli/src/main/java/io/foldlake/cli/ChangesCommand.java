@@ -62,7 +62,8 @@ final class ChangesCommand extends SingleTableCommand {
     TableDescription description = table.describeTable();
     Long end = endSnapshotId;
     if (end == null && !isFollowing) {
-      end = description.snapshotId();
+      // A start after the latest snapshot is left for the server to refuse as SNAPSHOT_NOT_FOUND.
+      end = Math.max(description.snapshotId(), start == null ? 0 : start);
     }
     ChangelogRequest request =
         new ChangelogRequest(

@@ -232,6 +232,7 @@ class ClientCommandsTest extends RunningClusterTest {
     assertFailure(
         1, "INVALID_ARGUMENT: endpoint=no port", "table", "list", "--endpoint", "no port");
     assertFailure(1, "INVALID_ARGUMENT: ", "cluster", "drain", "absent");
+    assertFailure(1, "SNAPSHOT_NOT_FOUND: ", "changes", "guarded", "--after", "99");
     assertFailure(2, "Missing required parameter", "scan");
     assertFailure(2, "INVALID_ARGUMENT: ", "node", "--unknown", "1");
   }
