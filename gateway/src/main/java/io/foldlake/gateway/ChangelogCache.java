@@ -4,7 +4,6 @@ import io.foldlake.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,12 +47,10 @@ final class ChangelogCache {
     return entry;
   }
 
-  /** Drops all entries and keeps no later one. */
+  /** Drops all entries; those in use are freed after their last use. */
   synchronized void clearEntries() {
-    for (EvictionQueue queue : List.of(liveQueue, laggingQueue)) {
-      queue.maxBytes = 0;
-      queue.evictEntries();
-    }
+    liveQueue.evictEntries(0);
+    laggingQueue.evictEntries(0);
   }
 
   /** A value that is loaded or loading. */
@@ -90,7 +87,7 @@ final class ChangelogCache {
 
   private final class EvictionQueue {
     private final Deque<Entry<?>> queued = new ArrayDeque<>();
-    private long maxBytes;
+    private final long maxBytes;
     private long sizeBytes;
 
     EvictionQueue(long maxBytes) {
@@ -100,11 +97,11 @@ final class ChangelogCache {
     void addEntry(Entry<?> entry) {
       queued.addLast(entry);
       addBytes(entry.sizeBytes);
-      evictEntries();
+      evictEntries(maxBytes);
     }
 
-    void evictEntries() {
-      while (sizeBytes > maxBytes) {
+    void evictEntries(long keptBytes) {
+      while (sizeBytes > keptBytes) {
         Entry<?> evicted = queued.removeFirst();
         entries.remove(evicted.key, evicted);
         addBytes(-evicted.sizeBytes);

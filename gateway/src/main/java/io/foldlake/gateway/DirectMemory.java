@@ -17,7 +17,7 @@ final class DirectMemory {
   private static final int THREAD_CACHE_ENTRY_COUNT = 64;
 
   /** What running streams can use after new ones are refused. */
-  private static final long MARGIN_BYTES = 48 << 20;
+  static final long MARGIN_BYTES = 48 << 20;
 
   /** Smaller buffers are not checked, since measuring the pool visits each of its chunks. */
   private static final int MIN_CHECKED_BYTES = 64 << 10;
@@ -29,33 +29,47 @@ final class DirectMemory {
     this.limitBytes = limitBytes;
     this.allocator =
         new PooledByteBufAllocator(
-            true, 1, arenaCount, PAGE_BYTES, CHUNK_ORDER, THREAD_CACHE_ENTRY_COUNT, 0, false);
+            true, 1, arenaCount, PAGE_BYTES, CHUNK_ORDER, THREAD_CACHE_ENTRY_COUNT, 0, false) {
+          // Netty's decoder would double each full read buffer to append a partial frame, and a
+          // message keeps all those buffers.
+          @Override
+          public int calculateNewCapacity(int minCapacity, int maxCapacity) {
+            int doubled = super.calculateNewCapacity(minCapacity, maxCapacity);
+            return minCapacity > PAGE_BYTES ? minCapacity : doubled;
+          }
+        };
   }
 
   ByteBufAllocator getAllocator() {
     return allocator;
   }
 
+  /** Returns the bytes by which the pool's buffers exceed the limit, which can be negative. */
+  long getExcessBytes() {
+    return allocator.pinnedDirectMemory() - limitBytes;
+  }
+
   /** Throws BACKPRESSURE if there is no memory for another stream. */
   void checkAdmission() {
-    checkUsage(limitBytes);
+    checkExcess(0);
   }
 
   /** Returns an empty buffer of fixed capacity. Throws BACKPRESSURE. */
   ByteBuf allocateBuffer(int sizeBytes) {
     if (sizeBytes >= MIN_CHECKED_BYTES) {
-      checkUsage(limitBytes + MARGIN_BYTES - sizeBytes);
+      checkExcess(MARGIN_BYTES - sizeBytes);
     }
     return allocator.directBuffer(sizeBytes, sizeBytes);
   }
 
-  private void checkUsage(long maxUsedBytes) {
-    long usedBytes = allocator.pinnedDirectMemory();
-    if (usedBytes > maxUsedBytes) {
+  /** Throws BACKPRESSURE if {@link #getExcessBytes} is above {@code maxExcessBytes}. */
+  void checkExcess(long maxExcessBytes) {
+    long excessBytes = getExcessBytes();
+    if (excessBytes > maxExcessBytes) {
       throw new FoldlakeException(
           ErrorCode.BACKPRESSURE,
-          "the gateway's streams hold used_bytes=%d of limit_bytes=%d; retry, or use another gateway"
-              .formatted(usedBytes, limitBytes));
+          "the gateway's streams hold used_bytes=%d of limit_bytes=%d; retry, or use another gateway or smaller record batches"
+              .formatted(limitBytes + excessBytes, limitBytes));
     }
   }
 }

@@ -52,7 +52,7 @@ public final class FlightGateway implements AutoCloseable {
    * Binds {@code bindAddress} and starts to serve. Throws UncheckedIOException.
    *
    * @param memoryBytes the direct memory of all calls. A quarter can hold cached changelog files,
-   *     and the rest is also the limit of one received message
+   *     and three quarters are the limit of one received message
    */
   public FlightGateway(
       TableService tables,
@@ -93,7 +93,8 @@ public final class FlightGateway implements AutoCloseable {
             .flowControlWindow(RECEIVE_WINDOW_BYTES)
             // InboundMemory enforces the message limit, with a typed error.
             .maxInboundMessageSize(Integer.MAX_VALUE)
-            .addStreamTracerFactory(new InboundMemory(memoryBytes - cacheBytes))
+            .addStreamTracerFactory(
+                new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache()))
             // The size of a gzip message would be unknown until it is inflated.
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))

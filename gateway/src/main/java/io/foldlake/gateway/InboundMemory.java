@@ -10,7 +10,6 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of received messages. gRPC assembles a whole message before it delivers it, so
@@ -25,11 +24,15 @@ final class InboundMemory extends ServerStreamTracer.Factory {
 
   private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
 
+  private final DirectMemory pool;
+  private final ChangelogCache cache;
   private final long maxMessageBytes;
   private final long maxTotalBytes;
   private final AtomicLong totalBytes = new AtomicLong();
 
-  InboundMemory(long memoryBytes) {
+  InboundMemory(long memoryBytes, DirectMemory pool, ChangelogCache cache) {
+    this.pool = pool;
+    this.cache = cache;
     maxMessageBytes = Math.clamp(memoryBytes, MIN_MESSAGE_LIMIT_BYTES, MAX_MESSAGE_LIMIT_BYTES);
     // The margin lets an oversized message reach its own limit while small ones are received.
     maxTotalBytes = Math.max(memoryBytes, maxMessageBytes + maxMessageBytes / 8);
@@ -61,10 +64,7 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     synchronized void reserveBytes(long sizeBytes) {
       reservedBytes += sizeBytes;
       addBytes(sizeBytes);
-      FoldlakeException overflow = checkLimits(reservedBytes);
-      if (overflow != null) {
-        throw overflow;
-      }
+      checkLimits(reservedBytes);
     }
 
     synchronized void releaseMessage(long sizeBytes) {
@@ -84,14 +84,12 @@ final class InboundMemory extends ServerStreamTracer.Factory {
 
     @Override
     public void inboundWireSize(long sizeBytes) {
-      FoldlakeException overflow;
-      synchronized (this) {
-        arrivingBytes += sizeBytes;
-        addBytes(sizeBytes);
-        overflow = checkLimits(arrivingBytes);
-      }
-      if (overflow != null) {
-        overflowHandler.accept(overflow);
+      try {
+        if (countArrivedBytes(sizeBytes)) {
+          checkPool();
+        }
+      } catch (FoldlakeException e) {
+        overflowHandler.accept(e);
       }
     }
 
@@ -108,19 +106,36 @@ final class InboundMemory extends ServerStreamTracer.Factory {
       }
     }
 
-    private @Nullable FoldlakeException checkLimits(long messageBytes) {
+    /** Returns whether the arriving message has grown by another {@link #GUARANTEED_BYTES}. */
+    private synchronized boolean countArrivedBytes(long sizeBytes) {
+      arrivingBytes += sizeBytes;
+      addBytes(sizeBytes);
+      checkLimits(arrivingBytes);
+      return arrivingBytes % GUARANTEED_BYTES < sizeBytes;
+    }
+
+    /**
+     * Checks the real usage too, since a message keeps read buffers that are only partly filled.
+     */
+    private void checkPool() {
+      if (pool.getExcessBytes() > 0) {
+        cache.clearEntries();
+        pool.checkExcess(DirectMemory.MARGIN_BYTES);
+      }
+    }
+
+    private void checkLimits(long messageBytes) {
       if (messageBytes > maxMessageBytes) {
-        return FoldlakeException.limitExceeded(
+        throw FoldlakeException.limitExceeded(
             "an uncompressed message exceeds max_message_bytes=%d; send the rows in smaller record batches",
             maxMessageBytes);
       }
       if (heldBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes) {
-        return new FoldlakeException(
+        throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
             "the messages that the gateway is receiving exceed limit_bytes=%d; retry, preferably with smaller record batches"
                 .formatted(maxTotalBytes));
       }
-      return null;
     }
   }
 }
