@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMembership implements Membership, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMembership.class);
 
-  /** Twice the heartbeat interval, and short enough to repeat a lost heartbeat before suspicion. */
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(300);
+  /** Longer than a heartbeat is held, and short enough to repeat a lost one before suspicion. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(320);
 
   private final CoordinatorClient client;
   private final NodeInfo localNode;

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterMonitor {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
-  private static final int HEARTBEAT_TICKS = 3;
-  private static final int SUSPICION_TICKS = 11;
+  private static final int HEARTBEAT_TICKS = 4;
+  private static final int SUSPICION_TICKS = 12;
 
   /** The previous leader has already been silent for an election timeout. */
   private static final int PREVIOUS_LEADER_SUSPICION_TICKS = 3;

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CoordinatorProtocol {
   /**
-   * Answered at once by the leader. Another member answers if it is elected within {@link
+   * Answered at once by the leader; by another member when it is elected, or after {@link
    * #PROBE_HOLD_TIME}.
    */
-  static final RpcMethod<Empty, LeaderInfo> FIND_LEADER =
-      new RpcMethod<>("coordinator.findLeader", Empty.class, LeaderInfo.class);
+  static final RpcMethod<Empty, ProbeResponse> FIND_LEADER =
+      new RpcMethod<>("coordinator.findLeader", Empty.class, ProbeResponse.class);
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
@@ -50,6 +50,9 @@ final class CoordinatorProtocol {
       long term,
       long stateVersion,
       List<String> memberAddresses) {}
+
+  /** {@code leader} is null unless the member leads; then one of {@code memberAddresses} can. */
+  record ProbeResponse(@Nullable LeaderInfo leader, List<String> memberAddresses) {}
 
   record WriteRequest(long term, RequestId requestId, Command command) {}
 

@@ -6,6 +6,7 @@ import io.foldlake.cluster.PlacementPlanner;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.ProbeResponse;
 import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.TableIdList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableList;
@@ -23,9 +24,9 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,10 @@ public final class CoordinatorService implements AutoCloseable {
   private final String nodeId;
   private final int replicaCount;
   private final ReplicatedLog log;
-  private final Set<CompletableFuture<LeaderInfo>> heldProbes = new LinkedHashSet<>();
+
+  private final Map<Long, CompletableFuture<ProbeResponse>> heldProbes = new LinkedHashMap<>();
+  private long nextProbeId;
+
   private volatile @Nullable ClusterMonitor monitor;
   private volatile boolean isClosed;
 
@@ -72,7 +76,9 @@ public final class CoordinatorService implements AutoCloseable {
     transport.registerAsync(CoordinatorProtocol.FIND_LEADER, _ -> findLeader());
     transport.registerAsync(
         CoordinatorProtocol.WRITE,
-        request -> scheduler.submit(() -> applyWrite(request)).thenCompose(response -> response));
+        request ->
+            CompletableFuture.completedFuture(request)
+                .thenComposeAsync(this::applyWrite, scheduler::execute));
     transport.registerAsync(
         CoordinatorProtocol.HEARTBEAT,
         heartbeat -> getMonitor(heartbeat.term()).receiveHeartbeat(heartbeat));
@@ -174,39 +180,43 @@ public final class CoordinatorService implements AutoCloseable {
     return !isClosed && current.getLeadership().equals(log.getLeadership());
   }
 
-  private CompletableFuture<LeaderInfo> findLeader() {
-    CompletableFuture<LeaderInfo> probe = new CompletableFuture<>();
+  private CompletableFuture<ProbeResponse> findLeader() {
+    CompletableFuture<ProbeResponse> probe = new CompletableFuture<>();
+    long probeId;
     synchronized (this) {
       ClusterMonitor current = monitor;
       if (current != null && isLeading(current)) {
         return CompletableFuture.completedFuture(describeLeader(current.getLeadership()));
       }
-      heldProbes.add(probe);
+      probeId = nextProbeId++;
+      heldProbes.put(probeId, probe);
     }
     scheduler.schedule(
         CoordinatorProtocol.PROBE_HOLD_TIME,
         () -> {
           synchronized (this) {
-            heldProbes.remove(probe);
+            heldProbes.remove(probeId);
           }
-          probe.completeExceptionally(
-              ReplicatedLog.createNotLeaderException(transport.getLocalAddress()));
+          probe.complete(new ProbeResponse(null, log.listMemberAddresses()));
         });
     return probe;
   }
 
-  private LeaderInfo describeLeader(ReplicatedLog.Leadership leadership) {
-    return new LeaderInfo(
-        leadership.clusterId(),
-        transport.getLocalAddress(),
-        leadership.term(),
-        leadership.state().getVersion(),
-        log.listMemberAddresses());
+  private ProbeResponse describeLeader(ReplicatedLog.Leadership leadership) {
+    List<String> addresses = log.listMemberAddresses();
+    return new ProbeResponse(
+        new LeaderInfo(
+            leadership.clusterId(),
+            transport.getLocalAddress(),
+            leadership.term(),
+            leadership.state().getVersion(),
+            addresses),
+        addresses);
   }
 
   private void beginTerm() {
     ClusterMonitor started;
-    List<CompletableFuture<LeaderInfo>> probes;
+    List<CompletableFuture<ProbeResponse>> probes;
     synchronized (this) {
       ReplicatedLog.Leadership leadership = log.getLeadership();
       ClusterMonitor previous = monitor;
@@ -217,12 +227,13 @@ public final class CoordinatorService implements AutoCloseable {
       }
       started = new ClusterMonitor(leadership, replicaCount);
       monitor = started;
-      probes = List.copyOf(heldProbes);
+      probes = List.copyOf(heldProbes.values());
       heldProbes.clear();
     }
-    LeaderInfo leader = describeLeader(started.getLeadership());
+    ProbeResponse leader = describeLeader(started.getLeadership());
     probes.forEach(probe -> probe.complete(leader));
-    LOG.info("nodeId={} leads the coordinator group in term={}", nodeId, leader.term());
+    LOG.info(
+        "nodeId={} leads the coordinator group in term={}", nodeId, started.getLeadership().term());
     scheduler.execute(() -> detectFailures(started));
     scheduler.execute(() -> planPlacement(started));
   }

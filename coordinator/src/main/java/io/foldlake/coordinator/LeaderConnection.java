@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.ProbeResponse;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -29,7 +32,10 @@ import org.slf4j.LoggerFactory;
 final class LeaderConnection {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderConnection.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration PROBE_DELAY = Duration.ofMillis(200);
+
+  /** Longer than a heartbeat is held. */
+  private static final Duration PROBE_DELAY = Duration.ofMillis(270);
+
   private static final Duration PROBE_TIMEOUT = CoordinatorProtocol.PROBE_HOLD_TIME.plusMillis(200);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
@@ -41,7 +47,7 @@ final class LeaderConnection {
   private final Scheduler scheduler;
   private final List<String> configuredAddresses;
   private final Set<String> probedAddresses = new HashSet<>();
-  private List<String> memberAddresses = List.of();
+  private final SortedMap<String, List<String>> memberAddressesByReporter = new TreeMap<>();
   private CompletableFuture<LeaderInfo> leader = new CompletableFuture<>();
   private @Nullable String clusterId;
   private long highestTerm;
@@ -158,7 +164,7 @@ final class LeaderConnection {
 
   private synchronized Set<String> listAddresses() {
     Set<String> addresses = new TreeSet<>(configuredAddresses);
-    addresses.addAll(memberAddresses);
+    memberAddressesByReporter.values().forEach(addresses::addAll);
     return addresses;
   }
 
@@ -172,13 +178,18 @@ final class LeaderConnection {
       var _ =
           transport
               .call(address, CoordinatorProtocol.FIND_LEADER, new Empty(), PROBE_TIMEOUT)
-              .whenComplete((found, _) -> finishProbe(address, found));
+              .whenComplete((response, _) -> finishProbe(address, response));
     }
   }
 
-  private synchronized void finishProbe(String address, @Nullable LeaderInfo found) {
+  private synchronized void finishProbe(String address, @Nullable ProbeResponse response) {
     probedAddresses.remove(address);
+    if (response == null) {
+      return;
+    }
+    LeaderInfo found = response.leader();
     if (found == null) {
+      memberAddressesByReporter.put(address, response.memberAddresses());
       return;
     }
     if (clusterId != null && !clusterId.equals(found.clusterId())) {
@@ -194,7 +205,8 @@ final class LeaderConnection {
     }
     highestTerm = found.term();
     clusterId = found.clusterId();
-    memberAddresses = found.memberAddresses();
+    memberAddressesByReporter.clear();
+    memberAddressesByReporter.put(address, found.memberAddresses());
     observeVersion(found.stateVersion());
     if (!leader.complete(found)) {
       leader = CompletableFuture.completedFuture(found);

@@ -49,12 +49,12 @@ class ClusterMonitorTest {
   }
 
   @Test
-  void suspectsPreviousLeaderAfter3TicksAndOtherNodesAfter11() {
+  void suspectsPreviousLeaderAfter3TicksAndOtherNodesAfter12() {
     ClusterMonitor monitor = createMonitor(3, "host:0");
     assertThat(advanceTicks(monitor, 2)).isEmpty();
     assertThat(advanceTicks(monitor, 1)).containsExactly("n0");
     var _ = sendHeartbeat(monitor, "n2");
-    assertThat(advanceTicks(monitor, 7)).containsExactly("n0");
+    assertThat(advanceTicks(monitor, 8)).containsExactly("n0");
     assertThat(advanceTicks(monitor, 1)).containsExactly("n0", "n1");
     var _ = sendHeartbeat(monitor, "n0");
     assertThat(advanceTicks(monitor, 3)).containsExactly("n1", "n2");
@@ -90,8 +90,8 @@ class ClusterMonitorTest {
     applyCommand(new Command.CreateTable("t", "orders", new byte[0]));
     monitor.publishChanges();
     advanceTicks(monitor, 1);
-    assertThat(responses.stream().filter(CompletableFuture::isDone).count()).isBetween(300L, 370L);
-    advanceTicks(monitor, 2);
+    assertThat(responses.stream().filter(CompletableFuture::isDone).count()).isBetween(200L, 300L);
+    advanceTicks(monitor, 3);
     assertThat(responses)
         .allMatch(response -> response.resultNow().delta().changedTables().size() == 1);
   }

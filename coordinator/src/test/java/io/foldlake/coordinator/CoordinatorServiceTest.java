@@ -144,6 +144,14 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void findsLeaderThatIsNotAmongItsConfiguredAddresses() {
+    TestNetwork.Endpoint added = openEndpoint("c:1");
+    new CoordinatorService(added, added.getScheduler(), "c", 1, group.addMember("c:1"));
+    group.electLeader("c:1");
+    assertThat(client.getClusterStatus().leaderNodeId()).isEqualTo("c");
+  }
+
+  @Test
   void sendsUnchangedTableOnce() {
     String tableId = client.createTable("orders", new byte[10_000]).tableId();
     for (int index = 0; index < 20; index++) {

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final int SNAPSHOT_ENTRY_COUNT = 20_000;
   private static final int MAX_MEMBER_COUNT = 7;
-  private static final Duration ADMINISTRATION_TIMEOUT = Duration.ofSeconds(3);
 
   private final Transport transport;
   private final MemberDirectory directory;

@@ -38,6 +38,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -159,7 +160,8 @@ final class RatisServer implements AutoCloseable {
 
   /** Returns whether Ratis has closed itself or keeps failing other members' requests. */
   boolean needsRestart() {
-    return !getInfo().isAlive() || consecutiveFailureCount.get() >= MAX_CONSECUTIVE_FAILURE_COUNT;
+    return getInfo().getLifeCycleState() == LifeCycle.State.CLOSED
+        || consecutiveFailureCount.get() >= MAX_CONSECUTIVE_FAILURE_COUNT;
   }
 
   DivisionInfo getInfo() {

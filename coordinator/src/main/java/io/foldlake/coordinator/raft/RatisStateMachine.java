@@ -45,6 +45,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final CoordinatorState state = new CoordinatorState();
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Runnable leadershipListener;
+  private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile @Nullable String leaderAddress;
   private volatile @Nullable String previousLeaderAddress;
 
@@ -80,9 +81,19 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot != null) {
       state.restoreSnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
+      latestSnapshot = snapshot;
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  /**
+   * Called for each append. Until a snapshot exists, the inherited method lists a directory each
+   * time.
+   */
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return latestSnapshot;
   }
 
   @Override
@@ -108,9 +119,10 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
     MemberDirectory.writeAtomically(file.toPath(), state.encodeSnapshot());
-    storage.updateLatestSnapshot(
-        new SingleFileSnapshotInfo(
-            new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), applied));
+    latestSnapshot =
+        storage.updateLatestSnapshot(
+            new SingleFileSnapshotInfo(
+                new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), applied));
     return applied.getIndex();
   }
 
@@ -119,12 +131,12 @@ final class RatisStateMachine extends BaseStateMachine {
    * sent.
    */
   synchronized void repairSnapshot() throws IOException {
-    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    SingleFileSnapshotInfo snapshot = latestSnapshot;
     if (snapshot == null) {
       return;
     }
     try {
-      new CoordinatorState().restoreSnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
+      CoordinatorState.verifySnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
     } catch (IOException | FoldlakeException e) {
       LOG.error(
           "Replacing the damaged snapshot={}: {}", snapshot.getFile().getPath(), e.toString());

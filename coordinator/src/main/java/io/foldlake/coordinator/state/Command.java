@@ -1,7 +1,6 @@
 package io.foldlake.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
@@ -9,23 +8,23 @@ import io.foldlake.cluster.PlacementMap;
 /** A change of the coordinator state. Type and component names are part of the stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 @JsonSubTypes({
-  @Type(Command.CreateTable.class),
-  @Type(Command.DropTable.class),
-  @Type(Command.ForgetDroppedTable.class),
-  @Type(Command.RaiseTerm.class),
-  @Type(Command.UpdateHead.class),
-  @Type(Command.RaiseFloors.class),
-  @Type(Command.AdvanceCollectionEpoch.class),
-  @Type(Command.SetConsumer.class),
-  @Type(Command.DeleteConsumer.class),
-  @Type(Command.SetPin.class),
-  @Type(Command.DeletePin.class),
-  @Type(Command.CreateTag.class),
-  @Type(Command.DeleteTag.class),
-  @Type(Command.RegisterNode.class),
-  @Type(Command.SetNodeDraining.class),
-  @Type(Command.RemoveNode.class),
-  @Type(Command.SetPlacement.class)
+  @JsonSubTypes.Type(Command.CreateTable.class),
+  @JsonSubTypes.Type(Command.DropTable.class),
+  @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
+  @JsonSubTypes.Type(Command.RaiseTerm.class),
+  @JsonSubTypes.Type(Command.UpdateHead.class),
+  @JsonSubTypes.Type(Command.RaiseFloors.class),
+  @JsonSubTypes.Type(Command.AdvanceCollectionEpoch.class),
+  @JsonSubTypes.Type(Command.SetConsumer.class),
+  @JsonSubTypes.Type(Command.DeleteConsumer.class),
+  @JsonSubTypes.Type(Command.SetPin.class),
+  @JsonSubTypes.Type(Command.DeletePin.class),
+  @JsonSubTypes.Type(Command.CreateTag.class),
+  @JsonSubTypes.Type(Command.DeleteTag.class),
+  @JsonSubTypes.Type(Command.RegisterNode.class),
+  @JsonSubTypes.Type(Command.SetNodeDraining.class),
+  @JsonSubTypes.Type(Command.RemoveNode.class),
+  @JsonSubTypes.Type(Command.SetPlacement.class)
 })
 public sealed interface Command {
   /** A change of one existing table. */

@@ -238,6 +238,11 @@ public final class CoordinatorState {
         requests.createImage());
   }
 
+  /** Throws DATA_UNAVAILABLE if {@code bytes} are corrupt. */
+  public static void verifySnapshot(byte[] bytes) {
+    ENVELOPE.verifyRecord(bytes);
+  }
+
   /** Replaces the whole state. Throws, and changes nothing, if {@code bytes} are corrupt. */
   public synchronized void restoreSnapshot(byte[] bytes) {
     Image image = ENVELOPE.decodeRecord(bytes);

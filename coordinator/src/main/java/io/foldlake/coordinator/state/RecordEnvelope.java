@@ -37,6 +37,12 @@ public record RecordEnvelope<T>(String magic, int formatVersion, Class<T> type) 
 
   /** Throws DATA_UNAVAILABLE if {@code bytes} are corrupt. */
   public T decodeRecord(byte[] bytes) {
+    verifyRecord(bytes);
+    return RecordCodec.decodeRecord(
+        Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length - Integer.BYTES), type);
+  }
+
+  void verifyRecord(byte[] bytes) {
     int checksumOffset = bytes.length - Integer.BYTES;
     if (checksumOffset < HEADER_BYTES
         || !magic.equals(new String(bytes, 0, magic.length(), StandardCharsets.US_ASCII))
@@ -52,7 +58,6 @@ public record RecordEnvelope<T>(String magic, int formatVersion, Class<T> type) 
           "%s record has formatVersion=%d; this release reads formatVersion=%d"
               .formatted(magic, bytes[HEADER_BYTES - 1], formatVersion));
     }
-    return RecordCodec.decodeRecord(Arrays.copyOfRange(bytes, HEADER_BYTES, checksumOffset), type);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

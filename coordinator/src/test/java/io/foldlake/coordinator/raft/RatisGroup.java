@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -116,7 +117,13 @@ final class RatisGroup implements AutoCloseable {
 
   void stopAllMembers() {
     members.values().forEach(member -> member.endpoint().disconnect());
-    List.copyOf(members.keySet()).forEach(this::stopMember);
+    // Ratis takes a second to close, so the members close concurrently.
+    List.copyOf(members.keySet()).stream()
+        .map(address ->
+            CompletableFuture.runAsync(
+                () -> stopMember(address), clientEndpoint.getScheduler()::execute))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   void awaitRecovery() {
@@ -186,13 +193,11 @@ final class RatisGroup implements AutoCloseable {
     network.healLinks();
   }
 
+  /** Copies the directory of a running member, as a backup does. */
   Path copyDirectory(String address) throws IOException {
-    Path source = getDirectory(address);
     Path copy = Files.createTempDirectory(root, "copy").resolve("directory");
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, copy.resolve(source.relativize(path)));
-      }
+    for (Path path : findFiles(address, ".*(?<!\\.tmp)")) {
+      Files.copy(path, copy.resolve(getDirectory(address).relativize(path)));
     }
     return copy;
   }

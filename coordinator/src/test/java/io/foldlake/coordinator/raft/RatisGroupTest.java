@@ -1,6 +1,5 @@
 package io.foldlake.coordinator.raft;
 
-import static io.foldlake.coordinator.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +65,22 @@ class RatisGroupTest {
       group.commitSnapshots(3);
       group.assertNoCommitLost();
       assertThat(group.awaitLeader()).isNotEqualTo(leader);
+      if (fault.equals("crash")) {
+        group.startMember(leader);
+      }
+      group.network.healLinks();
+      group.assertMemberHoldsAllCommits(leader);
+    }
+  }
+
+  @Test
+  void followersSurviveOverlappingCopiesOfAppends() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      for (int round = 0; round < 5; round++) {
+        group.network.loseResponses(RaftProtocol.APPEND_ENTRIES.name(), 4);
+        group.commitSnapshots(2);
+      }
+      group.assertMemberHoldsAllCommits(group.listMembersLeaderFirst().getLast());
     }
   }
 
@@ -78,6 +93,7 @@ class RatisGroupTest {
       String leader = group.awaitLeader();
       ReplicatedLog.Leadership leadership = group.getLog(leader).getLeadership();
       long term = leadership.term();
+      group.getLog(leader).confirmLeadership(term, null).join();
       group.network.isolateAddress(leader);
       var laterReport =
           new ReplicatedLog.TermReport(leadership.clusterId(), members.get(1), term + 1);
@@ -162,7 +178,7 @@ class RatisGroupTest {
       assertThatThrownBy(() ->
               RatisLog.start(other, other.getScheduler(), root.resolve("other"), group.addresses))
           .hasMessageContaining("address=other:1");
-      waitUntil("the member still leads", () -> group.findLeader().isPresent());
+      group.commitSnapshots(1);
     }
   }
 }
