@@ -155,7 +155,7 @@ class SnapshotLogTest {
                   0)
               .snapshot();
     }
-    assertThat(large.store.writtenBytes / (snapshotCount * writersPerSnapshot)).isLessThan(400);
+    assertThat(large.store.writtenBytes / snapshotCount / writersPerSnapshot).isLessThan(400);
     large.expireSnapshots(snapshotCount, 0);
     large.restartCommitter();
     int operationCount = large.store.operationCount;
