@@ -40,7 +40,7 @@ final class SimulatedReaders {
 
   /** Reads some of the snapshots after the consumer's position. They must not expire. */
   void advanceConsumer() {
-    long position = history.changesBySnapshot.size() - 1;
+    long position = history.changesBySnapshot.size() - 1L;
     callTable(
             (service, table) -> {
               service.getCoordinator().setConsumer(table.getTableId(), CONSUMER, position);

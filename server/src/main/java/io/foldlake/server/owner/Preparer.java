@@ -148,7 +148,8 @@ final class Preparer {
       OwnerProtocol.PrepareRequest request,
       TableEngine.PrepareBase base,
       Chunk chunk) {
-    int permitCount = Math.clamp(chunk.sizeBytes() * CHUNK_MEMORY_FACTOR >> 10, 1, memoryKibibytes);
+    int permitCount =
+        Math.clamp((chunk.sizeBytes() * CHUNK_MEMORY_FACTOR) >> 10, 1, memoryKibibytes);
     memory.acquireUninterruptibly(permitCount);
     try {
       long startNanos = context.scheduler().getNanoTime();
