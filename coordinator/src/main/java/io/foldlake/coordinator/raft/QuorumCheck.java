@@ -5,11 +5,13 @@ import io.foldlake.coordinator.ReplicatedLog.TermReport;
 import io.foldlake.coordinator.raft.RaftProtocol.Configuration;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +27,22 @@ final class QuorumCheck {
   private static final Duration ROUND_TIMEOUT = Duration.ofMillis(400);
 
   private final Transport transport;
+  private final Scheduler scheduler;
   private final ReplicatedLog.Leadership leadership;
   private final Supplier<Configuration> getConfiguration;
   private volatile List<String> preferredAddresses = List.of();
   private @Nullable CompletableFuture<Void> queuedRound;
   private boolean isRoundRunning;
+  private CompletableFuture<?> firstAttempt = CompletableFuture.completedFuture(null);
+  private boolean isHedgeTimerSet;
 
   QuorumCheck(
       Transport transport,
+      Scheduler scheduler,
       ReplicatedLog.Leadership leadership,
       Supplier<Configuration> getConfiguration) {
     this.transport = transport;
+    this.scheduler = scheduler;
     this.leadership = leadership;
     this.getConfiguration = getConfiguration;
   }
@@ -80,8 +87,14 @@ final class QuorumCheck {
       }
     }
     Configuration configuration = getConfiguration.get();
+    CompletableFuture<List<String>> attempt =
+        askMembers(configuration, preferredAddresses, ROUND_TIMEOUT);
+    synchronized (this) {
+      firstAttempt = attempt;
+      setHedgeTimer();
+    }
     var _ =
-        askMembers(configuration, preferredAddresses, HEDGE_DELAY)
+        attempt
             .exceptionallyCompose(
                 _ -> askMembers(configuration, configuration.listAllMembers(), ROUND_TIMEOUT))
             .whenComplete((supporters, failure) -> {
@@ -95,6 +108,23 @@ final class QuorumCheck {
                 round.completeExceptionally(failure);
               }
             });
+  }
+
+  /** One timer serves many rounds: a timer for each would wake the timer thread on every read. */
+  private synchronized void setHedgeTimer() {
+    CompletableFuture<?> attempt = firstAttempt;
+    if (!isHedgeTimerSet && !attempt.isDone()) {
+      isHedgeTimerSet = true;
+      scheduler.schedule(
+          HEDGE_DELAY,
+          () -> {
+            attempt.completeExceptionally(new TimeoutException());
+            synchronized (this) {
+              isHedgeTimerSet = false;
+              setHedgeTimer();
+            }
+          });
+    }
   }
 
   /**

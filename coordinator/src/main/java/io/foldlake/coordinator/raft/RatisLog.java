@@ -35,6 +35,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final int MAX_MEMBER_COUNT = 7;
 
   private final Transport transport;
+  private final Scheduler scheduler;
   private final MemberDirectory directory;
   private final RecoveryGate gate;
   private final MemberStorage storage;
@@ -50,6 +51,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       int snapshotEntryCount)
       throws IOException {
     this.transport = transport;
+    this.scheduler = scheduler;
     directory = new MemberDirectory(dataDirectory);
     gate = new RecoveryGate(directory);
     storage =
@@ -179,6 +181,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                 ? current
                 : new QuorumCheck(
                     transport,
+                    scheduler,
                     new Leadership(
                         requireNonNull(directory.getFile().clusterId()),
                         term,
