@@ -151,6 +151,21 @@ final class CompactionTest {
   }
 
   @Test
+  void keepsBulkLoadedSlicesWhenUpdatesFollow() {
+    createTable(2000, 1, 32, LIMITS);
+    for (int key = 0; key < 1500; key += 100) {
+      table.commitWrites(engine, putRange(key, key + 100, 1));
+    }
+    List<Slice> loadedSlices = getSlices();
+    for (int snapshot = 0; snapshot < 10; snapshot++) {
+      table.commitWrites(engine, put(snapshot, 2), put(1499 - snapshot, 2));
+      table.finishCompactions(engine, false);
+    }
+    assertThat(table.getHead().buckets().getFirst().runs().getFirst().slices())
+        .isEqualTo(loadedSlices);
+  }
+
+  @Test
   void mergesRunsThatShareOnlyBoundaryKey() {
     createTable(1000, 1, 4, LIMITS);
     table.commitWrites(engine, putRange(0, 100, 1));

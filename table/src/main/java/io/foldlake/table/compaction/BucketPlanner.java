@@ -70,6 +70,9 @@ final class BucketPlanner {
    * are delayed.
    */
   void planMerges(boolean allowsLarge) {
+    if (isMergeDue()) {
+      planConcatenations();
+    }
     boolean isUrgent = policy.isUrgent(runBytes.length);
     if (isUrgent || !allowsLarge) {
       planMerge(limits.getSmallMergeBytes());
@@ -79,8 +82,44 @@ final class BucketPlanner {
     }
   }
 
+  private boolean isMergeDue() {
+    return expectedRunCount >= policy.getTriggerRunCount(state.bucket(), hasLargeMerge);
+  }
+
+  /**
+   * Joins runs of large slices with ascending keys, as a bulk load leaves them, without copying. A
+   * merge chosen by size would include a young run that overlaps them all, and rewrite them.
+   */
+  private void planConcatenations() {
+    for (int from = 0; from < runBytes.length; ) {
+      int to = from + 1;
+      while (to < runBytes.length
+          && isReusable(to - 1)
+          && isReusable(to)
+          && isBelowNextRun(to - 1)) {
+        to++;
+      }
+      if (to - from >= 2) {
+        addPlan(from, to, (slice, deletedRowCount) -> false, 0);
+      }
+      from = to;
+    }
+  }
+
+  private boolean isReusable(int runIndex) {
+    int sliceCount = state.runs().get(runIndex).slices().size();
+    return !isBusy[runIndex]
+        && sliceCount > 0
+        && runBytes[runIndex] / sliceCount >= limits.getReusableSliceBytes();
+  }
+
+  private boolean isBelowNextRun(int runIndex) {
+    String lastKey = state.runs().get(runIndex).slices().getLast().lastKey();
+    return lastKey.compareTo(state.runs().get(runIndex + 1).slices().getFirst().firstKey()) < 0;
+  }
+
   private void planMerge(long maxBytes) {
-    if (expectedRunCount < policy.getTriggerRunCount(state.bucket(), hasLargeMerge)) {
+    if (!isMergeDue()) {
       return;
     }
     MergePolicy.RunRange range =

@@ -16,6 +16,13 @@ final class MergePolicy {
   /** The fixed cost of a run, in bytes rewritten. It also gives an empty run a weight. */
   private static final int RUN_OVERHEAD_BYTES = 1024;
 
+  /**
+   * The least entropy, an effective fan-in of 3, of a large range that is older than a pending
+   * compaction. The best of the runs that one leaves can be poor, such as the whole bucket and one
+   * small run, and the choice is wider once it has finished.
+   */
+  private static final double MIN_ENTROPY_BEFORE_BUSY_RUN = StrictMath.log(3);
+
   private final int delayRunCount;
 
   /** The runs {@code [from, to)}, which hold {@code sizeBytes}. */
@@ -56,7 +63,11 @@ final class MergePolicy {
     }
     RunRange best = null;
     double bestEntropy = -1;
+    double minEntropy = -1;
     for (int to = runBytes.length; to >= 2; to--) {
+      if (isBusy[to - 1]) {
+        minEntropy = MIN_ENTROPY_BEFORE_BUSY_RUN;
+      }
       long sizeBytes = 0;
       double weightedLogarithmSum = 0;
       for (int from = to - 1; from >= 0 && !isBusy[from]; from--) {
@@ -69,7 +80,9 @@ final class MergePolicy {
         }
         double weight = (double) sizeBytes + (double) runCount * RUN_OVERHEAD_BYTES;
         double entropy = StrictMath.log(weight) - weightedLogarithmSum / weight;
-        if (runCount >= 2 && entropy > bestEntropy) {
+        if (runCount >= 2
+            && entropy > bestEntropy
+            && (sizeBytes <= smallMergeBytes || entropy > minEntropy)) {
           best = new RunRange(from, to, sizeBytes);
           bestEntropy = entropy;
         }

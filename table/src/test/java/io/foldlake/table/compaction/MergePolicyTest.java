@@ -38,6 +38,17 @@ final class MergePolicyTest {
   }
 
   @Test
+  void waitsForPendingMergeUnlessOlderRunsHaveGoodFanIn() {
+    MergePolicy policy = new MergePolicy(32);
+    boolean[] isBusy = {false, false, false, false, true, true, false};
+    long[] unevenBytes = {1_000_000_000, 40_000_000, 9_000_000, 9_000_000, 1000, 1000, 1000};
+    assertThat(policy.chooseRange(unevenBytes, isBusy, Long.MAX_VALUE, 0)).isNull();
+    long[] evenBytes = {9_000_000, 9_000_000, 9_000_000, 9_000_000, 1000, 1000, 1000};
+    assertThat(policy.chooseRange(evenBytes, isBusy, Long.MAX_VALUE, 0))
+        .isEqualTo(new MergePolicy.RunRange(0, 4, 36_000_000));
+  }
+
+  @Test
   void choosesOnlyAdjacentIdleRunsWithinSizeLimit() {
     MergePolicy policy = new MergePolicy(32);
     long[] runBytes = {9_000_000, 9_000_000, 9_000_000, 9_000_000, 50_000, 50_000, 50_000};
