@@ -1,6 +1,7 @@
 package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.Futures;
+import java.io.PrintStream;
 import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.util.Comparator;
@@ -91,6 +92,16 @@ final class EventLoop {
 
   /** Runs events until {@code completion} is done, and rethrows the first failure of any task. */
   void runUntil(CompletableFuture<?> completion, Duration timeLimit) {
+    PrintStream originalError = System.err;
+    System.setErr(new ErrorLogMonitor(originalError, this::reportFailure));
+    try {
+      runEvents(completion, timeLimit);
+    } finally {
+      System.setErr(originalError);
+    }
+  }
+
+  private void runEvents(CompletableFuture<?> completion, Duration timeLimit) {
     while (!completion.isDone() && failure == null) {
       Event event = events.poll();
       if (event == null || event.timeNanos() > timeLimit.toNanos()) {

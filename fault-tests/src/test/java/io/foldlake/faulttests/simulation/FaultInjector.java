@@ -1,16 +1,22 @@
 package io.foldlake.faulttests.simulation;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Injects random faults. Each run draws a subset of the kinds, so that rare combinations are not
  * drowned by the rest.
  */
 final class FaultInjector {
+  private static final int MAX_NODE_COUNT = 7;
   private static final Duration NORMAL_DISK_LATENCY = Duration.ofMillis(1);
 
   private final SimulatedCluster cluster;
@@ -19,6 +25,8 @@ final class FaultInjector {
   private final List<FaultKind> kinds;
   private final SimulatedNode unreliableNode;
   private final List<String> log = new ArrayList<>();
+  private final List<SimulatedNode> drainedNodes = new ArrayList<>();
+  private final List<CompletableFuture<?>> operatorTasks = new ArrayList<>();
   private SimulatedDisk oldDisk;
 
   /**
@@ -39,14 +47,20 @@ final class FaultInjector {
     FULL_DISK,
     EMPTY_DISK,
     OLD_DISK,
-    CORRUPTION
+    CORRUPTION,
+    ADDED_NODE,
+    DRAINED_NODE,
+    LOST_NODE
   }
 
   FaultInjector(SimulatedCluster cluster) {
     this.cluster = cluster;
     loop = cluster.getLoop();
     random = loop.getRandom();
-    kinds = Arrays.stream(FaultKind.values()).filter(_ -> loop.drawChance(0.4)).toList();
+    kinds =
+        Arrays.stream(FaultKind.values())
+            .filter(kind -> loop.drawChance(kind.compareTo(FaultKind.ADDED_NODE) < 0 ? 0.4 : 0.2))
+            .toList();
     unreliableNode = cluster.chooseNode();
   }
 
@@ -95,8 +109,7 @@ final class FaultInjector {
               .armFault(
                   stepCount,
                   () ->
-                      cluster
-                          .getNodes()
+                      List.copyOf(cluster.getNodes())
                           .forEach(other ->
                               other.crashNode(true, Duration.ofMillis(random.nextInt(20, 1000)))));
       case PAUSE ->
@@ -146,6 +159,13 @@ final class FaultInjector {
           swapDisk(previous, duration);
         }
       }
+      case ADDED_NODE -> {
+        if (cluster.getNodes().size() < MAX_NODE_COUNT) {
+          cluster.addNode();
+        }
+      }
+      case DRAINED_NODE -> drainNode(node, duration);
+      case LOST_NODE -> loseNode();
       case CORRUPTION -> unreliableNode.getDisk().corruptFiles(random.nextDouble());
     }
   }
@@ -153,5 +173,76 @@ final class FaultInjector {
   private void swapDisk(SimulatedDisk replacement, Duration downtime) {
     unreliableNode.crashNode(true, downtime);
     unreliableNode.replaceDisk(replacement);
+  }
+
+  /** Drains a node, and in some runs cancels the drain after {@code duration}. */
+  private void drainNode(SimulatedNode node, Duration duration) {
+    if (drainedNodes.contains(node) || cluster.getNodes().size() == MAX_NODE_COUNT) {
+      return;
+    }
+    drainedNodes.add(node);
+    restoreNodeCount();
+    operatorTasks.add(
+        cluster.startTask(() -> {
+          changeNode(node, coordinator -> coordinator.setNodeDraining(node.getNodeId(), true));
+          if (loop.drawChance(0.3)) {
+            cluster.getClient().sleep(duration);
+            changeNode(node, coordinator -> coordinator.setNodeDraining(node.getNodeId(), false));
+            drainedNodes.remove(node);
+          }
+        }));
+  }
+
+  /**
+   * Destroys the unreliable node. The operator removes it, or leaves that to the coordinator's
+   * timeout.
+   */
+  private void loseNode() {
+    if (!cluster.getNodes().contains(unreliableNode)) {
+      return;
+    }
+    cluster.destroyNode(unreliableNode);
+    restoreNodeCount();
+    if (!cluster.listCoordinatorAddresses().contains(unreliableNode.getAddress())
+        && loop.drawChance(0.7)) {
+      operatorTasks.add(
+          cluster.startTask(() ->
+              changeNode(
+                  unreliableNode,
+                  coordinator -> coordinator.removeNode(unreliableNode.getNodeId()))));
+    }
+  }
+
+  private void restoreNodeCount() {
+    if (cluster.getNodes().stream().filter(node -> !drainedNodes.contains(node)).count()
+        < SimulatedCluster.REPLICA_COUNT) {
+      cluster.addNode();
+    }
+  }
+
+  private void changeNode(SimulatedNode node, Consumer<Coordinator> change) {
+    cluster.waitUntil(
+        "the coordinator accepts a change of node=" + node.getNodeId(),
+        () ->
+            cluster.callGateway(
+                cluster.chooseNode(),
+                service -> {
+                  try {
+                    change.accept(service.getCoordinator());
+                    return true;
+                  } catch (FoldlakeException e) {
+                    if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                      throw e;
+                    }
+                    // The node has not registered yet, or is already removed.
+                    return !cluster.getNodes().contains(node);
+                  }
+                }));
+  }
+
+  /** Returns the nodes that must end up without objects, once the operator's requests are done. */
+  List<SimulatedNode> awaitDrainedNodes() {
+    operatorTasks.forEach(CompletableFuture::join);
+    return drainedNodes;
   }
 }

@@ -6,10 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * What the simulated clients sent and received. A table has the key {@code id} and one string
- * value.
- */
+/** What the simulated clients sent and received. A row is an integer key and one string value. */
 final class History {
   final Map<String, Commit> commits = new LinkedHashMap<>();
   final List<List<Change>> changesBySnapshot = new ArrayList<>(List.of(List.of()));

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -22,6 +23,7 @@ final class SimulatedCluster {
 
   private static final int COORDINATOR_COUNT = 3;
   private static final long ELECTION_NANOS = 400_000_000;
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(12);
 
   private final EventLoop loop;
@@ -30,6 +32,9 @@ final class SimulatedCluster {
   private final ServerSettings settings;
   private final InMemoryLogGroup logGroup = new InMemoryLogGroup();
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedNode> coordinatorNodes;
+  private CallInterceptor interceptor = CallInterceptor.Call::invokeMethod;
+  private int addedNodeCount;
   private SimulatedNode leader;
   private SimulatedProcess leaderProcess;
 
@@ -39,6 +44,7 @@ final class SimulatedCluster {
     network = new SimulatedNetwork(loop);
     client = new SimulatedProcess(loop);
     IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, "n" + index)));
+    coordinatorNodes = List.copyOf(nodes.subList(0, COORDINATOR_COUNT));
     nodes.forEach(SimulatedNode::startNode);
     loop.addEvent(ELECTION_NANOS / 10, this::reviewLeader);
   }
@@ -69,7 +75,84 @@ final class SimulatedCluster {
   }
 
   List<String> listCoordinatorAddresses() {
-    return nodes.stream().limit(COORDINATOR_COUNT).map(SimulatedNode::getAddress).toList();
+    return coordinatorNodes.stream().map(SimulatedNode::getAddress).toList();
+  }
+
+  CallInterceptor getInterceptor() {
+    return interceptor;
+  }
+
+  void setInterceptor(CallInterceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  /** Starts a new machine without the coordinator role. */
+  void addNode() {
+    nodes.add(new SimulatedNode(this, "added" + addedNodeCount++));
+    nodes.getLast().startNode();
+  }
+
+  void destroyNode(SimulatedNode node) {
+    nodes.remove(node);
+    node.destroyNode();
+  }
+
+  boolean isEveryNodeRunning() {
+    return nodes.stream().allMatch(node -> node.isServing() && !node.getProcess().isPaused());
+  }
+
+  /** Runs a task in the client's process. Its failure ends the simulation. */
+  CompletableFuture<?> startTask(Runnable task) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    client.execute(() -> {
+      task.run();
+      completion.complete(null);
+    });
+    return completion;
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    waitUntil(description, RECOVERY_TIMEOUT, condition);
+  }
+
+  /** Evaluates {@code condition} until it holds. An error that faults can cause counts as false. */
+  void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+    long deadlineNanos = loop.getNowNanos() + timeout.toNanos();
+    FoldlakeException lastFailure = null;
+    for (long pauseMillis = 20;
+        loop.getNowNanos() < deadlineNanos;
+        pauseMillis = Math.min(2 * pauseMillis, 1000)) {
+      try {
+        if (condition.getAsBoolean() && loop.getNowNanos() < deadlineNanos) {
+          return;
+        }
+      } catch (FoldlakeException e) {
+        if (!isCausedByFault(e)) {
+          throw e;
+        }
+        lastFailure = e;
+      }
+      client.sleep(Duration.ofMillis(pauseMillis));
+    }
+    throw new AssertionError(
+        "timeout=%s passed until %s; last error: %s".formatted(timeout, description, lastFailure),
+        lastFailure);
+  }
+
+  static boolean isCausedByFault(FoldlakeException failure) {
+    return failure.getCode().isRetryable() || failure.getCode() == ErrorCode.DATA_UNAVAILABLE;
+  }
+
+  /** Waits until the cluster can store objects on all its nodes. */
+  void awaitStart() {
+    waitUntil("every node runs", this::isEveryNodeRunning);
+    waitUntil(
+        "the cluster has a placement map",
+        () ->
+            callGateway(
+                chooseNode(),
+                service ->
+                    service.getCoordinator().getClusterStatus().view().placement().version() > 0));
   }
 
   SimulatedNode chooseNode() {
@@ -106,8 +189,7 @@ final class SimulatedCluster {
 
   private void reviewLeader() {
     if (leader == null || !leader.getProcess().equals(leaderProcess) || !hasQuorum(leader)) {
-      List<SimulatedNode> candidates =
-          nodes.stream().limit(COORDINATOR_COUNT).filter(this::hasQuorum).toList();
+      List<SimulatedNode> candidates = coordinatorNodes.stream().filter(this::hasQuorum).toList();
       leader =
           candidates.isEmpty() ? null : candidates.get(loop.getRandom().nextInt(candidates.size()));
       if (leader == null) {
@@ -122,8 +204,7 @@ final class SimulatedCluster {
 
   private boolean hasQuorum(SimulatedNode candidate) {
     return candidate.canLead()
-        && nodes.stream()
-                .limit(COORDINATOR_COUNT)
+        && coordinatorNodes.stream()
                 .filter(node ->
                     node.canLead()
                         && network.isConnected(node.getAddress(), candidate.getAddress()))

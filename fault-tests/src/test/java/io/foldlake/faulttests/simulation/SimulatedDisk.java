@@ -21,6 +21,10 @@ final class SimulatedDisk {
   private final SortedSet<String> directories = new TreeSet<>(List.of(""));
   private final SortedMap<String, FileContent> files = new TreeMap<>();
   private final SortedMap<String, FileContent> durableFiles = new TreeMap<>();
+
+  /** The directory entries that can differ between {@code files} and {@code durableFiles}. */
+  private final SortedSet<String> changedPaths = new TreeSet<>();
+
   private double errorProbability;
   private long maxLatencyNanos = 1_000_000;
   private boolean isFull;
@@ -42,9 +46,7 @@ final class SimulatedDisk {
 
   /** Undoes some unsynced directory changes, and truncates or zeroes some unsynced content. */
   void losePower() {
-    SortedSet<String> paths = new TreeSet<>(files.keySet());
-    paths.addAll(durableFiles.keySet());
-    for (String path : paths) {
+    for (String path : changedPaths) {
       if (loop.drawChance(0.7)) {
         files.compute(path, (_, _) -> durableFiles.get(path));
       }
@@ -59,6 +61,7 @@ final class SimulatedDisk {
         file.syncedLength = file.bytes.length;
       }
     }
+    changedPaths.clear();
     durableFiles.clear();
     durableFiles.putAll(files);
   }
@@ -89,12 +92,31 @@ final class SimulatedDisk {
     }
   }
 
+  /** Returns a checksum of what a power loss would leave of each stored object, by object name. */
+  SortedMap<String, Integer> hashDurableObjects(String tableId) {
+    SortedMap<String, Integer> hashes = new TreeMap<>();
+    selectSubtree(durableFiles, "objects/" + tableId)
+        .forEach((path, file) -> {
+          String fileName = path.substring(path.lastIndexOf('/') + 1);
+          if (files.containsKey(path) && !fileName.startsWith("tmp-")) {
+            hashes.put(
+                tableId + "/" + fileName.replaceFirst("\\.", "/"),
+                Arrays.hashCode(Arrays.copyOf(file.bytes, file.syncedLength)));
+          }
+        });
+    return hashes;
+  }
+
   Disk mountDisk(SimulatedProcess process) {
     return new Mount(process);
   }
 
   private static String getParent(String path) {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  private static boolean isChild(String path, String directory) {
+    return Math.max(0, path.lastIndexOf('/')) == directory.length() && path.startsWith(directory);
   }
 
   private static <V> SortedMap<String, V> selectSubtree(
@@ -140,6 +162,7 @@ final class SimulatedDisk {
       if (!directories.contains(getParent(path))) {
         throw new NoSuchFileException(path);
       }
+      changedPaths.add(path);
       FileContent file = files.computeIfAbsent(path, _ -> new FileContent());
       file.bytes = new byte[0];
       file.syncedLength = 0;
@@ -192,20 +215,19 @@ final class SimulatedDisk {
       }
       files.put(targetPath, getFile(sourcePath));
       files.remove(sourcePath);
+      changedPaths.add(sourcePath);
+      changedPaths.add(targetPath);
     }
 
     @Override
     public void syncDirectory(String directory) throws IOException {
       beginOperation(true);
-      selectSubtree(durableFiles, directory)
-          .keySet()
-          .removeIf(path -> getParent(path).equals(directory));
-      selectSubtree(files, directory)
-          .forEach((path, file) -> {
-            if (getParent(path).equals(directory)) {
-              durableFiles.put(path, file);
-            }
-          });
+      for (String path : changedPaths) {
+        if (isChild(path, directory)) {
+          durableFiles.compute(path, (_, _) -> files.get(path));
+        }
+      }
+      changedPaths.removeIf(path -> isChild(path, directory));
     }
 
     @Override
@@ -214,6 +236,7 @@ final class SimulatedDisk {
       if (directories.contains(path) && !list(path).isEmpty()) {
         throw new java.nio.file.DirectoryNotEmptyException(path);
       }
+      changedPaths.add(path);
       return files.remove(path) != null || directories.remove(path);
     }
 
@@ -221,7 +244,7 @@ final class SimulatedDisk {
     public List<String> list(String directory) throws IOException {
       beginOperation(false);
       return Stream.concat(selectSubtree(files, directory).keySet().stream(), directories.stream())
-          .filter(path -> !path.isEmpty() && getParent(path).equals(directory))
+          .filter(path -> !path.isEmpty() && isChild(path, directory))
           .map(path -> path.substring(path.lastIndexOf('/') + 1))
           .sorted()
           .toList();

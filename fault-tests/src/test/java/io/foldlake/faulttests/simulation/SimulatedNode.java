@@ -3,6 +3,7 @@ package io.foldlake.faulttests.simulation;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.rpc.Transport;
@@ -13,6 +14,7 @@ import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,7 @@ final class SimulatedNode {
   private boolean isCoordinatorRunning;
   private TableServer server;
   private ObjectStore store;
+  private boolean isDestroyed;
 
   SimulatedNode(SimulatedCluster cluster, String nodeId) {
     this.cluster = cluster;
@@ -73,6 +76,9 @@ final class SimulatedNode {
   }
 
   void startNode() {
+    if (isDestroyed) {
+      return;
+    }
     SimulatedProcess started = new SimulatedProcess(cluster.getLoop());
     process = started;
     server = null;
@@ -113,7 +119,12 @@ final class SimulatedNode {
     store = new ReplicatedObjectStore(started, transport, membership, storage);
     server =
         new TableServer(
-            new ServerContext(started, transport, membership, coordinator, store),
+            new ServerContext(
+                started,
+                transport,
+                membership,
+                interceptCalls(Coordinator.class, coordinator),
+                interceptCalls(ObjectStore.class, store)),
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
   }
@@ -130,5 +141,22 @@ final class SimulatedNode {
       cluster.getNetwork().resetConnections(getAddress());
     }
     cluster.getLoop().addEvent(downtime.toNanos(), this::startNode);
+  }
+
+  /** Cuts the power for good. */
+  void destroyNode() {
+    isDestroyed = true;
+    crashNode(true, Duration.ZERO);
+  }
+
+  private <T> T interceptCalls(Class<T> type, T target) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) ->
+                cluster
+                    .getInterceptor()
+                    .interceptCall(new CallInterceptor.Call(this, target, method, arguments))));
   }
 }

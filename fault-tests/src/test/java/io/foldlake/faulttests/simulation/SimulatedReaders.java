@@ -2,16 +2,13 @@ package io.foldlake.faulttests.simulation;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 
@@ -22,13 +19,16 @@ final class SimulatedReaders {
   static final String CONSUMER = "audit";
 
   private final SimulatedCluster cluster;
+  private final SimulatedTable simulatedTable;
   private final History history;
   private final SplittableRandom random;
   private final int keyCount;
   private Long taggedSnapshotId;
 
-  SimulatedReaders(SimulatedCluster cluster, History history, int keyCount) {
+  SimulatedReaders(
+      SimulatedCluster cluster, SimulatedTable simulatedTable, History history, int keyCount) {
     this.cluster = cluster;
+    this.simulatedTable = simulatedTable;
     this.history = history;
     this.keyCount = keyCount;
     random = cluster.getLoop().getRandom();
@@ -47,7 +47,7 @@ final class SimulatedReaders {
               long endSnapshotId =
                   Math.min(position + 20, table.readHead().snapshot().getSnapshotId());
               return LongStream.rangeClosed(position + 1, endSnapshotId)
-                  .mapToObj(snapshotId -> SimulatedTable.readChanges(table, snapshotId))
+                  .mapToObj(snapshotId -> simulatedTable.readChanges(table, snapshotId))
                   .toList();
             },
             false)
@@ -90,7 +90,7 @@ final class SimulatedReaders {
                     reader.getSnapshot().getSnapshotId(),
                     minimumSnapshotId,
                     null,
-                    SimulatedTable.scanRows(reader));
+                    simulatedTable.scanRows(reader));
               }
             },
             canExpire || snapshotId == null)
@@ -101,17 +101,10 @@ final class SimulatedReaders {
   private void lookUpKeys(Long snapshotId) {
     long minimumSnapshotId = snapshotId == null ? history.latestAcknowledgedSnapshotId : snapshotId;
     List<Long> keys = random.longs(random.nextInt(12), -3, keyCount).distinct().boxed().toList();
-    RowBatchBuilder keyRows = new RowBatchBuilder(SimulatedTable.COLUMNS.subList(0, 1));
-    keys.forEach(key -> keyRows.addRow(key));
     callTable(
-            (_, table) -> Futures.join(table.lookUpRows(snapshotId, keyRows.buildBatch())),
+            (_, table) -> simulatedTable.lookUpRows(table, snapshotId, minimumSnapshotId, keys),
             snapshotId != null)
-        .ifPresent(response -> {
-          Map<Long, String> rows = new TreeMap<>();
-          SimulatedTable.addRows(rows, response.result().rows());
-          history.snapshotReads.add(
-              new History.SnapshotRead(response.snapshotId(), minimumSnapshotId, keys, rows));
-        });
+        .ifPresent(history.snapshotReads::add);
   }
 
   private void readChangelog(long afterSnapshotId) {
@@ -119,7 +112,7 @@ final class SimulatedReaders {
             (_, table) -> {
               Futures.join(table.awaitSnapshotAfter(afterSnapshotId));
               return new History.ChangelogRead(
-                  afterSnapshotId + 1, SimulatedTable.readChanges(table, afterSnapshotId + 1));
+                  afterSnapshotId + 1, simulatedTable.readChanges(table, afterSnapshotId + 1));
             },
             true)
         .ifPresent(history.changelogReads::add);
@@ -150,8 +143,7 @@ final class SimulatedReaders {
               cluster.chooseNode(),
               service -> request.apply(service, service.openTable(SimulatedTable.NAME, null))));
     } catch (FoldlakeException e) {
-      if (e.getCode().isRetryable()
-          || e.getCode() == ErrorCode.DATA_UNAVAILABLE
+      if (SimulatedCluster.isCausedByFault(e)
           || (canExpire && e.getCode() == ErrorCode.SNAPSHOT_EXPIRED)) {
         return Optional.empty();
       }

@@ -10,44 +10,123 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.TableOptions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The table of a simulation, and the conversions between its batches and the history's records. */
 final class SimulatedTable {
   static final String NAME = "shipments";
-  static final List<ColumnDefinition> COLUMNS =
-      List.of(
-          new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.INT64), false),
-          new ColumnDefinition(2, "value", ColumnType.of(ColumnType.Kind.STRING), true));
 
-  private SimulatedTable() {}
+  /** Longer than the key prefixes that merges compare and the key bounds that manifests store. */
+  private static final String KEY_PREFIX = "shipment/".repeat(9);
 
-  static void appendOperations(
+  private final KeyShape keyShape;
+  private final List<ColumnDefinition> columns = new ArrayList<>();
+
+  /** How the key columns represent the history's integer keys. */
+  enum KeyShape {
+    INTEGER,
+    STRING,
+    COMPOSITE
+  }
+
+  SimulatedTable(KeyShape keyShape) {
+    this.keyShape = keyShape;
+    if (keyShape != KeyShape.INTEGER) {
+      addColumn("name", ColumnType.Kind.STRING, false);
+    }
+    if (keyShape != KeyShape.STRING) {
+      addColumn("id", ColumnType.Kind.INT64, false);
+    }
+    addColumn("value", ColumnType.Kind.STRING, true);
+  }
+
+  private void addColumn(String name, ColumnType.Kind kind, boolean isNullable) {
+    columns.add(new ColumnDefinition(columns.size() + 1, name, ColumnType.of(kind), isNullable));
+  }
+
+  TableDefinition createDefinition(int bucketCount, Map<String, String> options) {
+    return new TableDefinition(
+        new TableSchema(columns, IntStream.range(0, columns.size() - 1).boxed().toList()),
+        bucketCount,
+        TableOptions.parseOptions(options));
+  }
+
+  private List<Object> encodeKey(long key) {
+    return switch (keyShape) {
+      case INTEGER -> List.of(key);
+      case STRING -> List.of((key % 2 == 0 ? KEY_PREFIX : "/") + key);
+      case COMPOSITE -> List.of("\0".repeat(Math.floorMod(key, 3)), Math.floorDiv(key, 3));
+    };
+  }
+
+  private long decodeKey(List<Object> row) {
+    return switch (keyShape) {
+      case INTEGER -> (Long) row.get(0);
+      case STRING ->
+          Long.parseLong(
+              ((String) row.get(0)).substring(((String) row.get(0)).lastIndexOf('/') + 1));
+      case COMPOSITE -> ((String) row.get(0)).length() + 3 * (Long) row.get(1);
+    };
+  }
+
+  History.SnapshotRead lookUpRows(
+      TableHandle table, Long snapshotId, long minimumSnapshotId, List<Long> keys) {
+    RowBatchBuilder keyRows = new RowBatchBuilder(columns.subList(0, columns.size() - 1));
+    keys.forEach(key -> keyRows.addRow(encodeKey(key).toArray()));
+    TableHandle.LookupResponse response =
+        Futures.join(table.lookUpRows(snapshotId, keyRows.buildBatch()));
+    Map<Long, String> rows = new LinkedHashMap<>();
+    addRows(rows, response.result().rows());
+    assertThat(Arrays.stream(response.result().requestIndexes()).mapToObj(keys::get).toList())
+        .as("the keys at the request indexes")
+        .isEqualTo(List.copyOf(rows.keySet()));
+    return new History.SnapshotRead(response.snapshotId(), minimumSnapshotId, keys, rows);
+  }
+
+  /** Stages and submits one commit, without waiting for its outcome. */
+  CompletableFuture<CommitResult> submitCommit(
+      TableHandle table, String writerId, long sequence, List<History.Operation> operations) {
+    try (CommitBuilder builder = table.beginCommit(writerId, sequence)) {
+      appendOperations(builder, operations, 100);
+      return builder.submitCommit();
+    }
+  }
+
+  void appendOperations(
       CommitBuilder builder, List<History.Operation> operations, int batchRowCount) {
     for (int from = 0; from < operations.size(); from += batchRowCount) {
-      RowBatchBuilder rows = new RowBatchBuilder(COLUMNS);
+      RowBatchBuilder rows = new RowBatchBuilder(columns);
       BitSet deletes = new BitSet();
       for (int index = from; index < Math.min(operations.size(), from + batchRowCount); index++) {
-        rows.addRow(
-            operations.get(index).key(),
-            Objects.requireNonNullElse(operations.get(index).value(), ""));
+        List<Object> row = new ArrayList<>(encodeKey(operations.get(index).key()));
+        row.add(Objects.requireNonNullElse(operations.get(index).value(), ""));
+        rows.addRow(row.toArray());
         deletes.set(index - from, operations.get(index).value() == null);
       }
       builder.appendChanges(new ChangeBatch(rows.buildBatch(), deletes));
     }
   }
 
-  static List<History.Change> readChanges(TableHandle table, long snapshotId) {
+  List<History.Change> readChanges(TableHandle table, long snapshotId) {
     List<History.Change> changes = new ArrayList<>();
     for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
       ChangelogReader reader =
@@ -55,7 +134,7 @@ final class SimulatedTable {
       assertThat(reader.getSnapshotId()).isEqualTo(snapshotId);
       for (int batchIndex = 0; batchIndex < reader.getBatchCount(); batchIndex++) {
         ChangelogBatch batch = reader.readBatch(batchIndex);
-        List<List<Object>> rows = ColumnValues.getRows(COLUMNS, batch.decodeRows(COLUMNS));
+        List<List<Object>> rows = ColumnValues.getRows(columns, batch.decodeRows(columns));
         byte[] kinds = batch.decodeKinds();
         int[] commitIndexes = batch.decodeCommitIndexes();
         for (int row = 0; row < rows.size(); row++) {
@@ -63,31 +142,32 @@ final class SimulatedTable {
               new History.Change(
                   kinds[row],
                   commitIndexes[row],
-                  (Long) rows.get(row).get(0),
-                  (String) rows.get(row).get(1)));
+                  decodeKey(rows.get(row)),
+                  (String) rows.get(row).getLast()));
         }
       }
     }
     return changes;
   }
 
-  static Map<Long, String> scanRows(SnapshotReader reader) {
+  Map<Long, String> scanRows(SnapshotReader reader) {
     Map<Long, String> rows = new TreeMap<>();
     for (BucketState bucket : reader.getSnapshot().getBuckets()) {
       assertThat(bucket.runs())
           .as("the sorted runs of a bucket")
           .hasSizeLessThanOrEqualTo(reader.getSnapshot().getDefinition().options().maxSortedRuns());
       reader
-          .scanBucket(bucket.bucket(), List.of(0, 1), List.of())
+          .scanBucket(
+              bucket.bucket(), IntStream.range(0, columns.size()).boxed().toList(), List.of())
           .forEachRemaining(batch -> addRows(rows, batch));
     }
     return rows;
   }
 
-  static void addRows(Map<Long, String> rows, RowBatch batch) {
-    for (List<Object> row : ColumnValues.getRows(COLUMNS, batch)) {
-      assertThat(rows.put((Long) row.get(0), (String) row.get(1)))
-          .as("another row of key=%s", row.get(0))
+  private void addRows(Map<Long, String> rows, RowBatch batch) {
+    for (List<Object> row : ColumnValues.getRows(columns, batch)) {
+      assertThat(rows.put(decodeKey(row), (String) row.getLast()))
+          .as("another row of key=%s", decodeKey(row))
           .isNull();
     }
   }

@@ -8,6 +8,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.function.BooleanSupplier;
  */
 final class SimulatedWriter {
   private final SimulatedCluster cluster;
+  private final SimulatedTable simulatedTable;
   private final History history;
   private final SplittableRandom random;
   private final int writerIndex;
@@ -32,11 +34,13 @@ final class SimulatedWriter {
 
   SimulatedWriter(
       SimulatedCluster cluster,
+      SimulatedTable simulatedTable,
       History history,
       int writerIndex,
       boolean hasWriterId,
       int keyCount) {
     this.cluster = cluster;
+    this.simulatedTable = simulatedTable;
     this.history = history;
     this.writerIndex = writerIndex;
     this.keyCount = keyCount;
@@ -51,18 +55,89 @@ final class SimulatedWriter {
     while (!isStopping.getAsBoolean() || !unansweredCommits.isEmpty()) {
       for (int count = writerId == null ? 1 : random.nextInt(1, 4);
           unansweredCommits.size() < count && !isStopping.getAsBoolean(); ) {
-        unansweredCommits.add(generateCommit());
+        unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount));
       }
       sendCommits();
       if (writerId == null) {
         unansweredCommits.clear();
       }
+      if (writerId != null
+          && commitCount > 0
+          && unansweredCommits.isEmpty()
+          && random.nextInt(6) == 0) {
+        sendStaleSequence();
+      }
       cluster.getClient().sleep(Duration.ofMillis(random.nextInt(400)));
     }
   }
 
-  private History.Commit generateCommit() {
-    String name = writerIndex + "-" + ++commitCount;
+  /**
+   * Sends what a second instance of the writer would: a repetition, a reused sequence or a gap.
+   * None may be applied.
+   */
+  private void sendStaleSequence() {
+    switch (random.nextInt(3)) {
+      case 0 -> {
+        long sequence =
+            random.nextLong(
+                Math.max(1, commitCount - Snapshot.WRITER_HISTORY_LENGTH + 1), commitCount + 1);
+        History.Commit commit = history.commits.get(writerIndex + "-" + sequence);
+        Object outcome = callGateway(List.of(commit), sequence).getFirst();
+        if (outcome instanceof CommitResult result) {
+          recordResult(commit, result);
+        } else {
+          checkRefusal(outcome, null);
+        }
+      }
+      // The second commit has the next sequence, but follows one that is not published.
+      case 1 -> {
+        List<Object> outcomes =
+            callGateway(List.of(generateStaleCommit(), generateStaleCommit()), commitCount);
+        checkRefusal(outcomes.getFirst(), ErrorCode.SEQUENCE_REUSED);
+        outcomes.stream().skip(1).forEach(outcome -> checkRefusal(outcome, null));
+      }
+      // The gap is too wide for the writer to close while the request is delayed.
+      default ->
+          checkRefusal(
+              callGateway(List.of(generateStaleCommit()), commitCount + 1000).getFirst(),
+              ErrorCode.SEQUENCE_GAP);
+    }
+  }
+
+  private History.Commit generateStaleCommit() {
+    return generateCommit("stale-" + history.commits.size());
+  }
+
+  private void checkRefusal(Object outcome, ErrorCode expectedCode) {
+    assertThat(
+            outcome instanceof FoldlakeException failure
+                && (failure.getCode() == expectedCode || failure.getCode().isRetryable()))
+        .as(
+            "outcome=%s of a stale sequence of writerId=%s is retryable or has code=%s",
+            outcome, writerId, expectedCode)
+        .isTrue();
+  }
+
+  private List<Object> callGateway(List<History.Commit> commits, long firstSequence) {
+    try {
+      return cluster.callGateway(
+          cluster.chooseNode(),
+          service ->
+              submitCommits(service.openTable(SimulatedTable.NAME, null), commits, firstSequence));
+    } catch (FoldlakeException e) {
+      return Collections.nCopies(commits.size(), e);
+    }
+  }
+
+  /** Sends one new commit, and returns whether it was acknowledged. For a writer without an id. */
+  boolean commitOnce() {
+    unansweredCommits.clear();
+    unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount));
+    sendCommits();
+    return unansweredCommits.isEmpty();
+  }
+
+  private History.Commit generateCommit(String name) {
     List<History.Operation> operations = new ArrayList<>();
     for (int count = random.nextInt(random.nextInt(10) == 0 ? 150 : 8); count > 0; count--) {
       operations.add(
@@ -80,17 +155,7 @@ final class SimulatedWriter {
   private void sendCommits() {
     List<History.Commit> commits = List.copyOf(unansweredCommits);
     long firstSequence = commitCount - commits.size() + 1;
-    List<Object> outcomes;
-    try {
-      outcomes =
-          cluster.callGateway(
-              cluster.chooseNode(),
-              service ->
-                  submitCommits(
-                      service.openTable(SimulatedTable.NAME, null), commits, firstSequence));
-    } catch (FoldlakeException e) {
-      outcomes = Collections.nCopies(commits.size(), e);
-    }
+    List<Object> outcomes = callGateway(commits, firstSequence);
     boolean isPrefixAcknowledged = true;
     for (int index = 0; index < outcomes.size(); index++) {
       History.Commit commit = commits.get(index);
@@ -138,7 +203,7 @@ final class SimulatedWriter {
           previous == null
               ? table.beginCommit(writerId, firstSequence)
               : previous.beginNextCommit()) {
-        SimulatedTable.appendOperations(builder, commit.operations, random.nextInt(1, 100));
+        simulatedTable.appendOperations(builder, commit.operations, random.nextInt(1, 100));
         results.add(builder.submitCommit());
         previous = builder;
       } catch (FoldlakeException e) {

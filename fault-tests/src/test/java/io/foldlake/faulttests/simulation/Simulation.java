@@ -2,31 +2,19 @@ package io.foldlake.faulttests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
-import io.foldlake.coordinator.TableState;
-import io.foldlake.format.TableSchema;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.server.api.TableService;
-import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.SizeLimits;
-import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
-import io.foldlake.table.metadata.TableOptions;
-import io.foldlake.table.retention.GarbageCollector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * One seeded run: a cluster and a table of random shape, traffic under faults, a phase without
@@ -34,7 +22,14 @@ import java.util.function.BooleanSupplier;
  */
 final class Simulation {
   private static final Duration FAULT_DURATION = Duration.ofSeconds(8);
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+  private static final int WRITER_COUNT = 3;
+
+  /**
+   * Runs from the end of the faults. Messages and disk operations that they delayed take up to 4 s
+   * of it.
+   */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
+
   private static final Duration TIME_LIMIT = Duration.ofMinutes(10);
 
   private final long seed;
@@ -43,6 +38,7 @@ final class Simulation {
   private final SimulatedCluster cluster;
   private final SimulatedProcess client;
   private final FaultInjector faults;
+  private final SimulatedTable simulatedTable;
   private final History history = new History();
   private boolean isStopping;
 
@@ -56,6 +52,7 @@ final class Simulation {
     cluster = new SimulatedCluster(loop, random.nextInt(3, 6), generateSettings());
     client = cluster.getClient();
     faults = new FaultInjector(cluster);
+    simulatedTable = new SimulatedTable(chooseValue(SimulatedTable.KeyShape.values()));
   }
 
   private ServerSettings generateSettings() {
@@ -101,52 +98,63 @@ final class Simulation {
   private void runScenario() {
     createTable();
     int keyCount = chooseValue(8, 60, 600);
-    SimulatedReaders readers = new SimulatedReaders(cluster, history, keyCount);
+    SimulatedReaders readers = new SimulatedReaders(cluster, simulatedTable, history, keyCount);
+    TableRecreator recreator = new TableRecreator(cluster, simulatedTable);
     List<CompletableFuture<?>> tasks = new ArrayList<>();
-    for (int index = 0; index < 3; index++) {
-      SimulatedWriter writer = new SimulatedWriter(cluster, history, index, index > 0, keyCount);
-      tasks.add(startTask(() -> writer.runWriter(() -> isStopping)));
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      SimulatedWriter writer =
+          new SimulatedWriter(cluster, simulatedTable, history, index, index > 0, keyCount);
+      tasks.add(cluster.startTask(() -> writer.runWriter(() -> isStopping)));
     }
-    tasks.add(startTask(() -> repeatAction(readers::advanceConsumer, chooseValue(300, 5000))));
-    tasks.add(startTask(() -> repeatAction(readers::runRandomRequest, 300)));
-    tasks.add(startTask(() -> repeatAction(readers::runRandomRequest, 300)));
+    tasks.add(startRepeating(readers::advanceConsumer, chooseValue(300, 5000)));
+    tasks.add(startRepeating(readers::runRandomRequest, 300));
+    tasks.add(startRepeating(readers::runRandomRequest, 300));
+    if (loop.drawChance(0.15)) {
+      tasks.add(startRepeating(recreator::recreateTable, 1500));
+    }
     faults.injectFaults(FAULT_DURATION);
     isStopping = true;
-    waitUntil(
+    cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
+    cluster.waitUntil(
+        "a new commit is acknowledged",
+        PROGRESS_TIMEOUT,
+        new SimulatedWriter(cluster, simulatedTable, history, WRITER_COUNT, false, keyCount)
+            ::commitOnce);
+    cluster.waitUntil(
         "every commit with a writer id is acknowledged",
         () -> tasks.stream().allMatch(CompletableFuture::isDone));
-    waitUntil(
-        "every node runs",
+    checkReads(readers);
+    StorageChecker storage = new StorageChecker(cluster, faults.awaitDrainedNodes());
+    storage.checkTable(SimulatedTable.NAME);
+    storage.checkDroppedTables(recreator.getDroppedTableIds());
+    checkReads(readers);
+  }
+
+  private void checkReads(SimulatedReaders readers) {
+    cluster.waitUntil("the latest snapshot is readable", () -> readers.scanSnapshot(null, false));
+    cluster.waitUntil(
+        "the earliest snapshot is readable",
         () ->
-            cluster.getNodes().stream()
-                .allMatch(node -> node.isServing() && !node.getProcess().isPaused()));
-    waitUntil("the latest snapshot is readable", () -> readers.scanSnapshot(null, false));
+            readers.scanSnapshot(
+                queryTable(table -> table.readHead().state().snapshotFloor()), true));
     if (readers.getTaggedSnapshotId() != null) {
-      waitUntil(
+      cluster.waitUntil(
           "the tag is readable", () -> readers.scanSnapshot(readers.getTaggedSnapshotId(), false));
     }
-    waitUntil("the table verifies", () -> queryTable((_, table) -> verifyTable(table)));
-    waitUntil(
+    cluster.waitUntil("the table verifies", () -> queryTable(Simulation::verifyTable));
+    cluster.waitUntil(
         "the consumer reaches the head",
         () -> {
           readers.advanceConsumer();
-          return queryTable((_, table) ->
+          return queryTable(table ->
               table.readHead().snapshot().getSnapshotId() == history.changesBySnapshot.size() - 1);
         });
-    waitUntil(
-        "the store holds the live objects and no others",
-        () -> queryTable(this::holdsExactlyLiveObjects));
-    waitUntil(
-        "every object has its replicas",
-        () ->
-            queryTable((service, _) ->
-                service.getCoordinator().getClusterStatus().storage().values().stream()
-                    .allMatch(status -> status.underReplicatedCount() == 0)));
   }
 
   private void createTable() {
-    TableOptions options =
-        TableOptions.parseOptions(
+    TableDefinition definition =
+        simulatedTable.createDefinition(
+            chooseValue(1, 2, 5),
             Map.of(
                 "snapshot_retention",
                 chooseValue("1s", "3s", "1h"),
@@ -154,11 +162,7 @@ final class Simulation {
                 chooseValue("1s", "3s", "1h"),
                 "max_sorted_runs",
                 chooseValue("4", "8", "32")));
-    TableDefinition definition =
-        new TableDefinition(
-            new TableSchema(SimulatedTable.COLUMNS, List.of(0)), chooseValue(1, 2, 5), options);
-    waitUntil(
-        "every node runs", () -> cluster.getNodes().stream().allMatch(SimulatedNode::isServing));
+    cluster.awaitStart();
     cluster.callGateway(
         cluster.chooseNode(),
         service -> {
@@ -170,11 +174,6 @@ final class Simulation {
                   0);
           return true;
         });
-    waitUntil(
-        "the cluster has a placement map",
-        () ->
-            queryTable((service, _) ->
-                service.getCoordinator().getClusterStatus().view().placement().version() > 0));
   }
 
   private static boolean verifyTable(TableHandle table) {
@@ -188,77 +187,17 @@ final class Simulation {
     return true;
   }
 
-  private boolean holdsExactlyLiveObjects(TableService service, TableHandle table) {
-    table.expireSnapshots();
-    ObjectStore store =
-        cluster.getNodes().stream()
-            .filter(node -> node.getTableService().equals(service))
-            .findFirst()
-            .orElseThrow()
-            .getStore();
-    TableState state = table.readHead().state();
-    SnapshotLog log =
-        new SnapshotLog(
-            state.tableId(), table.getDefinition(), state.createdAtMillis(), store, client);
-    SortedSet<String> liveNames = new TreeSet<>();
-    new GarbageCollector(state.tableId(), log, store)
-        .visitLiveObjects(
-            new GarbageCollector.Retention(
-                log.loadSnapshot(state.headManifest()),
-                state.snapshotFloor(),
-                state.changelogFloor(),
-                List.copyOf(new TreeSet<>(state.tags().values()))),
-            object -> liveNames.add(object.getName(state.tableId())));
-    return store.list(state.tableId()).equals(List.copyOf(liveNames));
-  }
-
-  private boolean queryTable(BiFunction<TableService, TableHandle, Boolean> query) {
+  private <T> T queryTable(Function<TableHandle, T> query) {
     return cluster.callGateway(
-        cluster.chooseNode(),
-        service -> query.apply(service, service.openTable(SimulatedTable.NAME, null)));
+        cluster.chooseNode(), service -> query.apply(service.openTable(SimulatedTable.NAME, null)));
   }
 
-  private CompletableFuture<?> startTask(Runnable task) {
-    CompletableFuture<Void> completion = new CompletableFuture<>();
-    client.execute(() -> {
-      task.run();
-      completion.complete(null);
-    });
-    return completion;
-  }
-
-  private void repeatAction(Runnable action, int maxPauseMillis) {
-    while (!isStopping) {
-      action.run();
-      client.sleep(Duration.ofMillis(random.nextInt(maxPauseMillis)));
-    }
-  }
-
-  private void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = loop.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
-    FoldlakeException lastFailure = null;
-    for (long pauseMillis = 20;
-        loop.getNowNanos() < deadlineNanos;
-        pauseMillis = Math.min(2 * pauseMillis, 1000)) {
-      try {
-        if (condition.getAsBoolean()) {
-          return;
-        }
-      } catch (FoldlakeException e) {
-        if (!e.getCode().isRetryable() && e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
-          throw e;
-        }
-        lastFailure = e;
+  private CompletableFuture<?> startRepeating(Runnable action, int maxPauseMillis) {
+    return cluster.startTask(() -> {
+      while (!isStopping) {
+        action.run();
+        client.sleep(Duration.ofMillis(random.nextInt(maxPauseMillis)));
       }
-      client.sleep(Duration.ofMillis(pauseMillis));
-    }
-    throw new AssertionError(
-        "timeout="
-            + RECOVERY_TIMEOUT
-            + " passed until "
-            + description
-            + "; last error: "
-            + lastFailure,
-        lastFailure);
+    });
   }
 }

@@ -6,6 +6,8 @@ package io.foldlake.faulttests.simulation;
  * makes their schedules depend on timing.
  */
 public final class SimulationRunner {
+  private static final int PROGRESS_INTERVAL = 100;
+
   private SimulationRunner() {}
 
   public static void main(String[] arguments) {
@@ -24,7 +26,10 @@ public final class SimulationRunner {
           throw e;
         }
         failureCount++;
-        System.out.println(e.getMessage());
+        System.out.println(e.getMessage().replace('\n', ' '));
+      }
+      if ((seed - firstSeed + 1) % PROGRESS_INTERVAL == 0) {
+        System.err.println("finished seedCount=" + (seed - firstSeed + 1));
       }
     }
     System.out.printf(
