@@ -1,5 +1,10 @@
 package io.foldlake.benchmarks;
 
+import io.foldlake.benchmarks.driver.ReadBenchmark;
+import io.foldlake.benchmarks.driver.ReadPhase;
+import java.util.EnumSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.driver.Connections;
@@ -110,8 +115,11 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       description = "Runs of each system with --compare. Default: 3.")
   private int runCount = 3;
 
-  @Option(
-      names = "--output-directory",
+  @Option(names = "--phases", split = ",", paramLabel = "PHASE",
+description = "The phases of the reads profile: ${COMPLETION-CANDIDATES}. Default: all.")
+private @Nullable Set<ReadPhase> readPhases;
+
+@Option(names = "--output-directory",
       paramLabel = "DIRECTORY",
       description = "Where to write report.json, time-series.csv and the local nodes' logs.")
   private @Nullable Path outputDirectory;
@@ -168,7 +176,11 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throw FoldlakeException.invalidArgument(
           "--profile=dunmore stores about 1 TB; give --endpoint, or a smaller --rows");
     }
-    if (compare && workloadOptions.getProfile() != Profile.PEER) {
+    boolean isReads = workloadOptions.getProfile() == Profile.READS;
+if (isReads ? driverCount > 1 || keepTable : readPhases != null) {
+throw FoldlakeException.invalidArgument("--phases needs --profile=reads, which allows neither --driver-count nor --keep-table");
+}
+if (compare && workloadOptions.getProfile() != Profile.PEER) {
       throw FoldlakeException.invalidArgument(
           "--compare needs --profile=peer, not profile=%s", workloadOptions.getProfile());
     }
@@ -223,7 +235,12 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throws IOException, InterruptedException {
     Driver.Options options = new Driver.Options(keepTable, runDirectory);
     try (Connections connections = new Connections(gateways)) {
-      if (driverCount == 1) {
+      if (workloadOptions.getProfile() == Profile.READS) {
+Set<ReadPhase> phases = readPhases == null ? EnumSet.allOf(ReadPhase.class) : EnumSet.copyOf(readPhases);
+if (workload.analysts() == null) { phases.remove(ReadPhase.SINGLE_LOOKUP); }
+return new ReadBenchmark(connections, workload, phases, this).runPhases();
+}
+if (driverCount == 1) {
         return new Driver(connections, new LocalExchange(), options, this).runWorkload(workload);
       }
       try (TableExchange exchange =

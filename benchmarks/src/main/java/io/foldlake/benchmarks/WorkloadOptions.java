@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks;
 
+
 import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
@@ -19,7 +20,7 @@ final class WorkloadOptions {
 
   @Option(
       names = "--profile",
-      paramLabel = "peer|host|dunmore",
+      paramLabel = "peer|host|dunmore|reads",
       converter = ProfileConverter.class,
       description = "The workload. Default: peer.")
   private Profile profile = Profile.PEER;
@@ -126,7 +127,7 @@ final class WorkloadOptions {
           .filter(candidate -> candidate.name().equalsIgnoreCase(text))
           .findFirst()
           .orElseThrow(() ->
-              new TypeConversionException("'%s' is not peer, host or dunmore".formatted(text)));
+              new TypeConversionException("'%s' is not peer, host, dunmore or reads".formatted(text)));
     }
   }
 

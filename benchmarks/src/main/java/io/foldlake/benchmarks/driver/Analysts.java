@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
@@ -185,7 +186,7 @@ final class Analysts {
             ? List.of(new Filter(ShipmentSchema.STATUS, "=", Projection.FILTER_STATUS))
             : List.of();
     long minSnapshotId = context.acknowledgedSnapshotId().get();
-    AtomicReference<Digest> digest = new AtomicReference<>(Digest.EMPTY);
+    
     try (TableScanner scanner =
         table.openScanner(
             ScanRequest.ALL_ROWS
@@ -193,20 +194,25 @@ final class Analysts {
                 .withFilters(filters)
                 .withParallelism(SCAN_PARALLELISM))) {
       // No filter here: a row that the server should have removed must change the digest.
-      scanner.readBatchesInParallel(batch ->
-          digest.accumulateAndGet(
-              new RowHasher(Projection.CHARGES).computeDigest(batch), Digest::addDigest));
-      checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
+      Digest digest = computeDigest(scanner, Projection.CHARGES);
+checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
       scans.add(
           new Scan(
               startMicros,
               clock.getElapsedMicros() - startMicros,
               scanner.getSnapshotId(),
-              requireNonNull(digest.get())));
+              digest));
     }
   }
 
-  private void checkFreshness(String source, long minSnapshotId, long snapshotId) {
+  /** Reads the remaining rows of a scan. */
+static Digest computeDigest(TableScanner scanner, Projection projection) {
+AtomicReference<Digest> digest = new AtomicReference<>(Digest.EMPTY);
+scanner.readBatchesInParallel(batch -> digest.accumulateAndGet(new RowHasher(projection).computeDigest(batch), Digest::addDigest));
+return requireNonNull(digest.get());
+}
+
+private void checkFreshness(String source, long minSnapshotId, long snapshotId) {
     if (snapshotId < minSnapshotId) {
       context
           .violations()

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.KeyEvent;
@@ -83,6 +84,7 @@ final class ChangeWriter {
   private final LongArrayList snapshotIds = new LongArrayList();
   private long acknowledgedMicros;
   private long sentCount;
+private volatile long endMicros;
 
   ChangeWriter(TrafficContext context, Statistics statistics, int writerIndex) {
     this.context = context;
@@ -93,7 +95,11 @@ final class ChangeWriter {
     commitRowCount =
         Math.clamp(Math.round(changesPerSecond * COMMIT_INTERVAL_SECONDS), 1, MAX_COMMIT_ROW_COUNT);
     microsPerChange = 1e6 / changesPerSecond;
-  }
+endMicros = context.workload().schedule().getTotalMicros();
+}
+
+/** Moves the end of the writer's schedule. Called from any thread. */
+void setEndMicros(long elapsedMicros) { endMicros = elapsedMicros; }
 
   /** Returns when the schedule has ended and every sent commit is acknowledged. */
   void writeChanges(Table table, BufferAllocator allocator, RunClock clock)
@@ -101,7 +107,6 @@ final class ChangeWriter {
     Workload workload = context.workload();
     ChangeGenerator generator = context.createGenerator(writerIndex);
     KeySample sample = workload.createKeySample();
-    long endMicros = workload.schedule().getTotalMicros();
     Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
     try (TableWriter writer = table.openWriter();
         ShipmentBatchBuilder builder =
@@ -149,7 +154,7 @@ final class ChangeWriter {
    * improve a percentile. Call it after the writer has stopped.
    */
   synchronized void recordUnsentCommits(LatencySeries latencies) {
-    long endMicros = context.workload().schedule().getTotalMicros();
+    
     for (long index = sentCount; getSendMicros(index) < endMicros; index++) {
       latencies.recordLatency(
           getSendMicros(index), Math.max(endMicros, acknowledgedMicros) - getSendMicros(index));

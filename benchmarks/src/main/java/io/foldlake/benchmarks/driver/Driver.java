@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a run in one driver: preload, traffic, final scan, verification and report. */
 public final class Driver {
-  private static final Map<String, String> TABLE_OPTIONS =
+  static final Map<String, String> TABLE_OPTIONS =
       Map.of("snapshot_retention", "30s", "changelog_retention", "60s");
 
   /** The time that threads and streams get to start before the first change is due. */
@@ -238,7 +239,7 @@ public final class Driver {
         .toArray();
   }
 
-  private static List<String> listGateways(ClusterDescription cluster) {
+  static List<String> listGateways(ClusterDescription cluster) {
     return cluster.nodes().stream()
         .filter(
             node -> node.isAlive() && node.roles().stream().anyMatch("gateway"::equalsIgnoreCase))

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.workload;
 
+
 import io.foldlake.benchmarks.verification.Projection;
 import java.util.Locale;
 
@@ -7,7 +8,9 @@ import java.util.Locale;
 public enum Profile {
   PEER,
   HOST,
-  DUNMORE;
+  DUNMORE,
+/** The traffic of {@link #HOST} on a smaller table, with one kind of read at a time. */
+READS;
 
   /** The sizes of a profile, which options can override. */
   public record Sizes(
@@ -23,7 +26,8 @@ public enum Profile {
     return switch (this) {
       case PEER -> new Sizes(32_000_000, 400_000, 60, 16, 16, 1, 0);
       case HOST -> new Sizes(100_000_000, 200_000, 300, 256, 64, 40, 20_000);
-      case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
+      case READS -> new Sizes(16_000_000, 100_000, 20, 256, 16, 40, 20_000);
+case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
     };
   }
 
@@ -49,7 +53,7 @@ public enum Profile {
                 ? new Workload.Analysts(200, sizes.lookupsPerSecond, Projection.FILTERED_CHARGES)
                 : new Workload.Analysts(64, sizes.lookupsPerSecond, Projection.CHARGES);
     Schedule schedule =
-        Schedule.createSchedule(warmupSeconds, sizes.durationSeconds, analysts != null);
+        Schedule.createSchedule(warmupSeconds, sizes.durationSeconds, analysts != null && this != READS);
     int pauseSeconds = this == DUNMORE ? Math.ceilDiv(sizes.durationSeconds, 2) : 0;
     if (sizes.readerCount == 0) {
       // Verification needs the changelog, so one reader folds it after the traffic has ended.
