@@ -1,5 +1,7 @@
 package io.foldlake.format;
 
+import io.foldlake.runtime.NonBlocking;
+
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.nio.ByteBuffer;
@@ -18,7 +20,8 @@ public record ConcurrentRangeReader(RangeReader reader, Scheduler scheduler)
 
   @Override
   public ByteBuffer readRange(long offset, int length) {
-    return reader.readRange(offset, length);
+    NonBlocking.checkBlockingAllowed();
+return reader.readRange(offset, length);
   }
 
   @Override
@@ -28,7 +31,7 @@ public record ConcurrentRangeReader(RangeReader reader, Scheduler scheduler)
     boolean isSlow = false;
     for (; readCount < buffers.length && !isSlow; readCount++) {
       long startNanos = scheduler.getNanoTime();
-      buffers[readCount] = reader.readRange(offsets[readCount], lengths[readCount]);
+      buffers[readCount] = readRange(offsets[readCount], lengths[readCount]);
       isSlow = scheduler.getNanoTime() - startNanos > SLOW_READ_NANOS;
     }
     List<CompletableFuture<Void>> tasks = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -79,7 +80,12 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     return isClosed;
   }
 
-  /** Accounts for memory until the current message is processed. Throws at a limit. */
+  /**
+ * Declares that the listener no longer blocks, so that small messages are handled on the event loop, without a thread switch.
+ */
+void allowInlineEvents() { memory.allowInlineEvents(); }
+
+/** Accounts for memory until the current message is processed. Throws at a limit. */
   void reserveBytes(long sizeBytes) {
     memory.reserveBytes(sizeBytes);
   }
@@ -89,8 +95,10 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     if (getListener().isAcceptingInput()) {
       synchronized (this) {
         if (!isClosed && requestedCount <= prefetchCount / 2) {
-          call.request(prefetchCount - requestedCount);
-          requestedCount = prefetchCount;
+          int count = prefetchCount - requestedCount;
+// On the event loop, the request can deliver messages before it returns.
+requestedCount = prefetchCount;
+call.request(count);
         }
       }
     }

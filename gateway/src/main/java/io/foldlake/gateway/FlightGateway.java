@@ -1,5 +1,11 @@
 package io.foldlake.gateway;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import io.grpc.MethodDescriptor;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
 import io.grpc.Codec;
@@ -103,6 +109,7 @@ public final class FlightGateway implements AutoCloseable {
             .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
             .permitKeepAliveWithoutCalls(true)
             .executor(scheduler::execute)
+.callExecutor(this::selectExecutor)
             .addService(new FlightRouter(context).bindService())
             .build();
     try {
@@ -113,7 +120,14 @@ public final class FlightGateway implements AutoCloseable {
     }
   }
 
-  public int getPort() {
+  /** Returns the executor of a call's events, or null for the scheduler. */
+private <Q, R> @Nullable Executor selectExecutor(ServerCall<Q, R> call, Metadata unusedHeaders) {
+if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) { return null; }
+InboundMemory.CallAccount account = InboundMemory.getCurrentAccount();
+return task -> { if (account.canRunInline()) { task.run(); } else { context.scheduler().execute(task); } };
+}
+
+public int getPort() {
     return server.getPort();
   }
 

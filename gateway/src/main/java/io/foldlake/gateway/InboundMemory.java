@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -22,7 +23,10 @@ final class InboundMemory extends ServerStreamTracer.Factory {
   /** A call that holds at most this much is never refused because of other calls. */
   private static final long GUARANTEED_BYTES = 1 << 20;
 
-  private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
+  /** The most input that is decoded on an event loop. */
+private static final long MAX_INLINE_BYTES = 64 << 10;
+
+private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
 
   private final DirectMemory pool;
   private final ChangelogCache cache;
@@ -55,12 +59,18 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     private long arrivingBytes;
     private long reservedBytes;
     private boolean isClosed;
+private boolean allowsInlineEvents;
 
     void setOverflowHandler(Consumer<FoldlakeException> handler) {
       overflowHandler = handler;
     }
 
-    /** Adds memory that the current message needs for decompression. Throws at a limit. */
+    synchronized void allowInlineEvents() { allowsInlineEvents = true; }
+
+/** Returns whether the call's next events can be handled on its event loop. */
+synchronized boolean canRunInline() { return allowsInlineEvents && heldBytes <= MAX_INLINE_BYTES; }
+
+/** Adds memory that the current message needs for decompression. Throws at a limit. */
     synchronized void reserveBytes(long sizeBytes) {
       reservedBytes += sizeBytes;
       addBytes(sizeBytes);

@@ -1,5 +1,7 @@
 package io.foldlake.server;
 
+import io.foldlake.runtime.NonBlocking;
+
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
@@ -35,6 +37,7 @@ public final class BucketStateCache {
       BucketState state = findState(bucket, versions.versions()[index]);
       if (state == null) {
         if (snapshot == null) {
+NonBlocking.checkBlockingAllowed();
           snapshot =
               snapshotLog.loadEarlierSnapshot(
                   snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());

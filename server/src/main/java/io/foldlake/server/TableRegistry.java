@@ -1,5 +1,7 @@
 package io.foldlake.server;
 
+import io.foldlake.runtime.NonBlocking;
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.coordinator.TableState;
@@ -30,7 +32,9 @@ public final class TableRegistry {
   /** Returns the table, reading its definition from the coordinator on first use. */
   public LocalTable getTable(String tableId) {
     LocalTable table = tables.get(tableId);
-    return table != null ? table : getTable(context.coordinator().getTable(tableId));
+    if (table != null) { return table; }
+NonBlocking.checkBlockingAllowed();
+return getTable(context.coordinator().getTable(tableId));
   }
 
   public LocalTable getTable(TableState state) {

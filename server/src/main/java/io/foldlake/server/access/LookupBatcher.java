@@ -4,23 +4,34 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-
 /**
- * Serves the lookups of one table. Requests that arrive while others are being served are combined,
- * so that they share one read of the head and one call to each owner. Thread-safe.
+ * Serves the lookups of one table. Concurrent requests are combined, so that they share one read of
+ * the head and one call to each owner. Thread-safe.
+ *
+ * <p>A batch costs several thread switches on every owner, far more than its keys. So while small
+ * requests keep arriving, one task pauses between batches to collect them. The pause grows while
+ * requests still arrive late in it, and otherwise shrinks to nothing, so that callers that wait for
+ * their replies are not delayed. See journal/lookup-path.md.
  */
 final class LookupBatcher {
   private static final int MAX_BATCH_KEY_COUNT = 16_384;
   private static final int SMALL_BATCH_KEY_COUNT = 256;
-  private static final int SMALL_BATCH_CONCURRENCY = 2;
   private static final int MAX_CONCURRENCY = 16;
+  private static final long MIN_PAUSE_NANOS = 250_000;
+  private static final long MAX_PAUSE_NANOS = 3_000_000;
+
+  /** This many requests end a pause. */
+  private static final int SUFFICIENT_REQUEST_COUNT = 32;
+
+  /** Small requests wait this long for a slow batch before another task serves them. */
+  private static final long SLOW_BATCH_NANOS = 5_000_000;
 
   private final Scheduler scheduler;
   private final SnapshotResolver resolver;
@@ -28,6 +39,12 @@ final class LookupBatcher {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
+  private long lastArrivalNanos;
+  private long lastBatchNanos;
+  private long pauseNanos;
+
+  /** Ends the current pause early; null while no task pauses. */
+  private @Nullable CompletableFuture<Void> pauseSignal;
 
   private record Request(
       @Nullable Long snapshotId,
@@ -43,34 +60,82 @@ final class LookupBatcher {
   CompletableFuture<TableHandle.LookupResponse> lookUpRows(
       @Nullable Long snapshotId, RowBatch keyRows) {
     Request request = new Request(snapshotId, keyRows, new CompletableFuture<>());
+    long nowNanos = scheduler.getNanoTime();
+    CompletableFuture<Void> endedPause = null;
+    boolean startsTask = false;
     synchronized (this) {
       requests.add(request);
       queuedKeyCount += keyRows.rowCount();
-      if (runningCount
-          >= (queuedKeyCount < SMALL_BATCH_KEY_COUNT ? SMALL_BATCH_CONCURRENCY : MAX_CONCURRENCY)) {
-        return request.response();
+      lastArrivalNanos = nowNanos;
+      if (pauseSignal != null) {
+        endedPause = hasSufficientRequests() ? pauseSignal : null;
+      } else if (runningCount == 0
+          || (runningCount < MAX_CONCURRENCY
+              && (queuedKeyCount >= SMALL_BATCH_KEY_COUNT
+                  || nowNanos - lastBatchNanos > SLOW_BATCH_NANOS))) {
+        runningCount++;
+        lastBatchNanos = nowNanos;
+        startsTask = true;
       }
-      runningCount++;
     }
-    scheduler.execute(this::runBatches);
+    if (startsTask) {
+      scheduler.execute(this::runBatches);
+    } else if (endedPause != null) {
+      endedPause.complete(null);
+    }
     return request.response();
+  }
+
+  private boolean hasSufficientRequests() {
+    return requests.size() >= SUFFICIENT_REQUEST_COUNT || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
   }
 
   private void runBatches() {
     for (List<Request> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+      boolean isSmall = false;
       try {
-        serveBatch(batch);
+        isSmall = serveBatch(batch) < SMALL_BATCH_KEY_COUNT;
       } catch (RuntimeException | OutOfMemoryError e) {
         batch.forEach(request -> request.response().completeExceptionally(e));
+      }
+      if (isSmall) {
+        collectRequests();
       }
     }
   }
 
-  /** Takes consecutive requests for the same snapshot. */
+  /** Pauses, unless another task does or that has not been useful lately. */
+  private void collectRequests() {
+    CompletableFuture<Void> signal = new CompletableFuture<>();
+    long durationNanos;
+    synchronized (this) {
+      if (pauseNanos == 0 || pauseSignal != null || hasSufficientRequests()) {
+        return;
+      }
+      pauseSignal = signal;
+      durationNanos = pauseNanos;
+    }
+    long startNanos = scheduler.getNanoTime();
+    try {
+      scheduler.await(signal, Duration.ofNanos(durationNanos));
+    } finally {
+      synchronized (this) {
+        pauseSignal = null;
+        if (lastArrivalNanos - startNanos > durationNanos / 2) {
+          pauseNanos = Math.min(2 * durationNanos, MAX_PAUSE_NANOS);
+        } else {
+          pauseNanos = durationNanos / 2 < MIN_PAUSE_NANOS ? 0 : durationNanos / 2;
+        }
+      }
+    }
+  }
+
+  /** Takes consecutive requests for the same snapshot. An empty result ends the calling task. */
   private synchronized List<Request> takeBatch() {
     List<Request> batch = new ArrayList<>();
     int keyCount = 0;
-    while (!requests.isEmpty()
+    while (pauseSignal == null
+        && !requests.isEmpty()
         && (batch.isEmpty()
             || (keyCount + requests.getFirst().keyRows().rowCount() <= MAX_BATCH_KEY_COUNT
                 && Objects.equals(
@@ -81,22 +146,32 @@ final class LookupBatcher {
     queuedKeyCount -= keyCount;
     if (batch.isEmpty()) {
       runningCount--;
+    } else {
+      lastBatchNanos = scheduler.getNanoTime();
     }
     return batch;
   }
 
-  private void serveBatch(List<Request> batch) {
+  /** Completes the requests and returns their key count. */
+  private int serveBatch(List<Request> batch) {
     Long snapshotId = batch.getFirst().snapshotId();
-    RowBatch keyRows = RowBatch.concatenateBatches(batch.stream().map(Request::keyRows).toList());
-    Supplier<LookupRouter.FoundRows> lookup =
-        () -> {
-          TableHandle.TableHead head = resolver.readHead();
-          Snapshot snapshot = resolver.resolveSnapshot(head, snapshotId);
-          return resolver.readSnapshotFiles(
-              snapshot.getSnapshotId(),
-              () -> router.lookUpRows(head.snapshot(), snapshot, keyRows));
-        };
-    LookupRouter.FoundRows found = snapshotId == null ? resolver.retryLatest(lookup) : lookup.get();
+    List<RowBatch> keyBatches = new ArrayList<>(batch.size());
+    batch.forEach(request -> keyBatches.add(request.keyRows()));
+    RowBatch keyRows = RowBatch.concatenateBatches(keyBatches);
+    LookupRouter.FoundRows found =
+        snapshotId == null
+            ? resolver.retryLatest(() -> findRows(null, keyRows))
+            : findRows(snapshotId, keyRows);
+    synchronized (this) {
+      // Only requests that arrived before any reply show that callers are concurrent.
+      if (requests.isEmpty()) {
+        pauseNanos = batch.size() == 1 ? 0 : pauseNanos;
+      } else if (!Objects.equals(requests.getFirst().snapshotId(), snapshotId)) {
+        pauseNanos = 0;
+      } else {
+        pauseNanos = Math.max(pauseNanos, MIN_PAUSE_NANOS);
+      }
+    }
     int firstKey = 0;
     for (Request request : batch) {
       request
@@ -106,5 +181,26 @@ final class LookupBatcher {
                   found.snapshotId(), found.selectKeys(firstKey, request.keyRows().rowCount())));
       firstKey += request.keyRows().rowCount();
     }
+    return firstKey;
+  }
+
+  /**
+   * For a small batch, the owners are asked about the last loaded head while the linearizable read
+   * of the head is under way. Their answers count only if that read returns the same snapshot.
+   */
+  private LookupRouter.FoundRows findRows(@Nullable Long snapshotId, RowBatch keyRows) {
+    Snapshot guess =
+        snapshotId == null && keyRows.rowCount() < SMALL_BATCH_KEY_COUNT
+            ? resolver.findLoadedHead()
+            : null;
+    LookupRouter.StartedLookup speculative =
+        guess == null ? null : router.startLookup(guess, guess, keyRows);
+    TableHandle.TableHead head = resolver.readHead();
+    Snapshot snapshot = resolver.resolveSnapshot(head, snapshotId);
+    LookupRouter.StartedLookup lookup =
+        speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
+            ? speculative
+            : router.startLookup(head.snapshot(), snapshot, keyRows);
+    return resolver.readSnapshotFiles(snapshot.getSnapshotId(), () -> router.awaitRows(lookup));
   }
 }

@@ -1,5 +1,10 @@
 package io.foldlake.server.access;
 
+import io.foldlake.runtime.NonBlocking;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.server.LocalTable;
@@ -35,16 +40,22 @@ final class LookupRouter {
   /** For each key, the index of its source batch, or -1 if it has no row, and its row there. */
   record FoundRows(long snapshotId, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
     TableEngine.LookupResult selectKeys(int firstKey, int keyCount) {
-      int[] keys =
-          IntStream.range(0, keyCount).filter(key -> sourceIndexes[firstKey + key] >= 0).toArray();
-      int[] keySources = new int[keys.length];
+      int[] keys = new int[keyCount];
+int foundCount = 0;
+for (int key = 0; key < keyCount; key++) {
+keys[foundCount] = key;
+foundCount += sourceIndexes[firstKey + key] >= 0 ? 1 : 0;
+}
+keys = foundCount == keyCount ? keys : Arrays.copyOf(keys, foundCount);
+int[] keySources = new int[keys.length];
       int[] keyRows = new int[keys.length];
       for (int index = 0; index < keys.length; index++) {
         keySources[index] = sourceIndexes[firstKey + keys[index]];
         keyRows[index] = rowIndexes[firstKey + keys[index]];
       }
       return new TableEngine.LookupResult(
-          RowBatch.gatherRows(sources, keySources, keyRows, keys.length), keys);
+foundCount == 1 ? sources.get(keySources[0]).selectRows(keyRows, 0, 1) :
+RowBatch.gatherRows(sources, keySources, keyRows, foundCount), keys);
     }
   }
 
@@ -54,18 +65,23 @@ final class LookupRouter {
     final IntStream.Builder keyIndexes = IntStream.builder();
   }
 
-  private record Call(
+  /** The keys for one node; {@code response} is null for those that the gateway looks up itself. */
+record Call(
       int[] keyIndexes,
       RowBatch keyRows,
       @Nullable CompletableFuture<TableEngine.LookupResult> response) {}
 
-  LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
+  /** A lookup whose calls to other nodes are sent. It can be abandoned. */
+record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {}
+
+LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
     this.context = context;
     this.table = table;
     this.channel = channel;
   }
 
-  FoundRows lookUpRows(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
+  /** Does not block. */
+StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
     partitionKeys(snapshot.getDefinition(), keyRows)
         .forEach((nodeId, part) -> {
@@ -85,28 +101,24 @@ final class LookupRouter {
                     partKeys,
                     context.callNode(
                         nodeId,
-                        OwnerProtocol.LOOK_UP,
+                        keyIndexes.length <= OwnerProtocol.MAX_INLINE_KEY_COUNT ? OwnerProtocol.LOOK_UP_INLINE : OwnerProtocol.LOOK_UP,
                         request,
                         OWNER_TIMEOUT.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
           }
         });
-    FoundRows found =
-        new FoundRows(
-            snapshot.getSnapshotId(),
-            new ArrayList<>(),
-            new int[keyRows.rowCount()],
-            new int[keyRows.rowCount()]);
-    Arrays.fill(found.sourceIndexes(), -1);
-    for (Call call : calls) {
-      TableEngine.LookupResult result =
-          call.response() == null ? null : call.response().exceptionally(_ -> null).join();
-      if (result == null) {
-        result =
-            table
-                .engine()
-                .lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, call.keyRows());
-      }
-      for (int row = 0; row < result.rows().rowCount(); row++) {
+    return new StartedLookup(snapshot, keyRows.rowCount(), calls);
+}
+
+FoundRows awaitRows(StartedLookup lookup) {
+FoundRows found = new FoundRows(lookup.snapshot().getSnapshotId(), new ArrayList<>(), new int[lookup.keyCount()], new int[lookup.keyCount()]);
+Arrays.fill(found.sourceIndexes(), -1);
+for (Call call : lookup.calls()) {
+if (call.response() != null && !call.response().isDone()) {
+awaitResponses(lookup.calls());
+}
+TableEngine.LookupResult result = call.response() != null && call.response().state() == Future.State.SUCCESS
+? call.response().resultNow() : lookUpLocally(lookup.snapshot(), call.keyRows());
+for (int row = 0; row < result.rows().rowCount(); row++) {
         int key = call.keyIndexes()[result.requestIndexes()[row]];
         found.sourceIndexes()[key] = found.sources().size();
         found.rowIndexes()[key] = row;
@@ -116,7 +128,20 @@ final class LookupRouter {
     return found;
   }
 
-  private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
+  /** Waits for all calls at once, so that the thread is woken once. */
+private static void awaitResponses(List<Call> calls) {
+CompletableFuture.allOf(calls.stream().map(Call::response).filter(Objects::nonNull).toArray(CompletableFuture<?>[]::new))
+.handle((_, _) -> true).join();
+}
+
+private TableEngine.LookupResult lookUpLocally(Snapshot snapshot, RowBatch keyRows) {
+Supplier<TableEngine.LookupResult> lookup = () -> table.engine().lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, keyRows);
+// A lookup that cannot block starts no timer for parallel reads.
+TableEngine.LookupResult cached = keyRows.rowCount() <= OwnerProtocol.MAX_INLINE_KEY_COUNT ? NonBlocking.tryRun(lookup) : null;
+return cached != null ? cached : lookup.get();
+}
+
+private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
     channel.markInUse();
     List<String> owners = channel.getBucketOwners();
     SortedMap<String, Part> parts = new TreeMap<>();

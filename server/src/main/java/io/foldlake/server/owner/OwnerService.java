@@ -1,5 +1,8 @@
 package io.foldlake.server.owner;
 
+import io.foldlake.runtime.NonBlocking;
+import java.time.Duration;
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.rpc.Transport;
@@ -22,7 +25,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * asked to.
  */
 public final class OwnerService {
-  private final ServerContext context;
+  /** Longer than any gateway waits. */
+private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+
+private final ServerContext context;
   private final TableRegistry registry;
   private final ServerCounters counters;
   private final Preparer preparer;
@@ -49,6 +55,7 @@ public final class OwnerService {
                 new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
     transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
     transport.register(OwnerProtocol.LOOK_UP, this::lookUpRows);
+transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }
 
   private OwnerProtocol.PrepareResponse prepareBuckets(OwnerProtocol.PrepareRequest request) {
@@ -70,14 +77,18 @@ public final class OwnerService {
   private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {
     LocalTable table = registry.getTable(request.tableId());
     SortedMap<Integer, BucketState> states = table.bucketStates().resolveStates(request.buckets());
-    counters.addCount("owner_lookup_keys", request.keyRows().rowCount());
-    return table
-        .engine()
-        .lookUpRows(
-            table.definition(), bucket -> requireNonNull(states.get(bucket)), request.keyRows());
-  }
+    TableEngine.LookupResult result = table.engine().lookUpRows(table.definition(), bucket -> requireNonNull(states.get(bucket)), request.keyRows());
+counters.addCount("owner_lookup_keys", request.keyRows().rowCount());
+return result;
+}
 
-  public void releaseTable(String tableId) {
+private CompletableFuture<TableEngine.LookupResult> lookUpInline(OwnerProtocol.LookupRequest request) {
+TableEngine.LookupResult cached = NonBlocking.tryRun(() -> lookUpRows(request));
+return cached != null ? CompletableFuture.completedFuture(cached)
+: context.callNode(context.getLocalNodeId(), OwnerProtocol.LOOK_UP, request, LOOKUP_TIMEOUT);
+}
+
+public void releaseTable(String tableId) {
     ownedTables.remove(tableId);
   }
 }

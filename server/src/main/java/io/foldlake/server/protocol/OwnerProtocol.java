@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.table.TableEngine;
@@ -21,7 +22,13 @@ public final class OwnerProtocol {
   public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP =
       new RpcMethod<>("owner.lookUp", LookupRequest.class, TableEngine.LookupResult.class);
 
-  private OwnerProtocol() {}
+  /** {@link #LOOK_UP} for a few keys, which are answered on the I/O thread if they are cached. */
+public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP_INLINE =
+new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class);
+
+public static final int MAX_INLINE_KEY_COUNT = 64;
+
+private OwnerProtocol() {}
 
   /** Consecutive commits of an attempt that one gateway holds. */
   public record StageGroup(String gatewayNodeId, long[] stageIds, int[] commitIndexes) {}
