@@ -1,5 +1,7 @@
 package io.foldlake.client;
 
+import io.grpc.CallOptions;
+
 import com.google.common.io.ByteStreams;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
@@ -37,7 +39,10 @@ enum FlightMethod {
     return descriptor;
   }
 
-  private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
+  /** The listener of a DoGet only queues messages, so it runs on the event loop. */
+CallOptions getCallOptions() { return this == DO_GET ? CallOptions.DEFAULT.withExecutor(Runnable::run) : CallOptions.DEFAULT; }
+
+private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
     @Override
     public InputStream stream(byte[] message) {
       return new DrainableStream(message);

@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.foldlake.common.ErrorCode;
@@ -123,7 +124,7 @@ final class Gateway {
     }
     GatewayCall call =
         new GatewayCall(
-            this, channel.newCall(method.getDescriptor(), CallOptions.DEFAULT), listener);
+            this, channel.newCall(method.getDescriptor(), method.getCallOptions()), listener);
     calls.add(call);
     call.startCall();
     return call;

@@ -1,5 +1,8 @@
 package io.foldlake.client;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +29,10 @@ final class GatewayPool implements AutoCloseable {
   /** Bounds the connections of one client, and so of a large cluster. */
   private static final int MAX_DISCOVERED_COUNT = 16;
 
-  private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** The same bound for a client that scans, which also connects to the owners of buckets. */
+private static final int MAX_OWNER_COUNT = 64;
+
+private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ClientOptions options;
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
@@ -34,7 +40,8 @@ final class GatewayPool implements AutoCloseable {
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
   private final ScheduledExecutorService timer;
-  private volatile long nextDiscoveryNanos = System.nanoTime();
+  private volatile Map<String, String> endpointsByNodeId = Map.of();
+private volatile long nextDiscoveryNanos = System.nanoTime();
 
   GatewayPool(ClientOptions options) {
     this.options = options;
@@ -83,7 +90,19 @@ final class GatewayPool implements AutoCloseable {
     return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
   }
 
-  private void checkGateways() {
+  /** Returns whether discovery has found more than one gateway. */
+boolean hasSeveralNodes() { return endpointsByNodeId.size() > 1; }
+
+/** Returns the gateway of a node if it has a healthy one, and adds it to the pool if necessary. */
+synchronized @Nullable Gateway findNodeGateway(String nodeId) {
+String endpoint = endpointsByNodeId.get(nodeId);
+if (endpoint == null || timer.isShutdown()) { return null; }
+Gateway candidate = new Gateway(endpoint);
+if (gateways.size() < configuredCount + MAX_OWNER_COUNT) { addGateway(candidate); }
+return gateways.stream().filter(gateway -> gateway.getEndpoint().equals(candidate.getEndpoint()) && gateway.getHealth() == Gateway.Health.HEALTHY).findFirst().orElse(null);
+}
+
+private void checkGateways() {
 
     for (Gateway gateway : gateways) {
       gateway.checkHealth(
@@ -128,6 +147,7 @@ final class GatewayPool implements AutoCloseable {
 
   private synchronized void updateGateways(JsonNode nodes) {
     List<String> aliveEndpoints = new ArrayList<>();
+Map<String, String> endpoints = new HashMap<>();
     for (JsonNode node : nodes) {
       boolean isGateway = false;
       for (JsonNode role : node.path("roles")) {
@@ -135,8 +155,9 @@ final class GatewayPool implements AutoCloseable {
       }
       if (isGateway && node.path("alive").asBoolean()) {
         aliveEndpoints.add(node.path("endpoint").asText());
-      }
-    }
+if (node.has("id")) { endpoints.put(node.get("id").asText(), node.path("endpoint").asText()); }
+} }
+endpointsByNodeId = endpoints;
     for (Gateway gateway : List.copyOf(gateways).subList(configuredCount, gateways.size())) {
       if (gateway.getHealth() == Gateway.Health.UNRESPONSIVE
           && !aliveEndpoints.contains(gateway.getEndpoint())) {

@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -61,11 +62,14 @@ final class ResumableStream implements AutoCloseable {
   }
 
   void startAttempt() {
-    GatewayCall previous = call;
+GatewayCall previous = call;
+startAttempt(pool.selectGateway(previous == null ? null : previous.getGateway()));
+}
+
+void startAttempt(Gateway gateway) {
     skipRowCount = deliveredRowCount;
     GatewayCall attempt =
-        pool.selectGateway(previous == null ? null : previous.getGateway())
-            .startCall(
+        gateway.startCall(
                 FlightMethod.DO_GET,
                 new GatewayCall.Listener() {
                   @Override

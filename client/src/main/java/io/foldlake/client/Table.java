@@ -1,5 +1,8 @@
 package io.foldlake.client;
 
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import java.io.IOException;
@@ -23,13 +26,18 @@ import org.jspecify.annotations.Nullable;
  * if its name is used again. Thread-safe; needs no closing.
  */
 public final class Table {
-  private final FoldlakeClient client;
+  private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+private final FoldlakeClient client;
   private final TableDescription definition;
   private volatile @Nullable Schema schema;
+private volatile List<String> bucketOwners;
+private volatile long describedNanos = System.nanoTime();
 
   Table(FoldlakeClient client, TableDescription definition) {
     this.client = client;
     this.definition = definition;
+bucketOwners = definition.bucketOwners();
   }
 
   public String getName() {
@@ -166,7 +174,16 @@ public final class Table {
         ErrorCode.TABLE_NOT_FOUND);
   }
 
-  GatewayPool getPool() {
+  /** Returns the node id of each bucket's owner, or an empty list if they are unknown. */
+List<String> getRecentBucketOwners() {
+if (System.nanoTime() - describedNanos > MAX_OWNERS_AGE_NANOS) {
+bucketOwners = describeTable().bucketOwners();
+describedNanos = System.nanoTime();
+}
+return Objects.requireNonNullElse(bucketOwners, List.of());
+}
+
+GatewayPool getPool() {
     return client.getPool();
   }
 

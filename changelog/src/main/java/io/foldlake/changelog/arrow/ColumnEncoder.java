@@ -1,5 +1,8 @@
 package io.foldlake.changelog.arrow;
 
+import java.nio.LongBuffer;
+import java.nio.IntBuffer;
+
 import static io.foldlake.format.ColumnValues.DECIMAL_BYTES;
 
 import io.foldlake.format.Bytes;
@@ -17,7 +20,10 @@ import java.util.List;
 /** Writes columns in the Arrow layout of their type. */
 public final class ColumnEncoder {
 
-  private ColumnEncoder() {}
+  /** Converted values pass through an array: one bulk copy costs less than a put for each. */
+private static final int STAGED_ROW_COUNT = 256;
+
+private ColumnEncoder() {}
 
   /** Returns the capacity that {@link #encodeBatch} needs. */
   public static int getEncodedBytes(List<ColumnDefinition> definitions, RowBatch rows) {
@@ -130,8 +136,8 @@ public final class ColumnEncoder {
           case BOOLEAN -> writeBooleans(values, rowCount, output, start);
           case INT8 -> writeBytes(values, rowCount, output, start);
           case INT16 -> writeShorts(values, rowCount, output, start);
-          case INT32, FLOAT, DATE -> writeInts(values, rowCount, output, start);
-          case DECIMAL -> writeDecimals(values, rowCount, output, start);
+          case INT32, FLOAT, DATE -> writeInts(values, rowCount, output);
+          case DECIMAL -> writeDecimals(values, rowCount, output);
           default -> {
             output.asLongBuffer().put(values, 0, rowCount);
             yield rowCount * Long.BYTES;
@@ -165,22 +171,29 @@ public final class ColumnEncoder {
     return rowCount * Short.BYTES;
   }
 
-  private static int writeInts(long[] values, int rowCount, ByteBuffer output, int start) {
-    for (int row = 0; row < rowCount; row++) {
-      output.putInt(start + row * Integer.BYTES, (int) values[row]);
-    }
-    return rowCount * Integer.BYTES;
-  }
+  private static int writeInts(long[] values, int rowCount, ByteBuffer output) {
+int[] staged = new int[Math.min(rowCount, STAGED_ROW_COUNT)];
+IntBuffer target = output.asIntBuffer();
+for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
+int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
+for (int row = 0; row < count; row++) { staged[row] = (int) values[first + row]; }
+target.put(staged, 0, count);
+}
+return rowCount * Integer.BYTES;
+}
 
-  private static int writeDecimals(long[] values, int rowCount, ByteBuffer output, int start) {
-    for (int row = 0; row < rowCount; row++) {
-      output.putLong(start + row * DECIMAL_BYTES, values[row]);
-      output.putLong(start + row * DECIMAL_BYTES + Long.BYTES, values[row] >> 63);
-    }
-    return rowCount * DECIMAL_BYTES;
-  }
+private static int writeDecimals(long[] values, int rowCount, ByteBuffer output) {
+long[] staged = new long[2 * Math.min(rowCount, STAGED_ROW_COUNT)];
+LongBuffer target = output.asLongBuffer();
+for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
+int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
+for (int row = 0; row < count; row++) { staged[2 * row] = values[first + row]; staged[2 * row + 1] = values[first + row] >> 63; }
+target.put(staged, 0, 2 * count);
+}
+return rowCount * DECIMAL_BYTES;
+}
 
-  private static void writeWideDecimals(BytesColumn column, ByteBuffer output) {
+private static void writeWideDecimals(BytesColumn column, ByteBuffer output) {
     for (int row = 0; row < column.rowCount(); row++) {
       int offset = column.offsets()[row];
       boolean isEmpty = column.offsets()[row + 1] == offset;

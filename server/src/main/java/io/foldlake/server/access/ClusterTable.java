@@ -1,5 +1,6 @@
 package io.foldlake.server.access;
 
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
@@ -141,8 +142,7 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public List<String> getBucketOwners() {
-    channel.markInUse();
-    return channel.getBucketOwners();
+    return channel.awaitBucketOwners();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.foldlake.server.access;
 
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CommitterChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterChannel.class);
-  private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(100);
+private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
@@ -42,6 +44,7 @@ final class CommitterChannel {
   private final Scheduler scheduler;
   private final LocalTable table;
   private final HeadTracker head;
+private final CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
   private final ArrayDeque<SubmittedCommit> unsentCommits = new ArrayDeque<>();
   private @Nullable Session session;
   private boolean isRunning;
@@ -92,7 +95,15 @@ final class CommitterChannel {
     scheduler.execute(this::runChannel);
   }
 
-  List<String> getBucketOwners() {
+  /** Returns the owners, after a short wait if this is the first use of the channel. */
+List<String> awaitBucketOwners() {
+markInUse();
+scheduler.await(ownersSignal, OWNERS_TIMEOUT);
+ownersSignal.complete(null);
+return bucketOwners;
+}
+
+List<String> getBucketOwners() {
     return bucketOwners;
   }
 
@@ -218,6 +229,7 @@ final class CommitterChannel {
       assignmentVersion = response.assignmentVersion();
       if (!response.bucketOwners().isEmpty()) {
         bucketOwners = response.bucketOwners();
+ownersSignal.complete(null);
       }
       head.observeHead(response.snapshotId(), response.manifestName());
       response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));

@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.Column;
@@ -92,20 +93,21 @@ final class SliceScan {
     }
     @Nullable Column[] decodedColumns = new Column[readers.length];
     for (int index = 0; index < filters.size() && selectedCount > 0; index++) {
-      selectedCount =
-          filters
-              .get(index)
-              .filterRows(
-                  readColumn(filterColumnIndexes[index], from, to, decodedColumns),
-                  selectedRows,
-                  selectedCount);
-    }
-    if (selectedCount == 0) {
+      ColumnFilter filter = filters.get(index);
+int columnIndex = filterColumnIndexes[index];
+int matchCount = resident != null ? -1 : getReader(columnIndex).filterByDictionary(filter, slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount);
+selectedCount = matchCount >= 0 ? matchCount : filter.filterRows(readColumn(columnIndex, from, to, decodedColumns), selectedRows, selectedCount);
+}
+if (selectedCount == 0) {
       return null;
     }
     List<Column> columns = new ArrayList<>(columnIndexes.size());
     for (int columnIndex : columnIndexes) {
-      Column column = readColumn(columnIndex, from, to, decodedColumns);
+      if (resident == null && decodedColumns[columnIndex] == null) {
+columns.add(getReader(columnIndex).readSelectedRows(slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount).columns().getFirst());
+continue;
+}
+Column column = readColumn(columnIndex, from, to, decodedColumns);
       columns.add(
           selectedCount == column.rowCount()
               ? column
@@ -121,6 +123,13 @@ final class SliceScan {
     }
     Column column = decodedColumns[columnIndex];
     if (column == null) {
+      column = getReader(columnIndex).readRows(slice.firstRow() + from, slice.firstRow() + to).columns().getFirst();
+      decodedColumns[columnIndex] = column;
+    }
+    return column;
+  }
+
+private RowReader getReader(int columnIndex) {
       RowReader reader = readers[columnIndex];
       if (reader == null) {
         reader =
@@ -131,9 +140,6 @@ final class SliceScan {
                     false);
         readers[columnIndex] = reader;
       }
-      column = reader.readRows(slice.firstRow() + from, slice.firstRow() + to).columns().getFirst();
-      decodedColumns[columnIndex] = column;
-    }
-    return column;
-  }
+return reader;
+}
 }
