@@ -1,16 +1,13 @@
 package io.foldlake.benchmarks;
 
-import io.foldlake.benchmarks.driver.ReadBenchmark;
-import io.foldlake.benchmarks.driver.ReadPhase;
-import java.util.EnumSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.driver.Connections;
 import io.foldlake.benchmarks.driver.Driver;
 import io.foldlake.benchmarks.driver.DriverId;
 import io.foldlake.benchmarks.driver.LocalExchange;
+import io.foldlake.benchmarks.driver.ReadBenchmark;
+import io.foldlake.benchmarks.driver.ReadPhase;
 import io.foldlake.benchmarks.driver.RunListener;
 import io.foldlake.benchmarks.driver.TableExchange;
 import io.foldlake.benchmarks.metrics.Report;
@@ -21,9 +18,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +114,15 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       description = "Runs of each system with --compare. Default: 3.")
   private int runCount = 3;
 
-  @Option(names = "--phases", split = ",", paramLabel = "PHASE",
-description = "The phases of the reads profile: ${COMPLETION-CANDIDATES}. Default: all.")
-private @Nullable Set<ReadPhase> readPhases;
+  @Option(
+      names = "--phases",
+      split = ",",
+      paramLabel = "PHASE",
+      description = "The phases of the reads profile: ${COMPLETION-CANDIDATES}. Default: all.")
+  private @Nullable Set<ReadPhase> readPhases;
 
-@Option(names = "--output-directory",
+  @Option(
+      names = "--output-directory",
       paramLabel = "DIRECTORY",
       description = "Where to write report.json, time-series.csv and the local nodes' logs.")
   private @Nullable Path outputDirectory;
@@ -177,10 +180,11 @@ private @Nullable Set<ReadPhase> readPhases;
           "--profile=dunmore stores about 1 TB; give --endpoint, or a smaller --rows");
     }
     boolean isReads = workloadOptions.getProfile() == Profile.READS;
-if (isReads ? driverCount > 1 || keepTable : readPhases != null) {
-throw FoldlakeException.invalidArgument("--phases needs --profile=reads, which allows neither --driver-count nor --keep-table");
-}
-if (compare && workloadOptions.getProfile() != Profile.PEER) {
+    if (isReads ? driverCount > 1 || keepTable : readPhases != null) {
+      throw FoldlakeException.invalidArgument(
+          "--phases needs --profile=reads, which allows neither --driver-count nor --keep-table");
+    }
+    if (compare && workloadOptions.getProfile() != Profile.PEER) {
       throw FoldlakeException.invalidArgument(
           "--compare needs --profile=peer, not profile=%s", workloadOptions.getProfile());
     }
@@ -236,11 +240,14 @@ if (compare && workloadOptions.getProfile() != Profile.PEER) {
     Driver.Options options = new Driver.Options(keepTable, runDirectory);
     try (Connections connections = new Connections(gateways)) {
       if (workloadOptions.getProfile() == Profile.READS) {
-Set<ReadPhase> phases = readPhases == null ? EnumSet.allOf(ReadPhase.class) : EnumSet.copyOf(readPhases);
-if (workload.analysts() == null) { phases.remove(ReadPhase.SINGLE_LOOKUP); }
-return new ReadBenchmark(connections, workload, phases, this).runPhases();
-}
-if (driverCount == 1) {
+        Set<ReadPhase> phases =
+            readPhases == null ? EnumSet.allOf(ReadPhase.class) : EnumSet.copyOf(readPhases);
+        if (workload.analysts() == null) {
+          phases.remove(ReadPhase.SINGLE_LOOKUP);
+        }
+        return new ReadBenchmark(connections, workload, phases, this).runPhases();
+      }
+      if (driverCount == 1) {
         return new Driver(connections, new LocalExchange(), options, this).runWorkload(workload);
       }
       try (TableExchange exchange =

@@ -1,6 +1,5 @@
 package io.foldlake.benchmarks;
 
-
 import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
@@ -127,7 +126,8 @@ final class WorkloadOptions {
           .filter(candidate -> candidate.name().equalsIgnoreCase(text))
           .findFirst()
           .orElseThrow(() ->
-              new TypeConversionException("'%s' is not peer, host, dunmore or reads".formatted(text)));
+              new TypeConversionException(
+                  "'%s' is not peer, host, dunmore or reads".formatted(text)));
     }
   }
 

@@ -1,12 +1,11 @@
 package io.foldlake.client;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
@@ -19,6 +18,8 @@ import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TypeLayout;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decompresses record batches from a received message straight into Arrow buffers. The buffers of a
  * batch share one allocation, since allocating each costs more than decoding a small batch. Not

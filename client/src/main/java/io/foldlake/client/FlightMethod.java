@@ -1,8 +1,7 @@
 package io.foldlake.client;
 
-import io.grpc.CallOptions;
-
 import com.google.common.io.ByteStreams;
+import io.grpc.CallOptions;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
@@ -40,9 +39,11 @@ enum FlightMethod {
   }
 
   /** The listener of a DoGet only queues messages, so it runs on the event loop. */
-CallOptions getCallOptions() { return this == DO_GET ? CallOptions.DEFAULT.withExecutor(Runnable::run) : CallOptions.DEFAULT; }
+  CallOptions getCallOptions() {
+    return this == DO_GET ? CallOptions.DEFAULT.withExecutor(Runnable::run) : CallOptions.DEFAULT;
+  }
 
-private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
+  private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
     @Override
     public InputStream stream(byte[] message) {
       return new DrainableStream(message);

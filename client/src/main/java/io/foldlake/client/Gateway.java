@@ -1,11 +1,9 @@
 package io.foldlake.client;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.NettyChannelBuilder;

@@ -1,13 +1,12 @@
 package io.foldlake.client;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,9 +29,9 @@ final class GatewayPool implements AutoCloseable {
   private static final int MAX_DISCOVERED_COUNT = 16;
 
   /** The same bound for a client that scans, which also connects to the owners of buckets. */
-private static final int MAX_OWNER_COUNT = 64;
+  private static final int MAX_OWNER_COUNT = 64;
 
-private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ClientOptions options;
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
@@ -41,7 +40,7 @@ private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
   private final ScheduledExecutorService timer;
   private volatile Map<String, String> endpointsByNodeId = Map.of();
-private volatile long nextDiscoveryNanos = System.nanoTime();
+  private volatile long nextDiscoveryNanos = System.nanoTime();
 
   GatewayPool(ClientOptions options) {
     this.options = options;
@@ -91,18 +90,31 @@ private volatile long nextDiscoveryNanos = System.nanoTime();
   }
 
   /** Returns whether discovery has found more than one gateway. */
-boolean hasSeveralNodes() { return endpointsByNodeId.size() > 1; }
+  boolean hasSeveralNodes() {
+    return endpointsByNodeId.size() > 1;
+  }
 
-/** Returns the gateway of a node if it has a healthy one, and adds it to the pool if necessary. */
-synchronized @Nullable Gateway findNodeGateway(String nodeId) {
-String endpoint = endpointsByNodeId.get(nodeId);
-if (endpoint == null || timer.isShutdown()) { return null; }
-Gateway candidate = new Gateway(endpoint);
-if (gateways.size() < configuredCount + MAX_OWNER_COUNT) { addGateway(candidate); }
-return gateways.stream().filter(gateway -> gateway.getEndpoint().equals(candidate.getEndpoint()) && gateway.getHealth() == Gateway.Health.HEALTHY).findFirst().orElse(null);
-}
+  /**
+   * Returns the gateway of a node if it has a healthy one, and adds it to the pool if necessary.
+   */
+  synchronized @Nullable Gateway findNodeGateway(String nodeId) {
+    String endpoint = endpointsByNodeId.get(nodeId);
+    if (endpoint == null || timer.isShutdown()) {
+      return null;
+    }
+    Gateway candidate = new Gateway(endpoint);
+    if (gateways.size() < configuredCount + MAX_OWNER_COUNT) {
+      addGateway(candidate);
+    }
+    return gateways.stream()
+        .filter(gateway ->
+            gateway.getEndpoint().equals(candidate.getEndpoint())
+                && gateway.getHealth() == Gateway.Health.HEALTHY)
+        .findFirst()
+        .orElse(null);
+  }
 
-private void checkGateways() {
+  private void checkGateways() {
 
     for (Gateway gateway : gateways) {
       gateway.checkHealth(
@@ -147,7 +159,7 @@ private void checkGateways() {
 
   private synchronized void updateGateways(JsonNode nodes) {
     List<String> aliveEndpoints = new ArrayList<>();
-Map<String, String> endpoints = new HashMap<>();
+    Map<String, String> endpoints = new HashMap<>();
     for (JsonNode node : nodes) {
       boolean isGateway = false;
       for (JsonNode role : node.path("roles")) {
@@ -155,9 +167,12 @@ Map<String, String> endpoints = new HashMap<>();
       }
       if (isGateway && node.path("alive").asBoolean()) {
         aliveEndpoints.add(node.path("endpoint").asText());
-if (node.has("id")) { endpoints.put(node.get("id").asText(), node.path("endpoint").asText()); }
-} }
-endpointsByNodeId = endpoints;
+        if (node.has("id")) {
+          endpoints.put(node.get("id").asText(), node.path("endpoint").asText());
+        }
+      }
+    }
+    endpointsByNodeId = endpoints;
     for (Gateway gateway : List.copyOf(gateways).subList(configuredCount, gateways.size())) {
       if (gateway.getHealth() == Gateway.Health.UNRESPONSIVE
           && !aliveEndpoints.contains(gateway.getEndpoint())) {

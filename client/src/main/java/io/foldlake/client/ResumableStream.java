@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,27 +61,27 @@ final class ResumableStream implements AutoCloseable {
   }
 
   void startAttempt() {
-GatewayCall previous = call;
-startAttempt(pool.selectGateway(previous == null ? null : previous.getGateway()));
-}
+    GatewayCall previous = call;
+    startAttempt(pool.selectGateway(previous == null ? null : previous.getGateway()));
+  }
 
-void startAttempt(Gateway gateway) {
+  void startAttempt(Gateway gateway) {
     skipRowCount = deliveredRowCount;
     GatewayCall attempt =
         gateway.startCall(
-                FlightMethod.DO_GET,
-                new GatewayCall.Listener() {
-                  @Override
-                  public void handleMessage(GatewayCall source, byte[] message) {
-                    source.setWaiting(false);
-                    events.add(new Event(message, null));
-                  }
+            FlightMethod.DO_GET,
+            new GatewayCall.Listener() {
+              @Override
+              public void handleMessage(GatewayCall source, byte[] message) {
+                source.setWaiting(false);
+                events.add(new Event(message, null));
+              }
 
-                  @Override
-                  public void handleClose(GatewayCall source, @Nullable CallFailure failure) {
-                    events.add(new Event(null, failure));
-                  }
-                });
+              @Override
+              public void handleClose(GatewayCall source, @Nullable CallFailure failure) {
+                events.add(new Event(null, failure));
+              }
+            });
     call = attempt;
     attempt.requestMessages(PREFETCH_MESSAGE_COUNT);
     attempt.sendMessage(

@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
@@ -10,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a scan reads. A null component selects the latest snapshot, every column or every bucket.
  *
  * @param filters conditions joined by AND
- * @param parallelism the number of bucket splits that are read concurrently; each owner of the buckets has at least one split
+ * @param parallelism the number of bucket splits that are read concurrently; each owner of the
+ *     buckets has at least one split
  */
 public record ScanRequest(
     @Nullable Long snapshotId,

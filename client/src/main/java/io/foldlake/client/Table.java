@@ -1,8 +1,5 @@
 package io.foldlake.client;
 
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import java.io.IOException;
@@ -12,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ReadChannel;
@@ -28,16 +27,16 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private final FoldlakeClient client;
+  private final FoldlakeClient client;
   private final TableDescription definition;
   private volatile @Nullable Schema schema;
-private volatile List<String> bucketOwners;
-private volatile long describedNanos = System.nanoTime();
+  private volatile List<String> bucketOwners;
+  private volatile long describedNanos = System.nanoTime();
 
   Table(FoldlakeClient client, TableDescription definition) {
     this.client = client;
     this.definition = definition;
-bucketOwners = definition.bucketOwners();
+    bucketOwners = definition.bucketOwners();
   }
 
   public String getName() {
@@ -175,15 +174,15 @@ bucketOwners = definition.bucketOwners();
   }
 
   /** Returns the node id of each bucket's owner, or an empty list if they are unknown. */
-List<String> getRecentBucketOwners() {
-if (System.nanoTime() - describedNanos > MAX_OWNERS_AGE_NANOS) {
-bucketOwners = describeTable().bucketOwners();
-describedNanos = System.nanoTime();
-}
-return Objects.requireNonNullElse(bucketOwners, List.of());
-}
+  List<String> getRecentBucketOwners() {
+    if (System.nanoTime() - describedNanos > MAX_OWNERS_AGE_NANOS) {
+      bucketOwners = describeTable().bucketOwners();
+      describedNanos = System.nanoTime();
+    }
+    return Objects.requireNonNullElse(bucketOwners, List.of());
+  }
 
-GatewayPool getPool() {
+  GatewayPool getPool() {
     return client.getPool();
   }
 

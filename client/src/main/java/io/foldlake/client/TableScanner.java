@@ -1,21 +1,20 @@
 package io.foldlake.client;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -66,45 +65,63 @@ public final class TableScanner implements AutoCloseable {
             ? request.buckets().stream().distinct().sorted().toList()
             : IntStream.range(0, table.getBucketCount()).boxed().toList();
     for (Map.Entry<@Nullable Gateway, List<Integer>> group : groupBuckets(buckets).entrySet()) {
-List<Integer> members = group.getValue();
-int splitCount = Math.max(1, Math.min(members.size(), Math.round((float) request.parallelism() * members.size() / buckets.size())));
-for (int index = 0; index < splitCount; index++) {
-openSplit(members.subList(index * members.size() / splitCount, (index + 1) * members.size() / splitCount), group.getKey());
-}
-}
-for (Split split : splits) {
+      List<Integer> members = group.getValue();
+      int splitCount =
+          Math.max(
+              1,
+              Math.min(
+                  members.size(),
+                  Math.round((float) request.parallelism() * members.size() / buckets.size())));
+      for (int index = 0; index < splitCount; index++) {
+        openSplit(
+            members.subList(
+                index * members.size() / splitCount, (index + 1) * members.size() / splitCount),
+            group.getKey());
+      }
+    }
+    for (Split split : splits) {
       var unused = split.stream.awaitSchema();
     }
   }
 
   /**
- * Groups buckets by the gateway on their owner, which has their recent rows in memory and usually their files on disk. The key null stands for any gateway.
- */
-private Map<@Nullable Gateway, List<Integer>> groupBuckets(List<Integer> buckets) {
-Map<@Nullable Gateway, List<Integer>> groups = new LinkedHashMap<>();
-List<String> owners = table.getPool().hasSeveralNodes() ? table.getRecentBucketOwners() : List.of();
-if (owners.isEmpty() || buckets.isEmpty() || buckets.get(0) < 0 || buckets.get(buckets.size() - 1) >= owners.size()) {
-groups.put(null, buckets);
-return groups;
-}
-Map<String, Optional<Gateway>> gateways = new HashMap<>();
-for (int bucket : buckets) {
-Optional<Gateway> gateway = gateways.computeIfAbsent(owners.get(bucket), nodeId -> Optional.ofNullable(table.getPool().findNodeGateway(nodeId)));
-groups.computeIfAbsent(gateway.orElse(null), unused -> new ArrayList<>()).add(bucket);
-}
-return groups;
-}
+   * Groups buckets by the gateway on their owner, which has their recent rows in memory and usually
+   * their files on disk. The key null stands for any gateway.
+   */
+  private Map<@Nullable Gateway, List<Integer>> groupBuckets(List<Integer> buckets) {
+    Map<@Nullable Gateway, List<Integer>> groups = new LinkedHashMap<>();
+    List<String> owners =
+        table.getPool().hasSeveralNodes() ? table.getRecentBucketOwners() : List.of();
+    if (owners.isEmpty()
+        || buckets.isEmpty()
+        || buckets.get(0) < 0
+        || buckets.get(buckets.size() - 1) >= owners.size()) {
+      groups.put(null, buckets);
+      return groups;
+    }
+    Map<String, Optional<Gateway>> gateways = new HashMap<>();
+    for (int bucket : buckets) {
+      Optional<Gateway> gateway =
+          gateways.computeIfAbsent(
+              owners.get(bucket),
+              nodeId -> Optional.ofNullable(table.getPool().findNodeGateway(nodeId)));
+      groups.computeIfAbsent(gateway.orElse(null), unused -> new ArrayList<>()).add(bucket);
+    }
+    return groups;
+  }
 
-private void openSplit(List<Integer> buckets, @Nullable Gateway gateway) {
-Split split = new Split(buckets);
-splits.add(split);
-split.stream.startAttempt(gateway != null ? gateway : table.getPool().selectGateway(null));
-if (snapshotId == null) {
-snapshotId = Long.parseLong(requireNonNull(split.stream.awaitSchema().getCustomMetadata().get("snapshot_id")));
-}
-}
+  private void openSplit(List<Integer> buckets, @Nullable Gateway gateway) {
+    Split split = new Split(buckets);
+    splits.add(split);
+    split.stream.startAttempt(gateway != null ? gateway : table.getPool().selectGateway(null));
+    if (snapshotId == null) {
+      snapshotId =
+          Long.parseLong(
+              requireNonNull(split.stream.awaitSchema().getCustomMetadata().get("snapshot_id")));
+    }
+  }
 
-public long getSnapshotId() {
+  public long getSnapshotId() {
     return requireNonNull(snapshotId);
   }
 
@@ -128,24 +145,28 @@ public long getSnapshotId() {
   }
 
   /**
-   * Reads the remaining rows with {@link ScanRequest#parallelism} threads. The handler is called concurrently,
-   * and a batch is valid until its call returns. The first exception stops every split and is
-   * rethrown.
+   * Reads the remaining rows with {@link ScanRequest#parallelism} threads. The handler is called
+   * concurrently, and a batch is valid until its call returns. The first exception stops every
+   * split and is rethrown.
    */
   public void readBatchesInParallel(Consumer<VectorSchemaRoot> handler) {
     AtomicReference<@Nullable Throwable> firstError = new AtomicReference<>();
     List<CompletableFuture<Void>> tasks = new ArrayList<>();
     // A split is in the queue while no thread reads it. Taking turns keeps every gateway busy.
-Queue<Split> idleSplits = new ConcurrentLinkedQueue<>(splits);
-for (int index = 0; index < Math.min(request.parallelism(), splits.size()); index++) { tasks.add(
+    Queue<Split> idleSplits = new ConcurrentLinkedQueue<>(splits);
+    for (int index = 0; index < Math.min(request.parallelism(), splits.size()); index++) {
+      tasks.add(
           CompletableFuture.runAsync(
               () -> {
                 try {
                   for (Split split = idleSplits.poll(); split != null; split = idleSplits.poll()) {
-VectorSchemaRoot rows = split.readBatch();
-if (rows != null) { handler.accept(rows); idleSplits.add(split); }
-}
-} catch (RuntimeException | Error e) {
+                    VectorSchemaRoot rows = split.readBatch();
+                    if (rows != null) {
+                      handler.accept(rows);
+                      idleSplits.add(split);
+                    }
+                  }
+                } catch (RuntimeException | Error e) {
                   firstError.compareAndSet(null, e);
                   cancelSplits();
                 }

@@ -1,8 +1,7 @@
 package io.foldlake.format;
 
-import io.foldlake.runtime.NonBlocking;
-
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ public record ConcurrentRangeReader(RangeReader reader, Scheduler scheduler)
   @Override
   public ByteBuffer readRange(long offset, int length) {
     NonBlocking.checkBlockingAllowed();
-return reader.readRange(offset, length);
+    return reader.readRange(offset, length);
   }
 
   @Override

@@ -1,11 +1,10 @@
 package io.foldlake.gateway;
 
-
 import io.foldlake.changelog.arrow.ByteRange;
 
 /**
- * Receives the events of one call, one at a time, on threads that may block unless it calls {@link FlightCall#allowInlineEvents}. An exception from a
- * method ends the call with that error.
+ * Receives the events of one call, one at a time, on threads that may block unless it calls {@link
+ * FlightCall#allowInlineEvents}. An exception from a method ends the call with that error.
  */
 interface CallListener {
   CallListener NONE = new CallListener() {};

@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -81,11 +80,14 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   }
 
   /**
- * Declares that the listener no longer blocks, so that small messages are handled on the event loop, without a thread switch.
- */
-void allowInlineEvents() { memory.allowInlineEvents(); }
+   * Declares that the listener no longer blocks, so that small messages are handled on the event
+   * loop, without a thread switch.
+   */
+  void allowInlineEvents() {
+    memory.allowInlineEvents();
+  }
 
-/** Accounts for memory until the current message is processed. Throws at a limit. */
+  /** Accounts for memory until the current message is processed. Throws at a limit. */
   void reserveBytes(long sizeBytes) {
     memory.reserveBytes(sizeBytes);
   }
@@ -96,9 +98,9 @@ void allowInlineEvents() { memory.allowInlineEvents(); }
       synchronized (this) {
         if (!isClosed && requestedCount <= prefetchCount / 2) {
           int count = prefetchCount - requestedCount;
-// On the event loop, the request can deliver messages before it returns.
-requestedCount = prefetchCount;
-call.request(count);
+          // On the event loop, the request can deliver messages before it returns.
+          requestedCount = prefetchCount;
+          call.request(count);
         }
       }
     }

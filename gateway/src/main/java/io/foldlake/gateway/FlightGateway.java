@@ -1,16 +1,13 @@
 package io.foldlake.gateway;
 
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import io.grpc.MethodDescriptor;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerCall;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
@@ -29,9 +26,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** The Arrow Flight server of one node, which serves the calls of docs/protocol.md. */
 public final class FlightGateway implements AutoCloseable {
@@ -109,7 +108,7 @@ public final class FlightGateway implements AutoCloseable {
             .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
             .permitKeepAliveWithoutCalls(true)
             .executor(scheduler::execute)
-.callExecutor(this::selectExecutor)
+            .callExecutor(this::selectExecutor)
             .addService(new FlightRouter(context).bindService())
             .build();
     try {
@@ -121,13 +120,21 @@ public final class FlightGateway implements AutoCloseable {
   }
 
   /** Returns the executor of a call's events, or null for the scheduler. */
-private <Q, R> @Nullable Executor selectExecutor(ServerCall<Q, R> call, Metadata unusedHeaders) {
-if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) { return null; }
-InboundMemory.CallAccount account = InboundMemory.getCurrentAccount();
-return task -> { if (account.canRunInline()) { task.run(); } else { context.scheduler().execute(task); } };
-}
+  private <Q, R> @Nullable Executor selectExecutor(ServerCall<Q, R> call, Metadata unusedHeaders) {
+    if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
+      return null;
+    }
+    InboundMemory.CallAccount account = InboundMemory.getCurrentAccount();
+    return task -> {
+      if (account.canRunInline()) {
+        task.run();
+      } else {
+        context.scheduler().execute(task);
+      }
+    };
+  }
 
-public int getPort() {
+  public int getPort() {
     return server.getPort();
   }
 

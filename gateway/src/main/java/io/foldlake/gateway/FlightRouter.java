@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -87,11 +86,14 @@ final class FlightRouter {
         JsonRequest.parseRequest(
             parseProtobuf(Flight.Ticket.parser(), message).getTicket().toByteArray());
     context.memory().checkAdmission();
-    // A chunk of a scan is encoded by the task that has read it, while it is in the processor's cache.
-StreamPump pump = request.getChoice("op", "scan", "changes").equals("scan")
-? new StreamPump(call, new ScanSource(context, call, request), Runnable::run)
-: new StreamPump(call, new ChangeSource(context, call, request), context.scheduler()::execute);
-pump.wakeUp();
+    // A chunk of a scan is encoded by the task that has read it, while it is in the processor's
+    // cache.
+    StreamPump pump =
+        request.getChoice("op", "scan", "changes").equals("scan")
+            ? new StreamPump(call, new ScanSource(context, call, request), Runnable::run)
+            : new StreamPump(
+                call, new ChangeSource(context, call, request), context.scheduler()::execute);
+    pump.wakeUp();
     return pump;
   }
 

@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -24,9 +23,9 @@ final class InboundMemory extends ServerStreamTracer.Factory {
   private static final long GUARANTEED_BYTES = 1 << 20;
 
   /** The most input that is decoded on an event loop. */
-private static final long MAX_INLINE_BYTES = 64 << 10;
+  private static final long MAX_INLINE_BYTES = 64 << 10;
 
-private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
+  private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
 
   private final DirectMemory pool;
   private final ChangelogCache cache;
@@ -59,18 +58,22 @@ private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-in
     private long arrivingBytes;
     private long reservedBytes;
     private boolean isClosed;
-private boolean allowsInlineEvents;
+    private boolean allowsInlineEvents;
 
     void setOverflowHandler(Consumer<FoldlakeException> handler) {
       overflowHandler = handler;
     }
 
-    synchronized void allowInlineEvents() { allowsInlineEvents = true; }
+    synchronized void allowInlineEvents() {
+      allowsInlineEvents = true;
+    }
 
-/** Returns whether the call's next events can be handled on its event loop. */
-synchronized boolean canRunInline() { return allowsInlineEvents && heldBytes <= MAX_INLINE_BYTES; }
+    /** Returns whether the call's next events can be handled on its event loop. */
+    synchronized boolean canRunInline() {
+      return allowsInlineEvents && heldBytes <= MAX_INLINE_BYTES;
+    }
 
-/** Adds memory that the current message needs for decompression. Throws at a limit. */
+    /** Adds memory that the current message needs for decompression. Throws at a limit. */
     synchronized void reserveBytes(long sizeBytes) {
       reservedBytes += sizeBytes;
       addBytes(sizeBytes);

@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Column;
@@ -91,7 +90,7 @@ final class LookupExchange implements CallListener, MessageSource {
     this.sender = new BatchSender(call, context.memory(), columns, Map.of());
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
     this.pump = new StreamPump(call, this, Runnable::run);
-call.allowInlineEvents();
+    call.allowInlineEvents();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.foldlake.runtime;
 
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs blocking-style code on a thread that must not block, such as an I/O thread, as long as its
  * data is cached. The code must have no effect that prevents running it again.
@@ -37,7 +38,9 @@ public final class NonBlocking {
     return IS_ACTIVE.get();
   }
 
-  /** Abandons the enclosing {@link #tryRun}, if there is one. Call it before an operation blocks. */
+  /**
+   * Abandons the enclosing {@link #tryRun}, if there is one. Call it before an operation blocks.
+   */
   public static void checkBlockingAllowed() {
     if (isActive()) {
       throw new WouldBlockException();

@@ -1,7 +1,6 @@
 package io.foldlake.server;
 
 import io.foldlake.runtime.NonBlocking;
-
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
@@ -37,7 +36,7 @@ public final class BucketStateCache {
       BucketState state = findState(bucket, versions.versions()[index]);
       if (state == null) {
         if (snapshot == null) {
-NonBlocking.checkBlockingAllowed();
+          NonBlocking.checkBlockingAllowed();
           snapshot =
               snapshotLog.loadEarlierSnapshot(
                   snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());

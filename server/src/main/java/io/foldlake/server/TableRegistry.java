@@ -1,10 +1,9 @@
 package io.foldlake.server;
 
-import io.foldlake.runtime.NonBlocking;
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.TableMemory;
 import io.foldlake.table.files.SizeLimits;
@@ -32,9 +31,11 @@ public final class TableRegistry {
   /** Returns the table, reading its definition from the coordinator on first use. */
   public LocalTable getTable(String tableId) {
     LocalTable table = tables.get(tableId);
-    if (table != null) { return table; }
-NonBlocking.checkBlockingAllowed();
-return getTable(context.coordinator().getTable(tableId));
+    if (table != null) {
+      return table;
+    }
+    NonBlocking.checkBlockingAllowed();
+    return getTable(context.coordinator().getTable(tableId));
   }
 
   public LocalTable getTable(TableState state) {

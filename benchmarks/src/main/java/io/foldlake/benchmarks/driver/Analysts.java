@@ -1,6 +1,5 @@
 package io.foldlake.benchmarks.driver;
 
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
@@ -186,7 +185,7 @@ final class Analysts {
             ? List.of(new Filter(ShipmentSchema.STATUS, "=", Projection.FILTER_STATUS))
             : List.of();
     long minSnapshotId = context.acknowledgedSnapshotId().get();
-    
+
     try (TableScanner scanner =
         table.openScanner(
             ScanRequest.ALL_ROWS
@@ -195,7 +194,7 @@ final class Analysts {
                 .withParallelism(SCAN_PARALLELISM))) {
       // No filter here: a row that the server should have removed must change the digest.
       Digest digest = computeDigest(scanner, Projection.CHARGES);
-checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
+      checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
       scans.add(
           new Scan(
               startMicros,
@@ -206,13 +205,14 @@ checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
   }
 
   /** Reads the remaining rows of a scan. */
-static Digest computeDigest(TableScanner scanner, Projection projection) {
-AtomicReference<Digest> digest = new AtomicReference<>(Digest.EMPTY);
-scanner.readBatchesInParallel(batch -> digest.accumulateAndGet(new RowHasher(projection).computeDigest(batch), Digest::addDigest));
-return requireNonNull(digest.get());
-}
+  static Digest computeDigest(TableScanner scanner, Projection projection) {
+    AtomicReference<Digest> digest = new AtomicReference<>(Digest.EMPTY);
+    scanner.readBatchesInParallel(batch ->
+        digest.accumulateAndGet(new RowHasher(projection).computeDigest(batch), Digest::addDigest));
+    return requireNonNull(digest.get());
+  }
 
-private void checkFreshness(String source, long minSnapshotId, long snapshotId) {
+  private void checkFreshness(String source, long minSnapshotId, long snapshotId) {
     if (snapshotId < minSnapshotId) {
       context
           .violations()

@@ -5,18 +5,19 @@ import io.foldlake.benchmarks.verification.RowChecker;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
+import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
-import io.foldlake.client.LookupResult;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+
 /** Closed-loop lookups of many keys each, from the distribution of the updates. Thread-safe. */
 final class BatchedLookups {
   private static final int BATCH_KEY_COUNT = 4096;

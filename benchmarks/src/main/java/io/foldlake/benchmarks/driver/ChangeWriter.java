@@ -1,6 +1,5 @@
 package io.foldlake.benchmarks.driver;
 
-
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.KeyEvent;
@@ -84,7 +83,7 @@ final class ChangeWriter {
   private final LongArrayList snapshotIds = new LongArrayList();
   private long acknowledgedMicros;
   private long sentCount;
-private volatile long endMicros;
+  private volatile long endMicros;
 
   ChangeWriter(TrafficContext context, Statistics statistics, int writerIndex) {
     this.context = context;
@@ -95,11 +94,13 @@ private volatile long endMicros;
     commitRowCount =
         Math.clamp(Math.round(changesPerSecond * COMMIT_INTERVAL_SECONDS), 1, MAX_COMMIT_ROW_COUNT);
     microsPerChange = 1e6 / changesPerSecond;
-endMicros = context.workload().schedule().getTotalMicros();
-}
+    endMicros = context.workload().schedule().getTotalMicros();
+  }
 
-/** Moves the end of the writer's schedule. Called from any thread. */
-void setEndMicros(long elapsedMicros) { endMicros = elapsedMicros; }
+  /** Moves the end of the writer's schedule. Called from any thread. */
+  void setEndMicros(long elapsedMicros) {
+    endMicros = elapsedMicros;
+  }
 
   /** Returns when the schedule has ended and every sent commit is acknowledged. */
   void writeChanges(Table table, BufferAllocator allocator, RunClock clock)
@@ -154,7 +155,7 @@ void setEndMicros(long elapsedMicros) { endMicros = elapsedMicros; }
    * improve a percentile. Call it after the writer has stopped.
    */
   synchronized void recordUnsentCommits(LatencySeries latencies) {
-    
+
     for (long index = sentCount; getSendMicros(index) < endMicros; index++) {
       latencies.recordLatency(
           getSendMicros(index), Math.max(endMicros, acknowledgedMicros) - getSendMicros(index));

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.Report;
@@ -7,12 +8,15 @@ import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.KeyEvent;
 import io.foldlake.benchmarks.verification.KeyHistory;
+import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowHasher;
 import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
@@ -28,10 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import static java.util.Objects.requireNonNull;
-import io.foldlake.client.ChangelogBatch;
-import io.foldlake.client.ChangelogReader;
-import io.foldlake.benchmarks.verification.Projection;
+
 /**
  * The profile {@code reads}: while writers run, measures one kind of read after another, each as
  * the CPU time above that of the writers alone.
@@ -104,8 +105,7 @@ public final class ReadBenchmark {
     report.putValue("buckets", workload.bucketCount());
     report.putValue("nodes", client.describeCluster().nodes().size());
 
-    ChangeWriter.Statistics statistics =
-        new ChangeWriter.Statistics(maxIngestSeconds);
+    ChangeWriter.Statistics statistics = new ChangeWriter.Statistics(maxIngestSeconds);
     List<ChangeWriter> writers =
         IntStream.range(0, workload.writerCount())
             .mapToObj(index -> new ChangeWriter(context, statistics, index))
@@ -120,8 +120,7 @@ public final class ReadBenchmark {
             tasks.startTask(
                 "writer", () -> writer.writeChanges(writerTable, client.getAllocator(), clock)));
       }
-      measureDuringIngest(
-          table, context, () -> LongStream.of(statistics.getChangeCounts()).sum());
+      measureDuringIngest(table, context, () -> LongStream.of(statistics.getChangeCounts()).sum());
       if (writerTasks.stream().anyMatch(CompletableFuture::isDone)) {
         violations.addViolation("The reads outlasted the writers; raise --duration");
       }
@@ -166,21 +165,21 @@ public final class ReadBenchmark {
     listener.reportStep("Phase ingest");
     ReadMeter.Usage after = meter.measureInterval(changeCounter);
     // The lower baseline is the one with less compilation, and charges the reads more.
-    ReadMeter.Usage baseline = before.serverCpuSeconds() < after.serverCpuSeconds() ? before : after;
+    ReadMeter.Usage baseline =
+        before.serverCpuSeconds() < after.serverCpuSeconds() ? before : after;
     putUsage("ingest", "change", baseline);
     report.putNumber(
         "ingest_server_cores_spread",
         Math.abs(before.serverCpuSeconds() - after.serverCpuSeconds()) / baseline.seconds());
-    usages.forEach(
-        (phase, usage) ->
-            putUsage(
-                phase.getFieldPrefix(),
-                switch (phase) {
-                  case SINGLE_LOOKUP, BATCHED_LOOKUP -> "key";
-                  case LIVE_READERS -> "change";
-                  default -> "row";
-                },
-                usage.subtractBaseline(baseline)));
+    usages.forEach((phase, usage) ->
+        putUsage(
+            phase.getFieldPrefix(),
+            switch (phase) {
+              case SINGLE_LOOKUP, BATCHED_LOOKUP -> "key";
+              case LIVE_READERS -> "change";
+              default -> "row";
+            },
+            usage.subtractBaseline(baseline)));
     report.putValue("max_sorted_run_count", table.describeTable().maxSortedRunCount());
   }
 
@@ -214,13 +213,11 @@ public final class ReadBenchmark {
       RunClock clock = startClock();
       List<CompletableFuture<Void>> sessions =
           IntStream.range(0, clients.size())
-              .mapToObj(
-                  index ->
-                      tasks.startTask(
-                          "lookups",
-                          () ->
-                              analysts.runLookups(
-                                  clients.get(index), tables.get(index), index, clock)))
+              .mapToObj(index ->
+                  tasks.startTask(
+                      "lookups",
+                      () ->
+                          analysts.runLookups(clients.get(index), tables.get(index), index, clock)))
               .toList();
       ReadMeter.Usage usage =
           meter.measureInterval(
@@ -239,10 +236,9 @@ public final class ReadBenchmark {
     try (TaskGroup tasks = new TaskGroup()) {
       List<CompletableFuture<Void>> sessions =
           IntStream.range(0, BATCHED_SESSION_COUNT)
-              .mapToObj(
-                  index ->
-                      tasks.startTask(
-                          "lookups", () -> lookups.runLookups(table, client.getAllocator(), index)))
+              .mapToObj(index ->
+                  tasks.startTask(
+                      "lookups", () -> lookups.runLookups(table, client.getAllocator(), index)))
               .toList();
       ReadMeter.Usage usage = meter.measureInterval(lookups::getKeyCount);
       lookups.stopLookups();
@@ -255,14 +251,13 @@ public final class ReadBenchmark {
   private ReadMeter.Usage measureScans(Table table, Projection projection) {
     ScanRequest request =
         ScanRequest.ALL_ROWS.withColumns(projection.getColumns()).withParallelism(SCAN_PARALLELISM);
-    return meter.measureRepetitions(
-        () -> {
-          try (TableScanner scanner = table.openScanner(request)) {
-            Digest digest = Analysts.computeDigest(scanner, projection);
-            observations.add(new Observation(projection, 0, scanner.getSnapshotId(), digest));
-            return digest.rowCount();
-          }
-        });
+    return meter.measureRepetitions(() -> {
+      try (TableScanner scanner = table.openScanner(request)) {
+        Digest digest = Analysts.computeDigest(scanner, projection);
+        observations.add(new Observation(projection, 0, scanner.getSnapshotId(), digest));
+        return digest.rowCount();
+      }
+    });
   }
 
   private ReadMeter.Usage measureLiveReaders(Table table, LongSupplier changeCounter)
@@ -274,13 +269,12 @@ public final class ReadBenchmark {
     Workload.Readers counts = workload.readers();
     List<StreamReader> readers =
         IntStream.range(0, counts.fullRowCount() + counts.billingCount())
-            .mapToObj(
-                index ->
-                    new StreamReader(
-                        context,
-                        index,
-                        index < counts.fullRowCount() ? Projection.FULL_ROW : Projection.BILLING,
-                        null))
+            .mapToObj(index ->
+                new StreamReader(
+                    context,
+                    index,
+                    index < counts.fullRowCount() ? Projection.FULL_ROW : Projection.BILLING,
+                    null))
             .toList();
     try (TaskGroup tasks = new TaskGroup()) {
       RunClock clock = startClock();
@@ -330,8 +324,8 @@ public final class ReadBenchmark {
     try (ChangelogReader reader = openReader(table, context.baseSnapshotId())) {
       for (ChangelogBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
         var rows = batch.rows();
-        fold.replaceAll(
-            (projection, digest) -> digest.addDigest(new RowHasher(projection).computeDigest(rows)));
+        fold.replaceAll((projection, digest) ->
+            digest.addDigest(new RowHasher(projection).computeDigest(rows)));
         folds.put(batch.snapshotId(), Map.copyOf(fold));
       }
     }

@@ -3,9 +3,10 @@ package io.foldlake.benchmarks.driver;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.NodeStatistics;
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import io.foldlake.client.NodeStatistics;
+
 /** Measures the CPU time of the servers and of this process while one kind of read runs. */
 final class ReadMeter {
   /** The work and the CPU time of an interval, or since an arbitrary origin. */

@@ -1,6 +1,7 @@
 package io.foldlake.benchmarks.driver;
 
 import java.util.Locale;
+
 /** The kinds of reads that the profile {@code reads} measures, in the order in which they run. */
 public enum ReadPhase {
   SINGLE_LOOKUP,

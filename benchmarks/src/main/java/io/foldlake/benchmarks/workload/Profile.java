@@ -1,6 +1,5 @@
 package io.foldlake.benchmarks.workload;
 
-
 import io.foldlake.benchmarks.verification.Projection;
 import java.util.Locale;
 
@@ -9,8 +8,8 @@ public enum Profile {
   PEER,
   HOST,
   DUNMORE,
-/** The traffic of {@link #HOST} on a smaller table, with one kind of read at a time. */
-READS;
+  /** The traffic of {@link #HOST} on a smaller table, with one kind of read at a time. */
+  READS;
 
   /** The sizes of a profile, which options can override. */
   public record Sizes(
@@ -27,7 +26,7 @@ READS;
       case PEER -> new Sizes(32_000_000, 400_000, 60, 16, 16, 1, 0);
       case HOST -> new Sizes(100_000_000, 200_000, 300, 256, 64, 40, 20_000);
       case READS -> new Sizes(16_000_000, 100_000, 20, 256, 16, 40, 20_000);
-case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
+      case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
     };
   }
 
@@ -53,7 +52,8 @@ case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
                 ? new Workload.Analysts(200, sizes.lookupsPerSecond, Projection.FILTERED_CHARGES)
                 : new Workload.Analysts(64, sizes.lookupsPerSecond, Projection.CHARGES);
     Schedule schedule =
-        Schedule.createSchedule(warmupSeconds, sizes.durationSeconds, analysts != null && this != READS);
+        Schedule.createSchedule(
+            warmupSeconds, sizes.durationSeconds, analysts != null && this != READS);
     int pauseSeconds = this == DUNMORE ? Math.ceilDiv(sizes.durationSeconds, 2) : 0;
     if (sizes.readerCount == 0) {
       // Verification needs the changelog, so one reader folds it after the traffic has ended.

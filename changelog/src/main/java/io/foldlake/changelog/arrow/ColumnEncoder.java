@@ -1,8 +1,5 @@
 package io.foldlake.changelog.arrow;
 
-import java.nio.LongBuffer;
-import java.nio.IntBuffer;
-
 import static io.foldlake.format.ColumnValues.DECIMAL_BYTES;
 
 import io.foldlake.format.Bytes;
@@ -14,6 +11,8 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,9 +20,9 @@ import java.util.List;
 public final class ColumnEncoder {
 
   /** Converted values pass through an array: one bulk copy costs less than a put for each. */
-private static final int STAGED_ROW_COUNT = 256;
+  private static final int STAGED_ROW_COUNT = 256;
 
-private ColumnEncoder() {}
+  private ColumnEncoder() {}
 
   /** Returns the capacity that {@link #encodeBatch} needs. */
   public static int getEncodedBytes(List<ColumnDefinition> definitions, RowBatch rows) {
@@ -172,28 +171,33 @@ private ColumnEncoder() {}
   }
 
   private static int writeInts(long[] values, int rowCount, ByteBuffer output) {
-int[] staged = new int[Math.min(rowCount, STAGED_ROW_COUNT)];
-IntBuffer target = output.asIntBuffer();
-for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
-int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
-for (int row = 0; row < count; row++) { staged[row] = (int) values[first + row]; }
-target.put(staged, 0, count);
-}
-return rowCount * Integer.BYTES;
-}
+    int[] staged = new int[Math.min(rowCount, STAGED_ROW_COUNT)];
+    IntBuffer target = output.asIntBuffer();
+    for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
+      int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
+      for (int row = 0; row < count; row++) {
+        staged[row] = (int) values[first + row];
+      }
+      target.put(staged, 0, count);
+    }
+    return rowCount * Integer.BYTES;
+  }
 
-private static int writeDecimals(long[] values, int rowCount, ByteBuffer output) {
-long[] staged = new long[2 * Math.min(rowCount, STAGED_ROW_COUNT)];
-LongBuffer target = output.asLongBuffer();
-for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
-int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
-for (int row = 0; row < count; row++) { staged[2 * row] = values[first + row]; staged[2 * row + 1] = values[first + row] >> 63; }
-target.put(staged, 0, 2 * count);
-}
-return rowCount * DECIMAL_BYTES;
-}
+  private static int writeDecimals(long[] values, int rowCount, ByteBuffer output) {
+    long[] staged = new long[2 * Math.min(rowCount, STAGED_ROW_COUNT)];
+    LongBuffer target = output.asLongBuffer();
+    for (int first = 0; first < rowCount; first += STAGED_ROW_COUNT) {
+      int count = Math.min(STAGED_ROW_COUNT, rowCount - first);
+      for (int row = 0; row < count; row++) {
+        staged[2 * row] = values[first + row];
+        staged[2 * row + 1] = values[first + row] >> 63;
+      }
+      target.put(staged, 0, 2 * count);
+    }
+    return rowCount * DECIMAL_BYTES;
+  }
 
-private static void writeWideDecimals(BytesColumn column, ByteBuffer output) {
+  private static void writeWideDecimals(BytesColumn column, ByteBuffer output) {
     for (int row = 0; row < column.rowCount(); row++) {
       int offset = column.offsets()[row];
       boolean isEmpty = column.offsets()[row + 1] == offset;

@@ -1,14 +1,13 @@
 package io.foldlake.format.parquet;
 
-import io.foldlake.format.ColumnFilter;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.Columns;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The dictionary of a byte array column. */
@@ -77,18 +76,27 @@ final class Dictionary extends Block {
     return new BytesColumn(count, offsets, data, null);
   }
 
-  int getEntryCount() { return entryCount; }
+  int getEntryCount() {
+    return entryCount;
+  }
 
-/** Returns, by code, 1 if the entry matches {@code filter} and else 0. */
-byte[] matchEntries(ColumnFilter filter) {
-int[] matchedCodes = IntStream.range(0, entryCount).toArray();
-int matchCount = filter.filterRows(decodeValues(LongStream.range(0, entryCount).toArray(), entryCount), matchedCodes, entryCount);
-byte[] matches = new byte[entryCount];
-for (int index = 0; index < matchCount; index++) { matches[matchedCodes[index]] = 1; }
-return matches;
-}
+  /** Returns, by code, 1 if the entry matches {@code filter} and else 0. */
+  byte[] matchEntries(ColumnFilter filter) {
+    int[] matchedCodes = IntStream.range(0, entryCount).toArray();
+    int matchCount =
+        filter.filterRows(
+            decodeValues(LongStream.range(0, entryCount).toArray(), entryCount),
+            matchedCodes,
+            entryCount);
+    byte[] matches = new byte[entryCount];
+    for (int index = 0; index < matchCount; index++) {
+      matches[matchedCodes[index]] = 1;
+    }
+    return matches;
+  }
 
-@Override long getExtraSizeBytes() {
+  @Override
+  long getExtraSizeBytes() {
     return 2L * OBJECT_OVERHEAD_BYTES
         + (entries == null ? 2L * entryCount * Long.BYTES : entries.getSizeBytes());
   }

@@ -1,20 +1,19 @@
 package io.foldlake.format.parquet;
 
-import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.ColumnType;
-import io.foldlake.format.Columns;
-import java.util.IdentityHashMap;
-import java.util.Map;
-
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -24,7 +23,7 @@ public final class RowReader {
   private static final int MIN_UNCACHED_ROW_COUNT = 2048;
 
   private final String fileName;
-private final FileDirectory directory;
+  private final FileDirectory directory;
   private final Projection projection;
   private final Projection tombstoneProjection;
   private final BlockSource blocks;
@@ -39,8 +38,8 @@ private final FileDirectory directory;
   private int pageCount;
   private long[] codes = new long[0];
 
-/** For each filter, by dictionary code, 1 if the entry matches. */
-private final Map<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
+  /** For each filter, by dictionary code, 1 if the entry matches. */
+  private final Map<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
 
   /** On a cache miss the reader loads the blocks that {@code planner} sets. */
   RowReader(
@@ -50,7 +49,7 @@ private final Map<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(
       BiConsumer<RowReader, BitSet> planner) {
     this.projection = projection;
     fileName = store.fileName;
-directory = store.directory;
+    directory = store.directory;
     tombstoneProjection = new Projection(store, List.of(DataFile.TOMBSTONE_COLUMN));
     blocks = new BlockSource(store, shouldCache, indexes -> planner.accept(this, indexes));
   }
@@ -61,44 +60,60 @@ directory = store.directory;
   }
 
   /**
- * Returns the rows {@code fromRow + selectedRows[i]} for {@code i} below {@code selectedCount}, which ascend and are below {@code toRow}.
- */
-public RowBatch readSelectedRows(int fromRow, int toRow, int[] selectedRows, int selectedCount) {
-if (selectedCount == toRow - fromRow) { return readRows(fromRow, toRow); }
-setRange(fromRow, toRow);
-return projection.decodeRows(selectedCount, layout -> decodeSelectedRows(layout, selectedRows, selectedCount));
-}
+   * Returns the rows {@code fromRow + selectedRows[i]} for {@code i} below {@code selectedCount},
+   * which ascend and are below {@code toRow}.
+   */
+  public RowBatch readSelectedRows(int fromRow, int toRow, int[] selectedRows, int selectedCount) {
+    if (selectedCount == toRow - fromRow) {
+      return readRows(fromRow, toRow);
+    }
+    setRange(fromRow, toRow);
+    return projection.decodeRows(
+        selectedCount, layout -> decodeSelectedRows(layout, selectedRows, selectedCount));
+  }
 
-/**
- * Applies a filter on this reader's only column to the dictionary instead of the values, and removes the rows that
- * do not match from a selection as in {@link #readSelectedRows}. Returns the number of remaining rows, or -1 if the caller must filter the values.
- */
-public int filterByDictionary(ColumnFilter filter, int fromRow, int toRow, int[] selectedRows, int selectedCount) {
-List<ColumnLayout> layouts = projection.getStoredColumns();
-if (layouts.size() != 1 || !layouts.getFirst().needsDictionary() || filter.column().type().kind() == ColumnType.Kind.DECIMAL) { return -1; }
-ColumnLayout layout = layouts.getFirst();
-setRange(fromRow, toRow);
-if (collectPages(layout) != toRow - fromRow) { return -1; }
-byte[] matches = matchesByFilter.get(filter);
-if (matches == null) {
-Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
-if (dictionary.getEntryCount() > toRow - fromRow) { return -1; }
-matches = dictionary.matchEntries(filter);
-matchesByFilter.put(filter, matches);
-}
-long[] rowCodes = readCodes(layout, toRow - fromRow);
-int matchCount = 0;
-try {
-for (int index = 0; index < selectedCount; index++) {
-int row = selectedRows[index];
-selectedRows[matchCount] = row;
-matchCount += matches[(int) rowCodes[row]];
-}
-} catch (IndexOutOfBoundsException e) { throw new CorruptFileException(fileName, e); }
-return matchCount;
-}
+  /**
+   * Applies a filter on this reader's only column to the dictionary instead of the values, and
+   * removes the rows that do not match from a selection as in {@link #readSelectedRows}. Returns
+   * the number of remaining rows, or -1 if the caller must filter the values.
+   */
+  public int filterByDictionary(
+      ColumnFilter filter, int fromRow, int toRow, int[] selectedRows, int selectedCount) {
+    List<ColumnLayout> layouts = projection.getStoredColumns();
+    if (layouts.size() != 1
+        || !layouts.getFirst().needsDictionary()
+        || filter.column().type().kind() == ColumnType.Kind.DECIMAL) {
+      return -1;
+    }
+    ColumnLayout layout = layouts.getFirst();
+    setRange(fromRow, toRow);
+    if (collectPages(layout) != toRow - fromRow) {
+      return -1;
+    }
+    byte[] matches = matchesByFilter.get(filter);
+    if (matches == null) {
+      Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
+      if (dictionary.getEntryCount() > toRow - fromRow) {
+        return -1;
+      }
+      matches = dictionary.matchEntries(filter);
+      matchesByFilter.put(filter, matches);
+    }
+    long[] rowCodes = readCodes(layout, toRow - fromRow);
+    int matchCount = 0;
+    try {
+      for (int index = 0; index < selectedCount; index++) {
+        int row = selectedRows[index];
+        selectedRows[matchCount] = row;
+        matchCount += matches[(int) rowCodes[row]];
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw new CorruptFileException(fileName, e);
+    }
+    return matchCount;
+  }
 
-/** Returns the tombstone bits of the rows {@code [fromRow, toRow)}; bit 0 is {@code fromRow}. */
+  /** Returns the tombstone bits of the rows {@code [fromRow, toRow)}; bit 0 is {@code fromRow}. */
   public BitSet readTombstones(int fromRow, int toRow) {
     readsTombstones = true;
     long[] flags =
@@ -112,16 +127,16 @@ return matchCount;
 
   private RowBatch readRows(Projection columns, int firstRow, int rowLimit) {
     setRange(firstRow, rowLimit);
-return columns.decodeRows(toRow - fromRow, this::decodeColumn);
-}
+    return columns.decodeRows(toRow - fromRow, this::decodeColumn);
+  }
 
-private void setRange(int firstRow, int rowLimit) {
-Objects.checkFromToIndex(firstRow, rowLimit, directory.rowCount());
-fromRow = firstRow;
-toRow = rowLimit;
-}
+  private void setRange(int firstRow, int rowLimit) {
+    Objects.checkFromToIndex(firstRow, rowLimit, directory.rowCount());
+    fromRow = firstRow;
+    toRow = rowLimit;
+  }
 
-/**
+  /**
    * Sets the blocks of the current range, and of the following rows up to {@code endRow} that fit
    * the read-ahead size.
    */
@@ -167,29 +182,40 @@ toRow = rowLimit;
     if (!layout.needsDictionary()) {
       return Projection.insertNulls(readByteArrays(valueCount), rowCount, validity);
     }
-    return Projection.insertNulls(projection.decodeCodes(blocks, layout, readCodes(layout, valueCount), valueCount), rowCount, validity);
-}
+    return Projection.insertNulls(
+        projection.decodeCodes(blocks, layout, readCodes(layout, valueCount), valueCount),
+        rowCount,
+        validity);
+  }
 
-/** Selects before it allocates values or looks up dictionary entries, where there are no nulls. */
-private Column decodeSelectedRows(ColumnLayout layout, int[] selectedRows, int selectedCount) {
-boolean isLong = layout.physicalType().isStoredAsLong();
-if (!(isLong || layout.needsDictionary()) || collectPages(layout) != toRow - fromRow) {
-return Columns.selectRows(decodeColumn(layout), selectedRows, 0, selectedCount);
-}
-long[] all = readCodes(layout, toRow - fromRow);
-long[] selected = isLong ? new long[selectedCount] : all;
-for (int index = 0; index < selectedCount; index++) { selected[index] = all[selectedRows[index]]; }
-return isLong ? new LongColumn(selectedCount, selected, null) : projection.decodeCodes(blocks, layout, selected, selectedCount);
-}
+  /**
+   * Selects before it allocates values or looks up dictionary entries, where there are no nulls.
+   */
+  private Column decodeSelectedRows(ColumnLayout layout, int[] selectedRows, int selectedCount) {
+    boolean isLong = layout.physicalType().isStoredAsLong();
+    if (!(isLong || layout.needsDictionary()) || collectPages(layout) != toRow - fromRow) {
+      return Columns.selectRows(decodeColumn(layout), selectedRows, 0, selectedCount);
+    }
+    long[] all = readCodes(layout, toRow - fromRow);
+    long[] selected = isLong ? new long[selectedCount] : all;
+    for (int index = 0; index < selectedCount; index++) {
+      selected[index] = all[selectedRows[index]];
+    }
+    return isLong
+        ? new LongColumn(selectedCount, selected, null)
+        : projection.decodeCodes(blocks, layout, selected, selectedCount);
+  }
 
-/** Returns the values or codes of the collected pages, in an array that the next call reuses. */
-private long[] readCodes(ColumnLayout layout, int valueCount) {
-if (codes.length < valueCount) { codes = new long[valueCount]; }
-readLongs(layout, codes);
-return codes;
-}
+  /** Returns the values or codes of the collected pages, in an array that the next call reuses. */
+  private long[] readCodes(ColumnLayout layout, int valueCount) {
+    if (codes.length < valueCount) {
+      codes = new long[valueCount];
+    }
+    readLongs(layout, codes);
+    return codes;
+  }
 
-/** Finds the pages of the range and returns its number of values. */
+  /** Finds the pages of the range and returns its number of values. */
   private int collectPages(ColumnLayout layout) {
     int firstBlock = layout.getPageBlock(fromRow);
     pageCount = layout.getPageBlock(toRow - 1) - firstBlock + 1;

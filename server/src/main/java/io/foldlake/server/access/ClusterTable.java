@@ -1,6 +1,5 @@
 package io.foldlake.server.access;
 
-
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;

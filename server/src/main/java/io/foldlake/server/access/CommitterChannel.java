@@ -1,6 +1,5 @@
 package io.foldlake.server.access;
 
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class CommitterChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterChannel.class);
   private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(100);
-private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
@@ -44,7 +43,7 @@ private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private final Scheduler scheduler;
   private final LocalTable table;
   private final HeadTracker head;
-private final CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
+  private final CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
   private final ArrayDeque<SubmittedCommit> unsentCommits = new ArrayDeque<>();
   private @Nullable Session session;
   private boolean isRunning;
@@ -96,14 +95,14 @@ private final CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
   }
 
   /** Returns the owners, after a short wait if this is the first use of the channel. */
-List<String> awaitBucketOwners() {
-markInUse();
-scheduler.await(ownersSignal, OWNERS_TIMEOUT);
-ownersSignal.complete(null);
-return bucketOwners;
-}
+  List<String> awaitBucketOwners() {
+    markInUse();
+    scheduler.await(ownersSignal, OWNERS_TIMEOUT);
+    ownersSignal.complete(null);
+    return bucketOwners;
+  }
 
-List<String> getBucketOwners() {
+  List<String> getBucketOwners() {
     return bucketOwners;
   }
 
@@ -229,7 +228,7 @@ List<String> getBucketOwners() {
       assignmentVersion = response.assignmentVersion();
       if (!response.bucketOwners().isEmpty()) {
         bucketOwners = response.bucketOwners();
-ownersSignal.complete(null);
+        ownersSignal.complete(null);
       }
       head.observeHead(response.snapshotId(), response.manifestName());
       response.outcomes().forEach(outcome -> deliverOutcome(current, outcome));

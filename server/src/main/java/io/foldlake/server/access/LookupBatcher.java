@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Serves the lookups of one table. Concurrent requests are combined, so that they share one read of
  * the head and one call to each owner. Thread-safe.

@@ -1,12 +1,8 @@
 package io.foldlake.server.access;
 
-import io.foldlake.runtime.NonBlocking;
-import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.function.Supplier;
-
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
@@ -19,9 +15,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,21 +40,23 @@ final class LookupRouter {
   record FoundRows(long snapshotId, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
     TableEngine.LookupResult selectKeys(int firstKey, int keyCount) {
       int[] keys = new int[keyCount];
-int foundCount = 0;
-for (int key = 0; key < keyCount; key++) {
-keys[foundCount] = key;
-foundCount += sourceIndexes[firstKey + key] >= 0 ? 1 : 0;
-}
-keys = foundCount == keyCount ? keys : Arrays.copyOf(keys, foundCount);
-int[] keySources = new int[keys.length];
+      int foundCount = 0;
+      for (int key = 0; key < keyCount; key++) {
+        keys[foundCount] = key;
+        foundCount += sourceIndexes[firstKey + key] >= 0 ? 1 : 0;
+      }
+      keys = foundCount == keyCount ? keys : Arrays.copyOf(keys, foundCount);
+      int[] keySources = new int[keys.length];
       int[] keyRows = new int[keys.length];
       for (int index = 0; index < keys.length; index++) {
         keySources[index] = sourceIndexes[firstKey + keys[index]];
         keyRows[index] = rowIndexes[firstKey + keys[index]];
       }
       return new TableEngine.LookupResult(
-foundCount == 1 ? sources.get(keySources[0]).selectRows(keyRows, 0, 1) :
-RowBatch.gatherRows(sources, keySources, keyRows, foundCount), keys);
+          foundCount == 1
+              ? sources.get(keySources[0]).selectRows(keyRows, 0, 1)
+              : RowBatch.gatherRows(sources, keySources, keyRows, foundCount),
+          keys);
     }
   }
 
@@ -66,22 +67,22 @@ RowBatch.gatherRows(sources, keySources, keyRows, foundCount), keys);
   }
 
   /** The keys for one node; {@code response} is null for those that the gateway looks up itself. */
-record Call(
+  record Call(
       int[] keyIndexes,
       RowBatch keyRows,
       @Nullable CompletableFuture<TableEngine.LookupResult> response) {}
 
   /** A lookup whose calls to other nodes are sent. It can be abandoned. */
-record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {}
+  record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {}
 
-LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
+  LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
     this.context = context;
     this.table = table;
     this.channel = channel;
   }
 
   /** Does not block. */
-StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
+  StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
     partitionKeys(snapshot.getDefinition(), keyRows)
         .forEach((nodeId, part) -> {
@@ -101,24 +102,33 @@ StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
                     partKeys,
                     context.callNode(
                         nodeId,
-                        keyIndexes.length <= OwnerProtocol.MAX_INLINE_KEY_COUNT ? OwnerProtocol.LOOK_UP_INLINE : OwnerProtocol.LOOK_UP,
+                        keyIndexes.length <= OwnerProtocol.MAX_INLINE_KEY_COUNT
+                            ? OwnerProtocol.LOOK_UP_INLINE
+                            : OwnerProtocol.LOOK_UP,
                         request,
                         OWNER_TIMEOUT.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
           }
         });
     return new StartedLookup(snapshot, keyRows.rowCount(), calls);
-}
+  }
 
-FoundRows awaitRows(StartedLookup lookup) {
-FoundRows found = new FoundRows(lookup.snapshot().getSnapshotId(), new ArrayList<>(), new int[lookup.keyCount()], new int[lookup.keyCount()]);
-Arrays.fill(found.sourceIndexes(), -1);
-for (Call call : lookup.calls()) {
-if (call.response() != null && !call.response().isDone()) {
-awaitResponses(lookup.calls());
-}
-TableEngine.LookupResult result = call.response() != null && call.response().state() == Future.State.SUCCESS
-? call.response().resultNow() : lookUpLocally(lookup.snapshot(), call.keyRows());
-for (int row = 0; row < result.rows().rowCount(); row++) {
+  FoundRows awaitRows(StartedLookup lookup) {
+    FoundRows found =
+        new FoundRows(
+            lookup.snapshot().getSnapshotId(),
+            new ArrayList<>(),
+            new int[lookup.keyCount()],
+            new int[lookup.keyCount()]);
+    Arrays.fill(found.sourceIndexes(), -1);
+    for (Call call : lookup.calls()) {
+      if (call.response() != null && !call.response().isDone()) {
+        awaitResponses(lookup.calls());
+      }
+      TableEngine.LookupResult result =
+          call.response() != null && call.response().state() == Future.State.SUCCESS
+              ? call.response().resultNow()
+              : lookUpLocally(lookup.snapshot(), call.keyRows());
+      for (int row = 0; row < result.rows().rowCount(); row++) {
         int key = call.keyIndexes()[result.requestIndexes()[row]];
         found.sourceIndexes()[key] = found.sources().size();
         found.rowIndexes()[key] = row;
@@ -129,19 +139,31 @@ for (int row = 0; row < result.rows().rowCount(); row++) {
   }
 
   /** Waits for all calls at once, so that the thread is woken once. */
-private static void awaitResponses(List<Call> calls) {
-CompletableFuture.allOf(calls.stream().map(Call::response).filter(Objects::nonNull).toArray(CompletableFuture<?>[]::new))
-.handle((_, _) -> true).join();
-}
+  private static void awaitResponses(List<Call> calls) {
+    CompletableFuture.allOf(
+            calls.stream()
+                .map(Call::response)
+                .filter(Objects::nonNull)
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> true)
+        .join();
+  }
 
-private TableEngine.LookupResult lookUpLocally(Snapshot snapshot, RowBatch keyRows) {
-Supplier<TableEngine.LookupResult> lookup = () -> table.engine().lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, keyRows);
-// A lookup that cannot block starts no timer for parallel reads.
-TableEngine.LookupResult cached = keyRows.rowCount() <= OwnerProtocol.MAX_INLINE_KEY_COUNT ? NonBlocking.tryRun(lookup) : null;
-return cached != null ? cached : lookup.get();
-}
+  private TableEngine.LookupResult lookUpLocally(Snapshot snapshot, RowBatch keyRows) {
+    Supplier<TableEngine.LookupResult> lookup =
+        () ->
+            table
+                .engine()
+                .lookUpRows(snapshot.getDefinition(), snapshot.getBuckets()::get, keyRows);
+    // A lookup that cannot block starts no timer for parallel reads.
+    TableEngine.LookupResult cached =
+        keyRows.rowCount() <= OwnerProtocol.MAX_INLINE_KEY_COUNT
+            ? NonBlocking.tryRun(lookup)
+            : null;
+    return cached != null ? cached : lookup.get();
+  }
 
-private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
+  private SortedMap<String, Part> partitionKeys(TableDefinition definition, RowBatch keyRows) {
     channel.markInUse();
     List<String> owners = channel.getBucketOwners();
     SortedMap<String, Part> parts = new TreeMap<>();

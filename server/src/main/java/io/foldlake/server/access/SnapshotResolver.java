@@ -1,6 +1,5 @@
 package io.foldlake.server.access;
 
-
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
@@ -20,7 +19,7 @@ final class SnapshotResolver {
   private final Coordinator coordinator;
   private final LocalTable table;
   private final HeadTracker headTracker;
-private volatile @Nullable Snapshot loadedHead;
+  private volatile @Nullable Snapshot loadedHead;
 
   SnapshotResolver(Coordinator coordinator, LocalTable table, HeadTracker headTracker) {
     this.coordinator = coordinator;
@@ -37,19 +36,21 @@ private volatile @Nullable Snapshot loadedHead;
   TableHandle.TableHead readHead() {
     return retryLatest(() -> {
       TableState state = readState();
-      Snapshot head = readSnapshotFiles(state.headSnapshotId(), () -> table.snapshotLog().loadSnapshot(state.headManifest()));
-loadedHead = head;
-return new TableHandle.TableHead(state, head);
-});
-}
+      Snapshot head =
+          readSnapshotFiles(
+              state.headSnapshotId(), () -> table.snapshotLog().loadSnapshot(state.headManifest()));
+      loadedHead = head;
+      return new TableHandle.TableHead(state, head);
+    });
+  }
 
-/** Returns the snapshot of an earlier {@link #readHead}, or null if a later one is known. */
-@Nullable Snapshot findLoadedHead() {
-Snapshot head = loadedHead;
-return head != null && head.getSnapshotId() >= headTracker.getSnapshotId() ? head : null;
-}
+  /** Returns the snapshot of an earlier {@link #readHead}, or null if a later one is known. */
+  @Nullable Snapshot findLoadedHead() {
+    Snapshot head = loadedHead;
+    return head != null && head.getSnapshotId() >= headTracker.getSnapshotId() ? head : null;
+  }
 
-/**
+  /**
    * Repeats a read of the latest snapshot when that snapshot was superseded and expired meanwhile.
    */
   <T> T retryLatest(Supplier<T> read) {

@@ -1,11 +1,9 @@
 package io.foldlake.server.owner;
 
-import io.foldlake.runtime.NonBlocking;
-import java.time.Duration;
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
@@ -14,6 +12,7 @@ import io.foldlake.server.TableRegistry;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,9 +25,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class OwnerService {
   /** Longer than any gateway waits. */
-private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
-private final ServerContext context;
+  private final ServerContext context;
   private final TableRegistry registry;
   private final ServerCounters counters;
   private final Preparer preparer;
@@ -55,7 +54,7 @@ private final ServerContext context;
                 new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
     transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
     transport.register(OwnerProtocol.LOOK_UP, this::lookUpRows);
-transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
+    transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }
 
   private OwnerProtocol.PrepareResponse prepareBuckets(OwnerProtocol.PrepareRequest request) {
@@ -77,18 +76,27 @@ transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {
     LocalTable table = registry.getTable(request.tableId());
     SortedMap<Integer, BucketState> states = table.bucketStates().resolveStates(request.buckets());
-    TableEngine.LookupResult result = table.engine().lookUpRows(table.definition(), bucket -> requireNonNull(states.get(bucket)), request.keyRows());
-counters.addCount("owner_lookup_keys", request.keyRows().rowCount());
-return result;
-}
+    TableEngine.LookupResult result =
+        table
+            .engine()
+            .lookUpRows(
+                table.definition(),
+                bucket -> requireNonNull(states.get(bucket)),
+                request.keyRows());
+    counters.addCount("owner_lookup_keys", request.keyRows().rowCount());
+    return result;
+  }
 
-private CompletableFuture<TableEngine.LookupResult> lookUpInline(OwnerProtocol.LookupRequest request) {
-TableEngine.LookupResult cached = NonBlocking.tryRun(() -> lookUpRows(request));
-return cached != null ? CompletableFuture.completedFuture(cached)
-: context.callNode(context.getLocalNodeId(), OwnerProtocol.LOOK_UP, request, LOOKUP_TIMEOUT);
-}
+  private CompletableFuture<TableEngine.LookupResult> lookUpInline(
+      OwnerProtocol.LookupRequest request) {
+    TableEngine.LookupResult cached = NonBlocking.tryRun(() -> lookUpRows(request));
+    return cached != null
+        ? CompletableFuture.completedFuture(cached)
+        : context.callNode(
+            context.getLocalNodeId(), OwnerProtocol.LOOK_UP, request, LOOKUP_TIMEOUT);
+  }
 
-public void releaseTable(String tableId) {
+  public void releaseTable(String tableId) {
     ownedTables.remove(tableId);
   }
 }

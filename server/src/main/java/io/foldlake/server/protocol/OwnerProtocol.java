@@ -1,6 +1,5 @@
 package io.foldlake.server.protocol;
 
-
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.table.TableEngine;
@@ -23,12 +22,12 @@ public final class OwnerProtocol {
       new RpcMethod<>("owner.lookUp", LookupRequest.class, TableEngine.LookupResult.class);
 
   /** {@link #LOOK_UP} for a few keys, which are answered on the I/O thread if they are cached. */
-public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP_INLINE =
-new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class);
+  public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP_INLINE =
+      new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class);
 
-public static final int MAX_INLINE_KEY_COUNT = 64;
+  public static final int MAX_INLINE_KEY_COUNT = 64;
 
-private OwnerProtocol() {}
+  private OwnerProtocol() {}
 
   /** Consecutive commits of an attempt that one gateway holds. */
   public record StageGroup(String gatewayNodeId, long[] stageIds, int[] commitIndexes) {}

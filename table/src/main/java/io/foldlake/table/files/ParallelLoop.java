@@ -1,8 +1,7 @@
 package io.foldlake.table.files;
 
-import io.foldlake.runtime.NonBlocking;
-
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -35,10 +34,12 @@ public final class ParallelLoop {
   /** Calls {@code body} for each index below {@code iterationCount}; rethrows the first failure. */
   public static void runIterations(Scheduler scheduler, int iterationCount, IntConsumer body) {
     if (iterationCount <= 1 || NonBlocking.isActive()) {
-for (int index = 0; index < iterationCount; index++) { body.accept(index); }
-return;
-}
-ParallelLoop loop = new ParallelLoop(iterationCount, body);
+      for (int index = 0; index < iterationCount; index++) {
+        body.accept(index);
+      }
+      return;
+    }
+    ParallelLoop loop = new ParallelLoop(iterationCount, body);
     Runnable cancelStart = scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler));
     loop.runRemainingIterations();
     cancelStart.run();

@@ -1,6 +1,5 @@
 package io.foldlake.table.read;
 
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.Column;
@@ -94,20 +93,38 @@ final class SliceScan {
     @Nullable Column[] decodedColumns = new Column[readers.length];
     for (int index = 0; index < filters.size() && selectedCount > 0; index++) {
       ColumnFilter filter = filters.get(index);
-int columnIndex = filterColumnIndexes[index];
-int matchCount = resident != null ? -1 : getReader(columnIndex).filterByDictionary(filter, slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount);
-selectedCount = matchCount >= 0 ? matchCount : filter.filterRows(readColumn(columnIndex, from, to, decodedColumns), selectedRows, selectedCount);
-}
-if (selectedCount == 0) {
+      int columnIndex = filterColumnIndexes[index];
+      int matchCount =
+          resident != null
+              ? -1
+              : getReader(columnIndex)
+                  .filterByDictionary(
+                      filter,
+                      slice.firstRow() + from,
+                      slice.firstRow() + to,
+                      selectedRows,
+                      selectedCount);
+      selectedCount =
+          matchCount >= 0
+              ? matchCount
+              : filter.filterRows(
+                  readColumn(columnIndex, from, to, decodedColumns), selectedRows, selectedCount);
+    }
+    if (selectedCount == 0) {
       return null;
     }
     List<Column> columns = new ArrayList<>(columnIndexes.size());
     for (int columnIndex : columnIndexes) {
       if (resident == null && decodedColumns[columnIndex] == null) {
-columns.add(getReader(columnIndex).readSelectedRows(slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount).columns().getFirst());
-continue;
-}
-Column column = readColumn(columnIndex, from, to, decodedColumns);
+        columns.add(
+            getReader(columnIndex)
+                .readSelectedRows(
+                    slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount)
+                .columns()
+                .getFirst());
+        continue;
+      }
+      Column column = readColumn(columnIndex, from, to, decodedColumns);
       columns.add(
           selectedCount == column.rowCount()
               ? column
@@ -123,23 +140,27 @@ Column column = readColumn(columnIndex, from, to, decodedColumns);
     }
     Column column = decodedColumns[columnIndex];
     if (column == null) {
-      column = getReader(columnIndex).readRows(slice.firstRow() + from, slice.firstRow() + to).columns().getFirst();
+      column =
+          getReader(columnIndex)
+              .readRows(slice.firstRow() + from, slice.firstRow() + to)
+              .columns()
+              .getFirst();
       decodedColumns[columnIndex] = column;
     }
     return column;
   }
 
-private RowReader getReader(int columnIndex) {
-      RowReader reader = readers[columnIndex];
-      if (reader == null) {
-        reader =
-            requireNonNull(file)
-                .createReader(
-                    List.of(schema.columns().get(columnIndex)),
-                    slice.firstRow() + slice.rowCount(),
-                    false);
-        readers[columnIndex] = reader;
-      }
-return reader;
-}
+  private RowReader getReader(int columnIndex) {
+    RowReader reader = readers[columnIndex];
+    if (reader == null) {
+      reader =
+          requireNonNull(file)
+              .createReader(
+                  List.of(schema.columns().get(columnIndex)),
+                  slice.firstRow() + slice.rowCount(),
+                  false);
+      readers[columnIndex] = reader;
+    }
+    return reader;
+  }
 }
