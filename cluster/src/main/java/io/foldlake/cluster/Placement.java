@@ -35,12 +35,12 @@ public final class Placement {
   }
 
   public static int computeGroupIndex(String namespace, int placementKey) {
-    return Math.floorMod(RendezvousRanking.hashText(namespace) + placementKey, GROUP_COUNT);
+    return Math.floorMod(RendezvousRanking.hashText(namespace) ^ placementKey, GROUP_COUNT);
   }
 
   /** Returns the smallest placement key of {@code namespace} that maps to a group. */
   public static int computePlacementKey(String namespace, int groupIndex) {
-    return Math.floorMod(groupIndex - RendezvousRanking.hashText(namespace), GROUP_COUNT);
+    return Math.floorMod(groupIndex ^ RendezvousRanking.hashText(namespace), GROUP_COUNT);
   }
 
   public PlacementMap getMap() {
@@ -72,7 +72,7 @@ public final class Placement {
   }
 
   private PlacementGroup computeGroup(int groupIndex) {
-    List<Member> ranked = List.copyOf(currentRanking.rankMembers(groupIndex));
+    List<Member> ranked = currentRanking.rankMembers(groupIndex);
     Set<String> holderIds = new LinkedHashSet<>();
     ranked.forEach(member -> holderIds.add(member.nodeId()));
     for (RendezvousRanking ranking : formerRankings) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.PlacementMap.Generation;
 import io.foldlake.cluster.PlacementMap.Member;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,17 +61,34 @@ class PlacementTest {
   }
 
   @Test
-  void movesOnlyAddedNodesShareAndKeepsFormerHolders() {
+  void movesLittleMoreThanAddedNodesShareAndKeepsFormerHolders() {
     Placement before = createPlacement(20, 100);
     Placement after =
         new Placement(
             new PlacementMap(
                 2, 3, List.of(createGeneration(2, 21, 100), createGeneration(1, 20, 100))));
+    int movedCount = 0;
     for (int index = 0; index < Placement.GROUP_COUNT; index++) {
       assertThat(after.getGroup(index).holderIds()).containsAll(before.getGroup(index).holderIds());
       Set<String> addedIds = new HashSet<>(after.getGroup(index).getReplicaIds());
       addedIds.removeAll(before.getGroup(index).getReplicaIds());
-      assertThat(addedIds).isSubsetOf("n20");
+      movedCount += addedIds.size();
+    }
+    assertThat(movedCount).isLessThan(after.computeReplicaGroupIndexes("n20").length * 3 / 2);
+  }
+
+  @Test
+  void boundsEachNodesReplicasOfOneTable() {
+    Placement placement = createPlacement(56, 56);
+    for (String tableId : List.of("a", "b", "c", "d")) {
+      Map<String, Integer> replicaCounts = new HashMap<>();
+      for (int bucket = 0; bucket < 256; bucket++) {
+        placement
+            .getGroup(Placement.computeGroupIndex(tableId, bucket))
+            .getReplicaIds()
+            .forEach(nodeId -> replicaCounts.merge(nodeId, 1, Integer::sum));
+      }
+      assertThat(replicaCounts.values()).hasSize(56).allMatch(count -> count <= 16);
     }
   }
 
@@ -77,10 +96,13 @@ class PlacementTest {
   @Test
   void matchesDocumentedHashFunctions() {
     int groupIndex = Placement.computeGroupIndex("0123456789abcdef", 7);
-    assertThat(groupIndex).isEqualTo(873);
+    assertThat(groupIndex).isEqualTo(869);
     assertThat(Placement.computePlacementKey("0123456789abcdef", groupIndex)).isEqualTo(7);
     assertThat(createPlacement(10, 10).getGroup(groupIndex).holderIds())
-        .containsExactly("n8", "n1", "n0", "n2", "n5");
+        .containsExactly("n8", "n2", "n1", "n0", "n4");
+    // In this group, n15 has the second highest weight but is at the load bound.
+    assertThat(createPlacement(56, 56).getGroup(1012).holderIds())
+        .containsExactly("n6", "n11", "n23", "n15", "n37");
   }
 
   private static List<PlacementGroup> listGroups(Placement placement) {

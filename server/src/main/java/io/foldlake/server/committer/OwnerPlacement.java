@@ -5,15 +5,22 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +49,9 @@ final class OwnerPlacement {
   }
 
   /**
-   * Returns the owner of each bucket, preferring a replica of the bucket's files.
+   * Returns the owner of each bucket. An owner is a replica of the bucket's files wherever an even
+   * share of buckets allows it: one that reads its base rows from other nodes delays every
+   * snapshot.
    *
    * @param rankedWorkers includes at least one available worker
    */
@@ -52,39 +61,134 @@ final class OwnerPlacement {
       int ownerCount,
       List<List<String>> replicasByBucket) {
     @Nullable String[] owners = new String[replicasByBucket.size()];
-    fillOwners(owners, rankedWorkers.stream().limit(ownerCount).toList(), replicasByBucket);
+    Assignment preferred =
+        new Assignment(
+            owners, selectWorkers(rankedWorkers, ownerCount, replicasByBucket), replicasByBucket);
+    preferred.assignToReplicas(preferred.capacity - 1);
+    preferred.moveBucketsToMakeRoom();
+    preferred.assignToLeastLoaded();
     Arrays.setAll(
         owners, bucket -> isAvailable.test(requireNonNull(owners[bucket])) ? owners[bucket] : null);
-    fillOwners(
-        owners,
-        rankedWorkers.stream().filter(isAvailable).limit(ownerCount).toList(),
-        replicasByBucket);
+    Assignment available =
+        new Assignment(
+            owners,
+            selectWorkers(
+                rankedWorkers.stream().filter(isAvailable).toList(), ownerCount, replicasByBucket),
+            replicasByBucket);
+    available.assignToReplicas(available.capacity + 1);
+    available.assignToLeastLoaded();
     return Arrays.stream(owners).map(Objects::requireNonNull).toList();
   }
 
-  private static void fillOwners(
-      @Nullable String[] owners, List<String> workers, List<List<String>> replicasByBucket) {
-    Map<String, Integer> bucketCounts = new LinkedHashMap<>();
-    workers.forEach(worker -> bucketCounts.put(worker, 0));
-    Arrays.stream(owners)
-        .filter(Objects::nonNull)
-        .forEach(owner -> bucketCounts.merge(owner, 1, Integer::sum));
-    int capacity = Math.ceilDiv(owners.length, workers.size());
-    for (boolean isReplicaRequired : List.of(true, false)) {
+  /**
+   * With an owner for each bucket, the candidates are all workers, so that replicas are among them.
+   */
+  private static List<String> selectWorkers(
+      List<String> rankedWorkers, int ownerCount, List<List<String>> replicasByBucket) {
+    return ownerCount >= replicasByBucket.size()
+        ? rankedWorkers
+        : rankedWorkers.stream().limit(ownerCount).toList();
+  }
+
+  /** Fills the null elements of {@code owners} with some workers. */
+  private static final class Assignment {
+    private final @Nullable String[] owners;
+    private final List<List<String>> replicasByBucket;
+    private final Map<String, List<Integer>> bucketsByWorker = new LinkedHashMap<>();
+    private final int capacity;
+
+    Assignment(
+        @Nullable String[] owners, List<String> workers, List<List<String>> replicasByBucket) {
+      this.owners = owners;
+      this.replicasByBucket = replicasByBucket;
+      capacity = Math.ceilDiv(owners.length, workers.size());
+      workers.forEach(worker -> bucketsByWorker.put(worker, new ArrayList<>()));
       for (int bucket = 0; bucket < owners.length; bucket++) {
-        if (owners[bucket] == null) {
-          Optional<String> owner =
-              isReplicaRequired
-                  ? replicasByBucket.get(bucket).stream()
-                      .filter(replica -> bucketCounts.getOrDefault(replica, capacity) < capacity)
-                      .findFirst()
-                  : workers.stream()
-                      .min(
-                          Comparator.comparing(worker -> requireNonNull(bucketCounts.get(worker))));
-          owner.ifPresent(worker -> bucketCounts.merge(worker, 1, Integer::sum));
-          owners[bucket] = owner.orElse(null);
+        if (bucketsByWorker.containsKey(owners[bucket])) {
+          getBuckets(requireNonNull(owners[bucket])).add(bucket);
         }
       }
+    }
+
+    /** Gives each bucket to its first replica that has fewer than {@code maxBucketCount}. */
+    void assignToReplicas(int maxBucketCount) {
+      for (int bucket : listUnassignedBuckets()) {
+        listReplicas(bucket).stream()
+            .filter(worker -> getBuckets(worker).size() < maxBucketCount)
+            .findFirst()
+            .ifPresent(worker -> setOwner(bucket, worker));
+      }
+    }
+
+    /** Completes a maximum matching of buckets and replicas, by shortest augmenting paths. */
+    void moveBucketsToMakeRoom() {
+      // A search that fails visits only workers from which no later search can succeed.
+      Set<String> saturatedWorkers = new HashSet<>();
+      for (int bucket : listUnassignedBuckets()) {
+        Map<String, Integer> incomingBuckets = new HashMap<>();
+        String worker = findWorkerWithRoom(bucket, saturatedWorkers, incomingBuckets);
+        if (worker == null) {
+          saturatedWorkers.addAll(incomingBuckets.keySet());
+        }
+        while (worker != null) {
+          int movedBucket = requireNonNull(incomingBuckets.get(worker));
+          String previousOwner = owners[movedBucket];
+          setOwner(movedBucket, worker);
+          worker = previousOwner;
+        }
+      }
+    }
+
+    /** Searches breadth first, and records the bucket that would move to each visited worker. */
+    private @Nullable String findWorkerWithRoom(
+        int firstBucket, Set<String> saturatedWorkers, Map<String, Integer> incomingBuckets) {
+      Queue<Integer> buckets = new ArrayDeque<>(List.of(firstBucket));
+      for (Integer bucket = buckets.poll(); bucket != null; bucket = buckets.poll()) {
+        for (String worker : listReplicas(bucket)) {
+          if (!saturatedWorkers.contains(worker)
+              && incomingBuckets.putIfAbsent(worker, bucket) == null) {
+            if (getBuckets(worker).size() < capacity) {
+              return worker;
+            }
+            buckets.addAll(getBuckets(worker));
+          }
+        }
+      }
+      return null;
+    }
+
+    void assignToLeastLoaded() {
+      for (int bucket : listUnassignedBuckets()) {
+        setOwner(
+            bucket,
+            Collections.min(
+                bucketsByWorker.keySet(),
+                Comparator.comparingInt(worker -> getBuckets(worker).size())));
+      }
+    }
+
+    private List<Integer> listUnassignedBuckets() {
+      return IntStream.range(0, owners.length)
+          .filter(bucket -> owners[bucket] == null)
+          .boxed()
+          .toList();
+    }
+
+    private List<String> listReplicas(int bucket) {
+      return replicasByBucket.get(bucket).stream().filter(bucketsByWorker::containsKey).toList();
+    }
+
+    private List<Integer> getBuckets(String worker) {
+      return requireNonNull(bucketsByWorker.get(worker));
+    }
+
+    private void setOwner(int bucket, String worker) {
+      String previousOwner = owners[bucket];
+      if (previousOwner != null) {
+        getBuckets(previousOwner).remove(Integer.valueOf(bucket));
+      }
+      owners[bucket] = worker;
+      getBuckets(worker).add(bucket);
     }
   }
 }

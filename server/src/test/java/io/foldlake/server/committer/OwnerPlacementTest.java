@@ -1,0 +1,69 @@
+package io.foldlake.server.committer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.cluster.Placement;
+import io.foldlake.cluster.PlacementMap;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OwnerPlacementTest {
+  private static final int BUCKET_COUNT = 256;
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 16, 56, 64, 1000})
+  void givesEveryBucketToReplicaWithinEvenShare(int workerCount) {
+    List<String> workers = listWorkers(workerCount);
+    List<List<String>> replicas = listReplicas(workers);
+    List<String> owners = OwnerPlacement.assignBuckets(workers, _ -> true, BUCKET_COUNT, replicas);
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      assertThat(replicas.get(bucket)).contains(owners.get(bucket));
+      assertThat(Collections.frequency(owners, owners.get(bucket)))
+          .isLessThanOrEqualTo(Math.ceilDiv(BUCKET_COUNT, workerCount));
+    }
+  }
+
+  @Test
+  void movesOnlyFailedWorkersBucketsAndKeepsThemOnReplicas() {
+    List<String> workers = listWorkers(56);
+    List<List<String>> replicas = listReplicas(workers);
+    List<String> before = OwnerPlacement.assignBuckets(workers, _ -> true, BUCKET_COUNT, replicas);
+    List<String> after =
+        OwnerPlacement.assignBuckets(
+            workers, worker -> !worker.equals("n7"), BUCKET_COUNT, replicas);
+    assertThat(before).contains("n7");
+    assertThat(after).doesNotContain("n7");
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      assertThat(before.get(bucket)).isIn("n7", after.get(bucket));
+      assertThat(replicas.get(bucket)).contains(after.get(bucket));
+    }
+  }
+
+  @Test
+  void usesOnlyRequestedNumberOfOwners() {
+    List<String> workers = listWorkers(56);
+    List<String> owners =
+        OwnerPlacement.assignBuckets(workers, _ -> true, 2, listReplicas(workers));
+    assertThat(Collections.frequency(owners, "n0")).isEqualTo(128);
+    assertThat(Collections.frequency(owners, "n1")).isEqualTo(128);
+  }
+
+  private static List<String> listWorkers(int workerCount) {
+    return IntStream.range(0, workerCount).mapToObj(index -> "n" + index).toList();
+  }
+
+  private static List<List<String>> listReplicas(List<String> nodeIds) {
+    List<PlacementMap.Member> members =
+        nodeIds.stream().sorted().map(nodeId -> new PlacementMap.Member(nodeId, nodeId)).toList();
+    Placement placement =
+        new Placement(new PlacementMap(1, 3, List.of(new PlacementMap.Generation(1, members))));
+    return IntStream.range(0, BUCKET_COUNT)
+        .mapToObj(bucket ->
+            placement.getGroup(Placement.computeGroupIndex("table", bucket)).getReplicaIds())
+        .toList();
+  }
+}
