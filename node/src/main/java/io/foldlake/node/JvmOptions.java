@@ -32,6 +32,7 @@ public final class JvmOptions {
         new ArrayList<>(
             List.of(
                 "--add-opens=java.base/java.nio=ALL-UNNAMED",
+                "--add-opens=java.base/java.io=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "--enable-native-access=ALL-UNNAMED",
                 "-Xmx" + formatSize(plan.heapBytes()),

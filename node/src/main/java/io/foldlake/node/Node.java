@@ -105,7 +105,8 @@ public final class Node implements AutoCloseable {
         ServerSettings.createDefault(
                 Math.min(plan.heapBytes(), runtime.maxMemory()), runtime.availableProcessors())
             .withCompactionDelay(Duration.ofMillis(Long.getLong(COMPACTION_DELAY_PROPERTY, 0)));
-    TableServer tableServer = addComponent(new TableServer(context, openDisk("spill"), settings));
+    TableServer tableServer =
+        addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
     statistics.addCounters(tableServer::getCounters);
     if (hasRole(NodeRole.GATEWAY)) {
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());

@@ -23,6 +23,11 @@ public interface Disk {
 
   InputFile openFile(String path) throws IOException;
 
+  /** Opens a file for small reads at random offsets, which read-ahead would only slow down. */
+  default InputFile openRandomAccessFile(String path) throws IOException {
+    return openFile(path);
+  }
+
   /** Renames a file atomically, replacing {@code targetPath} if it exists. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
@@ -55,5 +60,8 @@ public interface Disk {
      * position of {@code target}, and returns the number of bytes read.
      */
     int read(ByteBuffer target, long offset) throws IOException;
+
+    /** May start to load a range that is about to be read. Does not wait for it. */
+    default void prefetch(long offset, int length) {}
   }
 }

@@ -1,5 +1,7 @@
 package io.foldlake.runtime;
 
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -52,6 +54,13 @@ public final class LocalDisk implements Disk {
   @Override
   public InputFile openFile(String path) throws IOException {
     return new ChannelFile(FileChannel.open(root.resolve(path)));
+  }
+
+  @Override
+  public InputFile openRandomAccessFile(String path) throws IOException {
+    FileInputStream stream = new FileInputStream(root.resolve(path).toFile());
+    FileAdvice.adviseRange(stream.getFD(), 0, 0, FileAdvice.RANDOM);
+    return new AdvisedFile(new ChannelFile(stream.getChannel()), stream.getFD());
   }
 
   @Override
@@ -112,6 +121,23 @@ public final class LocalDisk implements Disk {
   private static void syncPath(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
+    }
+  }
+
+  private record AdvisedFile(ChannelFile file, FileDescriptor descriptor) implements InputFile {
+    @Override
+    public int read(ByteBuffer target, long offset) throws IOException {
+      return file.read(target, offset);
+    }
+
+    @Override
+    public void prefetch(long offset, int length) {
+      FileAdvice.adviseRange(descriptor, offset, length, FileAdvice.WILL_NEED);
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
     }
   }
 

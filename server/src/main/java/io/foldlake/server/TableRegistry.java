@@ -3,6 +3,7 @@ package io.foldlake.server;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.TableMemory;
@@ -22,9 +23,9 @@ public final class TableRegistry {
   private final SizeLimits sizeLimits;
   private final Map<String, LocalTable> tables = new ConcurrentHashMap<>();
 
-  TableRegistry(ServerContext context, ServerSettings settings) {
+  TableRegistry(ServerContext context, Disk rowFileDisk, ServerSettings settings) {
     this.context = context;
-    memory = new TableMemory(settings.cacheBytes());
+    memory = new TableMemory(settings.cacheBytes(), rowFileDisk, context.scheduler());
     sizeLimits = settings.sizeLimits();
   }
 
@@ -60,8 +61,8 @@ public final class TableRegistry {
                 id, state.tableName(), definition, log, engine, new BucketStateCache(log)));
   }
 
-  long getCacheUsedBytes() {
-    return memory.getUsedBytes();
+  Map<String, Long> getCacheCounters() {
+    return memory.getCounters();
   }
 
   /** Releases the tables that were dropped, and returns their ids. Blocks. */

@@ -23,11 +23,12 @@ public final class TableServer implements AutoCloseable {
   private final @Nullable CommitterService committers;
 
   /**
-   * Starts the roles of the local node. {@code spillDisk} holds only spill files, which are deleted
-   * first.
+   * Starts the roles of the local node. {@code spillDisk} and {@code rowFileDisk} hold only
+   * temporary files, which are deleted first.
    */
-  public TableServer(ServerContext context, Disk spillDisk, ServerSettings settings) {
-    registry = new TableRegistry(context, settings);
+  public TableServer(
+      ServerContext context, Disk spillDisk, Disk rowFileDisk, ServerSettings settings) {
+    registry = new TableRegistry(context, rowFileDisk, settings);
     tableService =
         new ClusterTableService(
             context, registry, new StagingArea(context, spillDisk, settings), counters);
@@ -49,7 +50,7 @@ public final class TableServer implements AutoCloseable {
 
   public Map<String, Long> getCounters() {
     Map<String, Long> counts = counters.getCounts();
-    counts.put("cache_used_bytes", registry.getCacheUsedBytes());
+    counts.putAll(registry.getCacheCounters());
     return counts;
   }
 

@@ -2,10 +2,15 @@ package io.foldlake.table;
 
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.PageCache;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.files.BoundedCache;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.positions.DeletedPositions;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** The caches and memory budgets that all tables of one node share. */
 public final class TableMemory {
@@ -19,6 +24,15 @@ public final class TableMemory {
 
   /** Creates caches that together hold at most {@code capacityBytes} of heap. */
   public TableMemory(long capacityBytes) {
+    this(capacityBytes, PageCache::new);
+  }
+
+  /** Also keeps row files on {@code rowFileDisk}, for the data that does not fit. */
+  public TableMemory(long capacityBytes, Disk rowFileDisk, Scheduler scheduler) {
+    this(capacityBytes, pageBytes -> new PageCache(pageBytes, rowFileDisk, scheduler));
+  }
+
+  private TableMemory(long capacityBytes, LongFunction<PageCache> pageCacheFactory) {
     long percentBytes = capacityBytes / 100;
     sliceCaches =
         new SliceStore.Caches(
@@ -27,7 +41,7 @@ public final class TableMemory {
                 OPEN_FILE_PERCENT * percentBytes,
                 BoundedCache.Eviction.LEAST_RECENTLY_USED,
                 DataFile::releaseCache),
-            new PageCache(PAGE_PERCENT * percentBytes));
+            pageCacheFactory.apply(PAGE_PERCENT * percentBytes));
     positions =
         new BoundedCache<>(
             POSITION_PERCENT * percentBytes, BoundedCache.Eviction.LEAST_RECENTLY_USED);
@@ -39,6 +53,12 @@ public final class TableMemory {
         + sliceCaches.openFiles().getSizeBytes()
         + sliceCaches.pages().getUsedBytes()
         + positions.getSizeBytes();
+  }
+
+  public Map<String, Long> getCounters() {
+    Map<String, Long> counters = new TreeMap<>(sliceCaches.pages().getCounters());
+    counters.put("cache_used_bytes", getUsedBytes());
+    return counters;
   }
 
   SliceStore.Caches getSliceCaches() {

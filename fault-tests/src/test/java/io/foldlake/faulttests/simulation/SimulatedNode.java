@@ -126,6 +126,7 @@ final class SimulatedNode {
                 interceptCalls(Coordinator.class, coordinator),
                 interceptCalls(ObjectStore.class, store)),
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
+            new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
   }
 

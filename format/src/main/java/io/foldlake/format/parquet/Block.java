@@ -4,19 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.KeyColumn;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The parsed form of one block of a file. Immutable apart from cache state, so it can be published
- * through a data race.
+ * The parsed form of one block of a file. Immutable, so it can be published through a data race.
  */
 abstract sealed class Block permits DataPage, Dictionary, Block.Raw, Block.Fences {
   static final int OBJECT_OVERHEAD_BYTES = 64;
-
-  /** The reference bit of the CLOCK algorithm. */
-  boolean isReferenced;
-
-  PageCache.@Nullable Entry cacheEntry;
 
   /**
    * Returns the heap that this block needs, now or later, apart from the array that it was read

@@ -38,13 +38,7 @@ final class BlockSource {
 
   Block getBlock(int index) {
     Block block = store.getCachedBlock(index);
-    if (block == null) {
-      return getMissingBlock(index);
-    }
-    if (!block.isReferenced && shouldCache) {
-      block.isReferenced = true;
-    }
-    return block;
+    return block != null ? block : getMissingBlock(index);
   }
 
   DataPage getPage(int index) {

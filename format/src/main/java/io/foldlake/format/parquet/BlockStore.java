@@ -3,6 +3,7 @@ package io.foldlake.format.parquet;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.RangeReader;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,17 @@ final class BlockStore {
   final String fileName;
   final FileDirectory directory;
   final PageCache cache;
+  final KeyIndex keyIndex;
+
+  /** The data pages and the hash tables of their keys. */
+  final PageCache.Section pageSection;
+
+  final PageCache.Section filterSection;
+
+  /** The dictionaries of byte arrays, the fence keys and the column indexes. */
+  private final PageCache.Section indexSection;
+
+  private final BitSet indexBlocks = new BitSet();
   private final RangeReader reader;
   private final @Nullable Block[] cachedBlocks;
 
@@ -27,37 +39,49 @@ final class BlockStore {
     this.reader = reader;
     this.cache = cache;
     cachedBlocks = new Block[directory.getBlockCount()];
+    keyIndex = new KeyIndex(this);
+    indexBlocks.set(directory.getFenceBlock(), cachedBlocks.length);
+    for (ColumnLayout column : directory.columns()) {
+      indexBlocks.set(column.getFirstBlock(), column.needsDictionary());
+    }
+    int firstBloomBlock = directory.getFirstBloomBlock();
+    pageSection =
+        cache
+        .new Section(
+            directory.blockOffsets()[firstBloomBlock]
+                + KeyGroup.BYTES_PER_ROW * directory.rowCount(),
+            this::clearPages);
+    filterSection =
+        cache
+        .new Section(
+            directory.bloomSizeBytes(),
+            () -> Arrays.fill(cachedBlocks, firstBloomBlock, directory.getFenceBlock(), null));
+    indexSection =
+        cache
+        .new Section(0, () -> indexBlocks.stream().forEach(index -> cachedBlocks[index] = null));
   }
 
-  /** Consecutive blocks that were read into one array, and are evicted together. */
-  private final class Segment extends PageCache.Entry {
-    private final int firstBlock;
-    private final Block[] blocks;
-
-    Segment(int firstBlock, Block[] blocks) {
-      this.firstBlock = firstBlock;
-      this.blocks = blocks;
-    }
-
-    @Override
-    boolean clearReference() {
-      boolean wasReferenced = false;
-      for (Block block : blocks) {
-        wasReferenced |= block.isReferenced;
-        block.isReferenced = false;
-      }
-      return wasReferenced;
-    }
-
-    @Override
-    @SuppressWarnings("ReferenceEquality")
-    void detachEntry() {
-      for (int index = 0; index < blocks.length; index++) {
-        if (cachedBlocks[firstBlock + index] == blocks[index]) {
-          cachedBlocks[firstBlock + index] = null;
-        }
+  private void clearPages() {
+    for (int index = directory.getFirstBloomBlock() - 1; index >= 0; index--) {
+      if (!indexBlocks.get(index)) {
+        cachedBlocks[index] = null;
       }
     }
+    keyIndex.clearGroups();
+  }
+
+  private PageCache.Section getSection(int block) {
+    if (indexBlocks.get(block)) {
+      return indexSection;
+    }
+    return block >= directory.getFirstBloomBlock() ? filterSection : pageSection;
+  }
+
+  /** Records that {@code rowCount} rows are searched or read by position. */
+  void recordRows(int rowCount) {
+    cache.recordRows(rowCount);
+    pageSection.recordUses(rowCount);
+    indexSection.recordUses(rowCount);
   }
 
   @Nullable Block getCachedBlock(int index) {
@@ -105,7 +129,10 @@ final class BlockStore {
           || (shouldCache && buffer.array().length - lengths[read] > lengths[read] / 4)) {
         buffer = copyBuffer(buffer);
       }
-      Block[] parsed = parseBlocks(firstBlocks[read], endBlocks[read], buffer, shouldCache);
+      Block[] parsed = parseBlocks(firstBlocks[read], endBlocks[read], buffer);
+      if (shouldCache) {
+        cacheBlocks(firstBlocks[read], parsed, buffer.array());
+      }
       System.arraycopy(parsed, 0, blocks, firstBlocks[read], parsed.length);
     }
   }
@@ -126,6 +153,9 @@ final class BlockStore {
 
   /** Caches the segments of a {@link FileOutput} without copying them. */
   void cacheContent(List<ByteBuffer> segments) {
+    pageSection.admitWrittenContent();
+    filterSection.admitWrittenContent();
+    indexSection.admitWrittenContent();
     int[] blockOffsets = directory.blockOffsets();
     int endOffset = 0;
     int endBlock = 0;
@@ -136,13 +166,12 @@ final class BlockStore {
         endBlock++;
       }
       if (endBlock > firstBlock) {
-        parseBlocks(firstBlock, endBlock, segment, true);
+        cacheBlocks(firstBlock, parseBlocks(firstBlock, endBlock, segment), segment.array());
       }
     }
   }
 
-  private Block[] parseBlocks(
-      int firstBlock, int endBlock, ByteBuffer buffer, boolean shouldCache) {
+  private Block[] parseBlocks(int firstBlock, int endBlock, ByteBuffer buffer) {
     int[] blockOffsets = directory.blockOffsets();
     byte[] data = buffer.array();
     int shift = buffer.arrayOffset() + buffer.position() - blockOffsets[firstBlock];
@@ -160,27 +189,41 @@ final class BlockStore {
     } catch (RuntimeException e) {
       throw new CorruptFileException(fileName, e);
     }
-    if (shouldCache) {
-      Segment segment = new Segment(firstBlock, blocks);
-      long sizeBytes = Block.OBJECT_OVERHEAD_BYTES;
-      boolean isRetained = false;
-      for (Block block : blocks) {
-        block.cacheEntry = segment;
-        sizeBytes += block.getExtraSizeBytes();
-        isRetained |= block.retainsArray(data);
-      }
-      System.arraycopy(blocks, 0, cachedBlocks, firstBlock, blocks.length);
-      cache.addEntry(segment, sizeBytes + (isRetained ? data.length : 0));
-    }
     return blocks;
   }
 
-  void releaseCache() {
-    for (Block block : cachedBlocks) {
-      PageCache.Entry entry = block == null ? null : block.cacheEntry;
-      if (entry != null) {
-        cache.removeEntry(entry);
+  /** Caches those of {@code blocks}, read into {@code data}, whose sections are admitted. */
+  private void cacheBlocks(int firstBlock, Block[] blocks, byte[] data) {
+    long pageBytes = 0;
+    boolean isRetained = false;
+    for (int index = 0; index < blocks.length; index++) {
+      PageCache.Section section = getSection(firstBlock + index);
+      if (cachedBlocks[firstBlock + index] != null || !section.requestAdmission()) {
+        continue;
+      }
+      Block block = blocks[index];
+      if (section.equals(pageSection)) {
+        cachedBlocks[firstBlock + index] = block;
+        pageBytes += block.getExtraSizeBytes();
+        isRetained |= block.retainsArray(data);
+      } else if (block instanceof Block.Raw raw) {
+        // A copy, so that the block does not keep evicted pages reachable.
+        byte[] copy = Arrays.copyOfRange(data, raw.start, raw.end + Bytes.PADDING_BYTES);
+        cachedBlocks[firstBlock + index] = new Block.Raw(copy, 0, raw.end - raw.start);
+        section.addBytes(block.getExtraSizeBytes() + copy.length);
+      } else {
+        cachedBlocks[firstBlock + index] = block;
+        section.addBytes(block.getExtraSizeBytes());
       }
     }
+    if (pageBytes > 0) {
+      pageSection.addBytes(pageBytes + (isRetained ? data.length : 0));
+    }
+  }
+
+  void releaseCache() {
+    pageSection.evictSection();
+    filterSection.evictSection();
+    indexSection.evictSection();
   }
 }

@@ -23,11 +23,11 @@ public final class DataFile {
   private static final int MIN_TAIL_BYTES = 8 << 10;
 
   private final BlockStore store;
-  private final KeyIndex keyIndex;
+  private final PositionReader positionReader;
 
   private DataFile(BlockStore store) {
     this.store = store;
-    keyIndex = new KeyIndex(store);
+    positionReader = new PositionReader(store);
   }
 
   /** Opens a file with one read of its tail, or more if it has very many columns. */
@@ -80,7 +80,7 @@ public final class DataFile {
   /** Returns the heap that the open file needs outside the cache. */
   public long getResidentSizeBytes() {
     FileDirectory directory = store.directory;
-    return 512
+    return 1024
         + 64L * directory.columns().size()
         + 8L * directory.getBlockCount()
         + 4L * (directory.rowCount() >>> KeyGroup.ROW_SHIFT);
@@ -101,7 +101,7 @@ public final class DataFile {
 
   /** Returns the rows {@code rows[from, to)}, in that order; ascending rows are fastest. */
   public RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to) {
-    return new RowGatherer(store, columns, rows, from, to).gatherRows();
+    return positionReader.gatherRows(columns, rows, from, to);
   }
 
   /**
@@ -123,12 +123,26 @@ public final class DataFile {
       int[] foundKeyIndexes,
       int[] foundRows) {
     Objects.checkFromToIndex(fromRow, toRow, getRowCount());
-    int passedCount =
-        fromRow == toRow ? 0 : keyIndex.filterKeys(hashes, keyIndexes, from, to, foundKeyIndexes);
-    return passedCount == 0
+    return fromRow == toRow
         ? 0
-        : keyIndex.findRows(
-            keys, hashes, foundKeyIndexes, passedCount, new RowRange(fromRow, toRow), foundRows);
+        : positionReader.findKeys(
+            keys,
+            hashes,
+            keyIndexes,
+            from,
+            to,
+            new RowRange(fromRow, toRow),
+            foundKeyIndexes,
+            foundRows);
+  }
+
+  /**
+   * Starts the local disk reads that {@link #findKeys} would wait for, given the same arguments.
+   * Reads that many files start together cost a quarter of the CPU time of single ones.
+   */
+  public void prefetchKeys(
+      KeyColumn keys, long[] hashes, int[] keyIndexes, int from, int to, int fromRow, int toRow) {
+    positionReader.prefetchKeys(keys, hashes, keyIndexes, from, to, new RowRange(fromRow, toRow));
   }
 
   /**
@@ -147,6 +161,6 @@ public final class DataFile {
   /** Removes this file's content from the cache. The file stays readable. */
   public void releaseCache() {
     store.releaseCache();
-    keyIndex.releaseCache();
+    positionReader.releaseRowFile();
   }
 }

@@ -1,15 +1,14 @@
 package io.foldlake.format.parquet;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * A hash table from key hash to row, for one group of consecutive rows. It is built in memory at
  * the first search in the group, and makes a search independent of the types, lengths and encodings
  * of the key columns.
  */
-final class KeyGroup extends PageCache.Entry {
+final class KeyGroup {
   static final int ROW_SHIFT = 10;
   static final int ROW_COUNT = 1 << ROW_SHIFT;
+  static final long BYTES_PER_ROW = 2L * Character.BYTES;
 
   /**
    * Each slot is 0, or a nonzero 6-bit tag above the row's index in the group. Collisions use
@@ -17,13 +16,7 @@ final class KeyGroup extends PageCache.Entry {
    */
   final char[] slots;
 
-  boolean isReferenced;
-  private final @Nullable KeyGroup[] owner;
-  private final int groupIndex;
-
-  KeyGroup(@Nullable KeyGroup[] owner, int groupIndex, long[] hashes) {
-    this.owner = owner;
-    this.groupIndex = groupIndex;
+  KeyGroup(long[] hashes) {
     char[] table = new char[4 * Integer.highestOneBit(Math.max(1, hashes.length - 1))];
     for (int row = 0; row < hashes.length; row++) {
       int slot = getFirstSlot(hashes[row], table);
@@ -45,20 +38,5 @@ final class KeyGroup extends PageCache.Entry {
 
   long getSizeBytes() {
     return Block.OBJECT_OVERHEAD_BYTES + (long) slots.length * Character.BYTES;
-  }
-
-  @Override
-  boolean clearReference() {
-    boolean wasReferenced = isReferenced;
-    isReferenced = false;
-    return wasReferenced;
-  }
-
-  @Override
-  @SuppressWarnings("ReferenceEquality")
-  void detachEntry() {
-    if (owner[groupIndex] == this) {
-      owner[groupIndex] = null;
-    }
   }
 }

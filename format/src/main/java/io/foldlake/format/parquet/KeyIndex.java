@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyIndex {
   private final BlockStore store;
-  private final TableSchema keySchema;
+  final TableSchema keySchema;
   private final @Nullable KeyGroup[] groups;
 
   KeyIndex(BlockStore store) {
@@ -28,12 +28,7 @@ final class KeyIndex {
     for (int columnIndex : directory.keyIndexes()) {
       ColumnLayout layout = directory.columns().get(columnIndex);
       // The key encoding distinguishes only these three representations.
-      ColumnType type =
-          switch (layout.physicalType()) {
-            case BYTE_ARRAY -> ColumnType.of(ColumnType.Kind.BINARY);
-            case FIXED_LEN_BYTE_ARRAY -> new ColumnType(ColumnType.Kind.DECIMAL, 38, 0, null);
-            default -> ColumnType.of(ColumnType.Kind.INT64);
-          };
+      ColumnType type = layout.physicalType().getWidestType();
       keyIndexes.add(columns.size());
       columns.add(new ColumnDefinition(layout.fieldId(), "key", type, false));
     }
@@ -233,9 +228,6 @@ final class KeyIndex {
       int groupIndex = groupIndexes[index];
       KeyGroup group = groups[groupIndex];
       if (group != null) {
-        if (!group.isReferenced) {
-          group.isReferenced = true;
-        }
         tables[index] = group.slots;
       } else if (index > 0 && groupIndex == groupIndexes[index - 1]) {
         tables[index] = tables[index - 1];
@@ -273,18 +265,15 @@ final class KeyIndex {
 
   private KeyGroup buildGroup(RowReader reader, int groupIndex) {
     RowBatch keyRows = reader.readRows(groupIndex << KeyGroup.ROW_SHIFT, getEndRow(groupIndex));
-    KeyGroup group =
-        new KeyGroup(groups, groupIndex, KeyColumn.encodeKeys(keySchema, keyRows).computeHashes());
-    groups[groupIndex] = group;
-    store.cache.addEntry(group, group.getSizeBytes());
+    KeyGroup group = new KeyGroup(KeyColumn.encodeKeys(keySchema, keyRows).computeHashes());
+    if (store.pageSection.isAdmitted()) {
+      groups[groupIndex] = group;
+      store.pageSection.addBytes(group.getSizeBytes());
+    }
     return group;
   }
 
-  void releaseCache() {
-    for (KeyGroup group : groups) {
-      if (group != null) {
-        store.cache.removeEntry(group);
-      }
-    }
+  void clearGroups() {
+    Arrays.fill(groups, null);
   }
 }

@@ -1,5 +1,7 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.format.ColumnType;
+
 /** The Parquet physical types in use. */
 enum PhysicalType {
   BOOLEAN(0, 1),
@@ -35,5 +37,14 @@ enum PhysicalType {
 
   boolean isFloatingPoint() {
     return this == FLOAT || this == DOUBLE;
+  }
+
+  /** Returns a type that holds every value of this one in its decoded representation. */
+  ColumnType getWidestType() {
+    return switch (this) {
+      case BYTE_ARRAY -> ColumnType.of(ColumnType.Kind.BINARY);
+      case FIXED_LEN_BYTE_ARRAY -> new ColumnType(ColumnType.Kind.DECIMAL, 38, 0, null);
+      default -> ColumnType.of(ColumnType.Kind.INT64);
+    };
   }
 }

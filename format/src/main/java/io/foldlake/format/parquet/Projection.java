@@ -10,6 +10,7 @@ import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +36,38 @@ final class Projection {
       storedIndex = findColumn(storedColumns, columns.get(index).fieldId(), storedIndex + 1);
       layouts[index] = storedIndex < 0 ? null : storedColumns.get(storedIndex);
     }
+  }
+
+  private Projection(String fileName, List<ColumnDefinition> columns, ColumnLayout[] layouts) {
+    this.fileName = fileName;
+    this.columns = columns;
+    this.layouts = layouts;
+  }
+
+  /**
+   * Selects every column as it is stored: numbers with their multiplier, and codes instead of
+   * dictionary entries. Wide decimals have 16 bytes.
+   */
+  static Projection selectStoredValues(BlockStore store) {
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<ColumnLayout> layouts = new ArrayList<>();
+    for (ColumnLayout layout : store.directory.columns()) {
+      PhysicalType type = layout.needsDictionary() ? PhysicalType.INT32 : layout.physicalType();
+      columns.add(new ColumnDefinition(layout.fieldId(), "stored", type.getWidestType(), true));
+      layouts.add(
+          new ColumnLayout(
+              layout.fieldId(),
+              type,
+              layout.encoding(),
+              layout.isOptional(),
+              layout.isCompressed(),
+              layout.pageShift(),
+              layout.fixedLength(),
+              1,
+              layout.base(),
+              layout.firstPageBlock()));
+    }
+    return new Projection(store.fileName, columns, layouts.toArray(ColumnLayout[]::new));
   }
 
   /**

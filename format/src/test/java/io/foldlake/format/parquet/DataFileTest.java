@@ -102,19 +102,6 @@ class DataFileTest {
   }
 
   @Test
-  void referencedPagesSurviveEviction() {
-    MemoryFile stored = new MemoryFile(SHIPMENTS);
-    DataFile file = stored.openFile(new PageCache(200_000));
-    List<ColumnDefinition> weight = List.of(SCHEMA.columns().get(7));
-    for (int row = 0; row < ROW_COUNT; row += 2048) {
-      file.gatherRows(weight, new int[] {row}, 0, 1);
-      int readCount = stored.readCount;
-      file.gatherRows(weight, new int[] {0}, 0, 1);
-      assertThat(stored.readCount).isEqualTo(readCount);
-    }
-  }
-
-  @Test
   void concurrentReadersGetCorrectRowsDuringEviction() {
     DataFile file = new MemoryFile(SHIPMENTS).openFile(new PageCache(1 << 20));
     IntStream.range(0, 2000)

@@ -64,6 +64,10 @@ public final class SliceStore {
     return caches.openFiles().getValue(file);
   }
 
+  public boolean hasRowFiles() {
+    return caches.pages().hasRowFiles();
+  }
+
   public DataFile openFile(ObjectRef file) {
     DataFile cached = findOpenFile(file);
     if (cached != null) {

@@ -101,6 +101,9 @@ public final class KeySearch {
   private void searchRuns(List<SortedRun> runs) {
     for (int runIndex = runs.size() - 1; runIndex >= 0 && pendingCount > 0; runIndex--) {
       List<Slice> slices = runs.get(runIndex).slices();
+      if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
+        slices.forEach(this::prefetchSlice);
+      }
       int foundCount = 0;
       for (Slice slice : slices) {
         foundCount += searchSlice(slice, slices.size() == 1, runs, runIndex);
@@ -108,6 +111,22 @@ public final class KeySearch {
       if (foundCount > 0) {
         removeFoundKeys();
       }
+    }
+  }
+
+  private void prefetchSlice(Slice slice) {
+    int from = KeyBounds.findRangeStart(slice, keys, pendingKeyIndexes, 0, pendingCount);
+    int to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, pendingCount);
+    DataFile file = from == to ? null : store.findOpenFile(slice.file());
+    if (file != null) {
+      file.prefetchKeys(
+          keys,
+          hashes,
+          pendingKeyIndexes,
+          from,
+          to,
+          slice.firstRow(),
+          slice.firstRow() + slice.rowCount());
     }
   }
 

@@ -1,0 +1,226 @@
+package io.foldlake.format.parquet;
+
+import io.foldlake.format.Bitmaps;
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local copy of a data file in which one read finds a key or returns a whole row. Damage or a
+ * concurrent close is an {@link IOException}, after which the data file can answer. Thread-safe.
+ */
+final class RowFile {
+  /** For each block its first row, page and key. The arrays end with the row and page counts. */
+  record Index(int[] firstRows, int[] firstPages, KeyColumn firstKeys) {
+    long getSizeBytes() {
+      BytesColumn encodings = firstKeys.encodings();
+      return 1024
+          + (2L * Integer.BYTES + Long.BYTES) * firstRows.length
+          + (encodings == null ? 0 : encodings.getSizeBytes());
+    }
+
+    long getFileBytes() {
+      return (long) RowBlock.PAGE_BYTES * firstPages[firstPages.length - 1];
+    }
+
+    int findBlock(int row) {
+      int index = Arrays.binarySearch(firstRows, row);
+      return index >= 0 ? index : -index - 2;
+    }
+  }
+
+  final int fileId;
+  final Index index;
+  final Disk.InputFile input;
+  private final BlockStore store;
+  private final TableSchema keySchema;
+
+  RowFile(int fileId, Index index, Disk.InputFile input, BlockStore store, TableSchema keySchema) {
+    this.fileId = fileId;
+    this.index = index;
+    this.input = input;
+    this.store = store;
+    this.keySchema = keySchema;
+  }
+
+  /** As {@link KeyIndex#findRows}. The arrays are unchanged after an exception. */
+  int findRows(
+      KeyColumn keys,
+      long[] hashes,
+      int[] keyIndexes,
+      int keyCount,
+      RowRange range,
+      int[] foundRows)
+      throws IOException {
+    int[] blockIndexes = selectBlocks(keys, keyIndexes, keyCount, range);
+    if (keyCount > 1) {
+      prefetchBlocks(blockIndexes);
+    }
+    RowBlock[] keyBlocks = readBlocks(blockIndexes);
+    int[] candidateKeys = new int[2 * keyCount];
+    int[] candidateRows = new int[candidateKeys.length];
+    RowBlock[] candidateBlocks = new RowBlock[candidateKeys.length];
+    int count = 0;
+    for (int key = 0; key < keyCount; key++) {
+      RowBlock block = keyBlocks[key];
+      byte tag = RowBlock.computeTag(hashes[keyIndexes[key]]);
+      for (int row = block.findTag(tag, Math.max(0, range.fromRow() - block.firstRow));
+          row < Math.min(block.rowCount, range.toRow() - block.firstRow);
+          row = block.findTag(tag, row + 1)) {
+        if (count == candidateRows.length) {
+          candidateKeys = Arrays.copyOf(candidateKeys, 2 * count);
+          candidateRows = Arrays.copyOf(candidateRows, 2 * count);
+          candidateBlocks = Arrays.copyOf(candidateBlocks, 2 * count);
+        }
+        candidateKeys[count] = keyIndexes[key];
+        candidateRows[count] = block.firstRow + row;
+        candidateBlocks[count++] = block;
+      }
+    }
+    if (count == 0) {
+      return 0;
+    }
+    KeyColumn storedKeys =
+        KeyColumn.encodeKeys(
+            keySchema, decodeRows(keySchema.columns(), candidateBlocks, candidateRows, count));
+    int foundCount = 0;
+    for (int candidate = 0; candidate < count && foundCount < keyCount; candidate++) {
+      if (keys.compareKey(candidateKeys[candidate], storedKeys, candidate) == 0) {
+        keyIndexes[foundCount] = candidateKeys[candidate];
+        foundRows[foundCount++] = candidateRows[candidate];
+      }
+    }
+    return foundCount;
+  }
+
+  RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to)
+      throws IOException {
+    int[] blockIndexes = new int[to - from];
+    for (int position = from; position < to; position++) {
+      blockIndexes[position - from] =
+          index.findBlock(Objects.checkIndex(rows[position], store.directory.rowCount()));
+    }
+    return decodeRows(
+        columns, readBlocks(blockIndexes), Arrays.copyOfRange(rows, from, to), to - from);
+  }
+
+  /** Returns for each key the last block of {@code range} whose first key is not greater. */
+  int[] selectBlocks(KeyColumn keys, int[] keyIndexes, int keyCount, RowRange range) {
+    int[] blockIndexes = new int[keyCount];
+    int low = index.findBlock(range.fromRow());
+    int lastBlock = index.findBlock(range.toRow() - 1);
+    for (int key = 0; key < keyCount; key++) {
+      for (int high = lastBlock; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        if (keys.compareKey(keyIndexes[key], index.firstKeys, middle) >= 0) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      blockIndexes[key] = low;
+    }
+    return blockIndexes;
+  }
+
+  /** Starts the reads of blocks, so that the disk serves them concurrently. */
+  void prefetchBlocks(int[] blockIndexes) {
+    int previous = -1;
+    for (int block : blockIndexes) {
+      if (block != previous) {
+        input.prefetch((long) RowBlock.PAGE_BYTES * index.firstPages[block], getBlockBytes(block));
+      }
+      previous = block;
+    }
+  }
+
+  private int getBlockBytes(int block) {
+    return RowBlock.PAGE_BYTES * (index.firstPages[block + 1] - index.firstPages[block]);
+  }
+
+  private RowBlock[] readBlocks(int[] blockIndexes) throws IOException {
+    RowBlock[] blocks = new RowBlock[blockIndexes.length];
+    for (int position = 0; position < blocks.length; position++) {
+      blocks[position] =
+          position > 0 && blockIndexes[position] == blockIndexes[position - 1]
+              ? blocks[position - 1]
+              : readBlock(blockIndexes[position]);
+    }
+    return blocks;
+  }
+
+  private RowBlock readBlock(int block) throws IOException {
+    int length = getBlockBytes(block);
+    int firstPage = index.firstPages[block];
+    byte[] data = Bytes.allocatePadded(length);
+    if (input.read(ByteBuffer.wrap(data, 0, length), (long) RowBlock.PAGE_BYTES * firstPage)
+            != length
+        || Bytes.getInt(data, 0) != RowBlock.computeChecksum(data, 0, length, fileId, firstPage)) {
+      throw new IOException(
+          "block=%d is truncated or does not match its checksum".formatted(block));
+    }
+    int firstRow = index.firstRows[block];
+    return new RowBlock(
+        data, firstRow, index.firstRows[block + 1] - firstRow, store.directory.columns().size());
+  }
+
+  private RowBatch decodeRows(
+      List<ColumnDefinition> columns, RowBlock[] blocks, int[] rows, int rowCount) {
+    Projection projection = new Projection(store, columns);
+    BlockSource dictionaries = new BlockSource(store, true, _ -> {});
+    return projection.decodeRows(
+        rowCount,
+        layout -> {
+          int column = Projection.findColumn(store.directory.columns(), layout.fieldId(), 0);
+          boolean hasContent = !layout.physicalType().isStoredAsLong() && !layout.needsDictionary();
+          long[] values = new long[rowCount];
+          long[] validity = Bitmaps.allocateBits(rowCount);
+          int valueCount = 0;
+          for (int position = 0; position < rowCount; position++) {
+            int row = rows[position] - blocks[position].firstRow;
+            if (!blocks[position].isNull(column, row)) {
+              validity[position >>> 6] |= 1L << position;
+              values[hasContent ? position : valueCount] = blocks[position].getValue(column, row);
+              valueCount++;
+            }
+          }
+          if (hasContent) {
+            return copyByteArrays(
+                column, blocks, rows, values, valueCount == rowCount ? null : validity);
+          }
+          return layout.needsDictionary()
+              ? Projection.insertNulls(
+                  projection.decodeCodes(dictionaries, layout, values, valueCount),
+                  rowCount,
+                  validity)
+              : Projection.insertNulls(values, valueCount, validity);
+        });
+  }
+
+  private static BytesColumn copyByteArrays(
+      int column, RowBlock[] blocks, int[] rows, long[] lengths, long @Nullable [] validity) {
+    long sizeBytes = 0;
+    for (long length : lengths) {
+      sizeBytes += length;
+    }
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    int[] offsets = new int[lengths.length + 1];
+    for (int position = 0; position < lengths.length; position++) {
+      int length = (int) lengths[position];
+      blocks[position].copyBytes(
+          column, rows[position] - blocks[position].firstRow, data, offsets[position], length);
+      offsets[position + 1] = offsets[position] + length;
+    }
+    return new BytesColumn(lengths.length, offsets, data, validity);
+  }
+}

@@ -1,0 +1,206 @@
+package io.foldlake.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RandomTable;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RowFileTest {
+  private static final int ROW_COUNT = 50_000;
+  private static final TableSchema SCHEMA = Shipments.createSchema(ColumnType.Kind.INT64);
+  private static final EncodedFile SHIPMENTS =
+      DataFileWriter.writeFile(SCHEMA, Shipments.generateBatches(SCHEMA, ROW_COUNT, 1));
+  private static final int[] ROWS = {0, 77, 78, 20_000, ROW_COUNT - 1};
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final MemoryFile stored = new MemoryFile(SHIPMENTS);
+  private Path directory = Path.of("");
+  private long freeBytes = 1L << 40;
+
+  @BeforeEach
+  void setDirectory(@TempDir Path temporaryDirectory) {
+    directory = temporaryDirectory;
+  }
+
+  /**
+   * Returns a cache with room for the index and dictionaries of the file, but not for its pages.
+   */
+  private PageCache createCache() {
+    Disk disk = new LocalDisk(directory);
+    Disk limitedDisk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getFreeBytes")
+                        ? freeBytes
+                        : method.invoke(disk, arguments));
+    return new PageCache(1 << 20, limitedDisk, scheduler);
+  }
+
+  private static List<List<@Nullable Object>> readRows(DataFile file) {
+    RowBatch batch = file.gatherRows(SCHEMA.columns(), ROWS, 0, ROWS.length);
+    return IntStream.range(0, ROWS.length)
+        .mapToObj(row -> ColumnValues.getRow(SCHEMA.columns(), batch, row))
+        .toList();
+  }
+
+  private DataFile openCopiedFile(PageCache cache) {
+    DataFile file = stored.openFile(cache);
+    readRows(file);
+    scheduler.advanceTime(Duration.ZERO);
+    return file;
+  }
+
+  static IntStream getSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void findsAndReturnsEveryRow(int seed) throws IOException {
+    RandomTable table = new RandomTable(seed, new int[] {1, 2, 129, 700, 2049, 9000}[seed % 6]);
+    EncodedFile encoded = DataFileWriter.writeFile(table.schema, table.splitRows());
+    BlockStore store =
+        new BlockStore(
+            "test.parquet",
+            FileDirectory.readDirectory(encoded.content().getLast(), encoded.sizeBytes()),
+            new MemoryFile(encoded),
+            new PageCache(1 << 30));
+    Disk disk = new LocalDisk(directory);
+    RowFile.Index index;
+    try (Disk.OutputFile output = disk.createFile("1.rows")) {
+      index = new RowFileWriter(store, store.keyIndex.keySchema, 1).writeRows(output);
+    }
+    try (Disk.InputFile input = disk.openRandomAccessFile("1.rows")) {
+      RowFile file = new RowFile(1, index, input, store, store.keyIndex.keySchema);
+      int rowCount = table.rows.rowCount();
+      int[] rows = IntStream.range(0, rowCount).toArray();
+      List<ColumnDefinition> columns = new ArrayList<>(table.schema.columns());
+      columns.add(DataFile.TOMBSTONE_COLUMN);
+      RowBatch expected = new RowGatherer(store, columns, rows, 0, rowCount).gatherRows();
+      RowBatch actual = file.gatherRows(columns, rows, 0, rowCount);
+      for (int column = 0; column < columns.size(); column++) {
+        assertThat(listBits(actual.columns().get(column)))
+            .isEqualTo(listBits(expected.columns().get(column)));
+      }
+
+      // The keys of a bucket, in a range that lacks its first and last rows.
+      SplittableRandom random = new SplittableRandom(seed);
+      int bucket = table.buckets[random.nextInt(rowCount)];
+      int[] keyIndexes = Arrays.stream(rows).filter(row -> table.buckets[row] == bucket).toArray();
+      int fromRow = keyIndexes[random.nextInt(keyIndexes.length / 4 + 1)];
+      int toRow = keyIndexes[keyIndexes.length - 1 - random.nextInt(keyIndexes.length / 4 + 1)] + 1;
+      KeyColumn keys = table.encodeKeys(table.rows);
+      int[] foundRows = new int[keyIndexes.length];
+      int foundCount =
+          file.findRows(
+              keys,
+              keys.computeHashes(),
+              keyIndexes,
+              keyIndexes.length,
+              new RowRange(fromRow, toRow),
+              foundRows);
+      assertThat(Arrays.copyOf(foundRows, foundCount))
+          .isEqualTo(Arrays.copyOf(keyIndexes, foundCount))
+          .isEqualTo(IntStream.range(fromRow, toRow).toArray());
+    }
+  }
+
+  private static List<Object> listBits(Column column) {
+    return IntStream.range(0, column.rowCount())
+        .mapToObj(row -> RandomTable.getBits(column, row))
+        .toList();
+  }
+
+  @Test
+  void servesRowsWithoutReadingTheDataFile() {
+    DataFile file = openCopiedFile(createCache());
+    int readCount = stored.readCount;
+    var rows = readRows(file);
+    assertThat(stored.readCount).isEqualTo(readCount);
+    assertThat(rows).isEqualTo(readRows(stored.openFile(new PageCache(0))));
+    assertThat(directory.resolve("1.rows").toFile().length())
+        .isLessThan(SHIPMENTS.sizeBytes() * 12L / 10);
+  }
+
+  @Test
+  void fallsBackToTheDataFileAfterDamageAndRebuildsLater() throws IOException {
+    DataFile file = openCopiedFile(createCache());
+    var expected = readRows(file);
+    byte[] content = Files.readAllBytes(directory.resolve("1.rows"));
+    content[1000] ^= 1;
+    Files.write(directory.resolve("1.rows"), content);
+
+    assertThat(readRows(file)).isEqualTo(expected);
+    scheduler.advanceTime(Duration.ofMinutes(2));
+    assertThat(directory).isEmptyDirectory();
+    readRows(file);
+    scheduler.advanceTime(Duration.ZERO);
+    assertThat(directory.resolve("2.rows")).exists();
+  }
+
+  @Test
+  void yieldsItsSpaceWhenTheDiskFills() {
+    DataFile file = openCopiedFile(createCache());
+    var expected = readRows(file);
+    freeBytes = 1 << 20;
+    scheduler.advanceTime(Duration.ofSeconds(1));
+    assertThat(directory).isEmptyDirectory();
+
+    scheduler.advanceTime(Duration.ofMinutes(2));
+    assertThat(readRows(file)).isEqualTo(expected);
+    scheduler.advanceTime(Duration.ZERO);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void isDeletedWhenIdleOrReleasedOrAtTheNextStart() {
+    PageCache cache = createCache();
+    DataFile idleFile = openCopiedFile(cache);
+    assertThat(directory).isNotEmptyDirectory();
+    scheduler.advanceTime(Duration.ofMinutes(11));
+    assertThat(directory).isEmptyDirectory();
+
+    openCopiedFile(cache).releaseCache();
+    idleFile.releaseCache();
+    scheduler.advanceTime(Duration.ZERO);
+    assertThat(directory).isEmptyDirectory();
+    assertThat(cache.getUsedBytes()).isZero();
+
+    openCopiedFile(cache);
+    createCache();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void isNotBuiltForAFileThatFitsTheCache() {
+    openCopiedFile(new PageCache(64 << 20, new LocalDisk(directory), scheduler));
+    assertThat(directory).isEmptyDirectory();
+  }
+}
