@@ -32,6 +32,9 @@ public final class ChangelogWriter {
   public static final byte UPDATE_AFTER = 2;
   public static final byte DELETE = 3;
 
+  /** The snapshot id in a file that is written early; see {@link EarlyChangelog}. */
+  public static final long UNKNOWN_SNAPSHOT_ID = 0;
+
   static final String VERSION = "1";
   static final String VERSION_KEY = "foldlake.changelog_version";
   static final String SNAPSHOT_ID_KEY = "foldlake.snapshot_id";

@@ -2,6 +2,7 @@ package io.foldlake.gateway;
 
 import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.ChangelogReader;
+import io.foldlake.changelog.EarlyChangelog;
 import io.foldlake.format.RangeReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
@@ -41,7 +42,8 @@ record ChangelogSegment(
     for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
       int fileBytes = file.file().sizeBytes();
       RangeReader bytes = table.openChangelogFile(snapshotId, file);
-      if (fileBytes <= MAX_WHOLE_FILE_BYTES) {
+      boolean isEarly = file.skippedRows() != null;
+      if (fileBytes <= MAX_WHOLE_FILE_BYTES && !isEarly) {
         segments.add(
             new ChangelogSegment(
                 new Key(table.getTableId(), file.file().id(), 0),
@@ -62,8 +64,18 @@ record ChangelogSegment(
                 reader.getBatchBytes(index),
                 buckets[0],
                 buckets[buckets.length - 1],
-                () -> reader.readBatchBytes(batchIndex),
-                copy -> List.of(reader.wrapBatch(batchIndex, copy))));
+                isEarly
+                    ? () ->
+                        EarlyChangelog.rewriteBatch(
+                            reader,
+                            batchIndex,
+                            table.readSkippedRows(snapshotId, file),
+                            table.getDefinition().schema(),
+                            snapshotId)
+                    : () -> reader.readBatchBytes(batchIndex),
+                isEarly
+                    ? ChangelogSegment::parseFile
+                    : copy -> List.of(reader.wrapBatch(batchIndex, copy))));
       }
     }
     return segments;
@@ -77,7 +89,7 @@ record ChangelogSegment(
   /** Fetches the segment into direct memory, from which sockets send it. Blocks. */
   Content loadContent(DirectMemory pool) {
     ByteBuffer fetched = fetcher.get();
-    ByteBuf memory = pool.allocateBuffer(sizeBytes);
+    ByteBuf memory = pool.allocateBuffer(fetched.remaining());
     try {
       return new Content(memory, parser.apply(memory.writeBytes(fetched.duplicate()).nioBuffer()));
     } catch (RuntimeException e) {

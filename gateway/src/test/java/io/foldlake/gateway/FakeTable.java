@@ -139,7 +139,7 @@ final class FakeTable {
 
   private ChangelogFile describeFile(long snapshotId) {
     int sizeBytes = changelogFiles.get((int) snapshotId - 1).remaining();
-    return new ChangelogFile(
+    return ChangelogFile.of(
         new ObjectRef(ObjectRef.Kind.CHANGELOG, 0, 0, snapshotId, sizeBytes),
         0,
         BUCKET_COUNT - 1,

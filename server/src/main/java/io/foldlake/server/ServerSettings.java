@@ -42,6 +42,11 @@ public record ServerSettings(
         Duration.ZERO);
   }
 
+  /** Returns the size from which a commit is prepared while other commits are published. */
+  public long getLargeCommitBytes() {
+    return 4 * maxChunkBytes;
+  }
+
   public ServerSettings withCompactionDelay(Duration delay) {
     return new ServerSettings(
         coreCount,

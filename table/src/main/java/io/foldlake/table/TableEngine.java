@@ -18,6 +18,8 @@ import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.prepare.BucketAssembler;
 import io.foldlake.table.prepare.ChunkOutput;
 import io.foldlake.table.prepare.ChunkPreparer;
+import io.foldlake.table.prepare.EarlyChunk;
+import io.foldlake.table.prepare.EarlyCommit;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
@@ -127,11 +129,7 @@ public final class TableEngine {
       return new Chunk(new ChunkOutput(List.of(), List.of(), new UploadQueue()));
     }
     TableDefinition definition = internDefinition(base.definition());
-    SortedChanges incoming =
-        SortedChanges.sortChanges(
-            definition,
-            rows.stream().map(CommitRows::changes).toList(),
-            rows.stream().map(CommitRows::commitIndexes).toList());
+    SortedChanges incoming = sortChanges(definition, rows);
     return new Chunk(
         new ChunkPreparer(sliceStore, definition.schema(), base.epoch(), base.buckets(), incoming)
             .prepareChunk(base.snapshotId()));
@@ -150,6 +148,35 @@ public final class TableEngine {
     return new PrepareResult(
         assembler.assembleBuckets(outputs, compactionManager.getFinishedCompactions()),
         outputs.stream().flatMap(output -> output.changelogFiles().stream()).toList());
+  }
+
+  /**
+   * Prepares one chunk of a single commit that has no snapshot yet, and waits for its files. {@code
+   * rows} is not empty.
+   */
+  public EarlyChunk prepareEarlyChunk(PrepareBase base, List<CommitRows> rows) {
+    TableDefinition definition = internDefinition(base.definition());
+    return EarlyChunk.prepareChunk(
+        sliceStore, definition, base.buckets(), base.epoch(), sortChanges(definition, rows));
+  }
+
+  /**
+   * Like {@link #finishPrepare}, for early chunks that were advanced to {@code base}. It installs
+   * no compaction.
+   */
+  public PrepareResult finishEarlyPrepare(PrepareBase base, List<EarlyChunk> chunks) {
+    ChunkOutput output = EarlyCommit.combineChunks(chunks, positionStore, base.epoch());
+    return new PrepareResult(
+        new BucketAssembler(objects.scheduler(), positionStore, base.buckets(), base.epoch())
+            .assembleBuckets(List.of(output), List.of()),
+        output.changelogFiles());
+  }
+
+  private static SortedChanges sortChanges(TableDefinition definition, List<CommitRows> rows) {
+    return SortedChanges.sortChanges(
+        definition,
+        rows.stream().map(CommitRows::changes).toList(),
+        rows.stream().map(CommitRows::commitIndexes).toList());
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.ChangelogReader;
+import io.foldlake.changelog.EarlyChangelog;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
@@ -129,11 +130,7 @@ final class SimulatedTable {
   List<History.Change> readChanges(TableHandle table, long snapshotId) {
     List<History.Change> changes = new ArrayList<>();
     for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
-      ChangelogReader reader =
-          new ChangelogReader(table.openChangelogFile(snapshotId, file), file.file().sizeBytes());
-      assertThat(reader.getSnapshotId()).isEqualTo(snapshotId);
-      for (int batchIndex = 0; batchIndex < reader.getBatchCount(); batchIndex++) {
-        ChangelogBatch batch = reader.readBatch(batchIndex);
+      for (ChangelogBatch batch : readBatches(table, snapshotId, file)) {
         List<List<Object>> rows = ColumnValues.getRows(columns, batch.decodeRows(columns));
         byte[] kinds = batch.decodeKinds();
         int[] commitIndexes = batch.decodeCommitIndexes();
@@ -170,5 +167,31 @@ final class SimulatedTable {
           .as("another row of key=%s", decodeKey(row))
           .isNull();
     }
+  }
+
+  private static List<ChangelogBatch> readBatches(
+      TableHandle table, long snapshotId, ChangelogFile file) {
+    ChangelogReader stored =
+        new ChangelogReader(table.openChangelogFile(snapshotId, file), file.file().sizeBytes());
+    List<ChangelogReader> readers =
+        file.skippedRows() == null
+            ? List.of(stored)
+            : IntStream.range(0, stored.getBatchCount())
+                .mapToObj(index ->
+                    ChangelogReader.wrapFile(
+                        EarlyChangelog.rewriteBatch(
+                            stored,
+                            index,
+                            table.readSkippedRows(snapshotId, file),
+                            table.getDefinition().schema(),
+                            snapshotId)))
+                .toList();
+    List<ChangelogBatch> batches = new ArrayList<>();
+    for (ChangelogReader reader : readers) {
+      assertThat(reader.getSnapshotId()).isEqualTo(snapshotId);
+      IntStream.range(0, reader.getBatchCount())
+          .forEach(index -> batches.add(reader.readBatch(index)));
+    }
+    return batches;
   }
 }

@@ -56,7 +56,7 @@ final class Simulation {
   }
 
   private ServerSettings generateSettings() {
-    long chunkBytes = chooseValue(512L, 4096L, 1L << 20);
+    long chunkBytes = chooseValue(64L, 512L, 4096L, 1L << 20);
     return new ServerSettings(
         random.nextInt(1, 4),
         chooseValue(16L << 10, 64L << 20),

@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
@@ -15,9 +17,12 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.prepare.EarlyCommit;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +133,16 @@ final class ClusterTable implements TableHandle {
     return (offset, length) ->
         resolver.readChangelogFiles(
             snapshotId - 1, () -> context.store().readRange(name, offset, length));
+  }
+
+  @Override
+  public BitSet readSkippedRows(long snapshotId, ChangelogFile file) {
+    PositionList list = requireNonNull(file.skippedRows());
+    String name = list.file().getName(table.tableId());
+    return EarlyCommit.decodeSkippedRows(
+        file,
+        resolver.readChangelogFiles(
+            snapshotId - 1, () -> context.store().readRange(name, list.offset(), list.length())));
   }
 
   @Override

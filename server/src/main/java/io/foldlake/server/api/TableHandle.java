@@ -7,6 +7,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public interface TableHandle {
 
   /** Returns a reader of a changelog file of that snapshot. */
   RangeReader openChangelogFile(long snapshotId, ChangelogFile file);
+
+  /** Reads the rows that {@link ChangelogFile#skippedRows} lists, which must not be null. */
+  BitSet readSkippedRows(long snapshotId, ChangelogFile file);
 
   /** Returns the timestamp of a snapshot that is not below the changelog floor. */
   long getTimestampMillis(long snapshotId);

@@ -36,6 +36,15 @@ final class AdmissionControl {
     return buckets;
   }
 
+  /** Returns the buckets that are at the bound. */
+  static BitSet findFullBuckets(Snapshot head) {
+    BitSet buckets = new BitSet();
+    int maxRunCount = head.getDefinition().options().maxSortedRuns();
+    head.getBuckets()
+        .forEach(state -> buckets.set(state.bucket(), state.runs().size() >= maxRunCount));
+    return buckets;
+  }
+
   void recordCommits(BitSet buckets, long closeNanos) {
     buckets.stream().forEach(bucket -> lastCommitNanos[bucket] = closeNanos);
   }

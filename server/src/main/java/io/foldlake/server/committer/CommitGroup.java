@@ -37,9 +37,19 @@ final class CommitGroup {
   private final BitSet buckets = new BitSet();
   private long sizeBytes;
   private int commitCount;
+  private boolean hasBacklog;
+  private @Nullable PendingCommit nextLargeCommit;
 
-  /** What restricts a group at one instant. */
-  record Limits(BitSet delayedBuckets, boolean hasDiskSpace, long maxSizeBytes, long nowNanos) {}
+  /**
+   * What restricts a group at one instant. A commit of at least {@code largeCommitBytes} is not
+   * admitted.
+   */
+  record Limits(
+      BitSet delayedBuckets,
+      boolean hasDiskSpace,
+      long maxSizeBytes,
+      long largeCommitBytes,
+      long nowNanos) {}
 
   CommitGroup(String tableName, Snapshot base, Limits limits, List<PendingCommit> pendingCommits) {
     this.tableName = tableName;
@@ -58,6 +68,16 @@ final class CommitGroup {
   /** Returns the commits in commit order; those of one gateway are consecutive. */
   List<PendingCommit> getCommits() {
     return commitsByGateway.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns whether a commit waits only for the next group. */
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  /** Returns the oldest large commit that could be published next. */
+  @Nullable PendingCommit getNextLargeCommit() {
+    return nextLargeCommit;
   }
 
   BitSet getBuckets() {
@@ -89,6 +109,7 @@ final class CommitGroup {
     } else if (admitted != null) {
       // A repetition of an admitted commit, or a successor from another gateway, waits for this
       // group's outcome.
+      hasBacklog |= !deferredWriters.contains(writerId);
       deferredWriters.add(writerId);
     } else if (descriptor.sequence() == lastSequence + 1) {
       admitSuccessor(commit, writerId, lastCommit.map(WriterCommit::contentHash).orElse(null));
@@ -120,6 +141,14 @@ final class CommitGroup {
       delayCommit(commit, "free disk space is at the reserve for compaction");
       return false;
     }
+    if (commit.getDescriptor().sizeBytes() >= limits.largeCommitBytes()) {
+      if (lastCommitByWriter.containsKey(commit.getDescriptor().writerId())) {
+        hasBacklog = true;
+      } else if (nextLargeCommit == null) {
+        nextLargeCommit = commit;
+      }
+      return false;
+    }
     if (commit.getBuckets().intersects(limits.delayedBuckets())) {
       int bucket =
           commit.getBuckets().stream()
@@ -137,6 +166,7 @@ final class CommitGroup {
       return false;
     }
     if (sizeBytes >= limits.maxSizeBytes() || commitCount == MAX_COMMIT_COUNT) {
+      hasBacklog = true;
       return false;
     }
     commitsByGateway.computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>()).add(commit);

@@ -30,6 +30,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +72,12 @@ final class Committer {
   private volatile PublishedHead publishedHead;
   private volatile CompletableFuture<Void> wakeup = new CompletableFuture<>();
   private volatile boolean isStopping;
+  private boolean hasBacklog;
+  private volatile @Nullable LargeCommit largeCommit;
   private long retryNanos;
+
+  /** Until then the pending commits, which are all delayed or large, cause no attempt. */
+  private long pendingReviewNanos;
 
   /** What gateways are told. */
   record PublishedHead(Snapshot snapshot, long assignmentVersion, List<String> bucketOwners) {}
@@ -94,6 +101,7 @@ final class Committer {
     latestState = new AtomicReference<>(state);
     publishedHead = new PublishedHead(head, 0, List.of());
     retryNanos = scheduler.getNanoTime();
+    pendingReviewNanos = retryNanos;
     queue = new CommitQueue(retryNanos);
     admission = new AdmissionControl(table.definition().bucketCount(), retryNanos);
     assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
@@ -105,7 +113,9 @@ final class Committer {
             settings,
             state,
             head,
-            compactions::getMinimumEpoch,
+            () ->
+                Math.min(compactions.getMinimumEpoch(), getLargeCommitValue(LargeCommit::getEpoch)),
+            () -> getLargeCommitValue(LargeCommit::getBaseSnapshotId),
             this::observeState);
   }
 
@@ -185,6 +195,7 @@ final class Committer {
     } finally {
       isStopping = true;
       maintenance.close();
+      endLargeCommit();
       refuseAfterStop(pendingCommits);
       refuseAfterStop(queue.closeQueue());
       sessions.forEach(GatewaySession::closeSession);
@@ -209,15 +220,21 @@ final class Committer {
     if (waitNanos > 0) {
       scheduler.await(currentWakeup, Duration.ofNanos(Math.min(waitNanos, MAX_WAIT_NANOS)));
     } else {
-      runAttempt(head);
+      if (!runLargeAttempt(head)) {
+        runGroupAttempt(head);
+      }
       pendingCommits.removeIf(PendingCommit::isResolved);
     }
   }
 
   private long getNanosUntilAttempt() {
     long nowNanos = scheduler.getNanoTime();
-    long waitNanos =
-        pendingCommits.isEmpty() ? queue.getNanosUntilClose(nowNanos, getMaxGroupBytes()) : 0;
+    long waitNanos = queue.getNanosUntilClose(nowNanos, getMaxGroupBytes());
+    if (!pendingCommits.isEmpty()) {
+      // While commits keep coming, their groups review the pending ones.
+      long reviewNanos = pendingReviewNanos - nowNanos;
+      waitNanos = waitNanos == Long.MAX_VALUE || hasBacklog ? reviewNanos : waitNanos;
+    }
     if (compactions.hasFinishedCompactions()) {
       // While commits keep coming, their snapshots install the compactions.
       waitNanos =
@@ -236,7 +253,63 @@ final class Committer {
         * assignment.getBucketsByOwner().size();
   }
 
-  private void runAttempt(Snapshot head) {
+  /** Returns {@code Long.MAX_VALUE} if no large commit is being prepared. */
+  private long getLargeCommitValue(ToLongFunction<LargeCommit> getter) {
+    LargeCommit current = largeCommit;
+    return current == null ? Long.MAX_VALUE : getter.applyAsLong(current);
+  }
+
+  private void endLargeCommit() {
+    LargeCommit current = largeCommit;
+    if (current != null) {
+      current.cancelPreparation();
+      largeCommit = null;
+    }
+  }
+
+  /** Tries to publish the large commit if it is ready, and returns whether it did try. */
+  private boolean runLargeAttempt(Snapshot head) {
+    LargeCommit current = largeCommit;
+    if (current == null || !current.isReady() || current.getCommit().isResolved()) {
+      return false;
+    }
+    long closeNanos = scheduler.getNanoTime();
+    CommitGroup.Limits limits =
+        new CommitGroup.Limits(
+            AdmissionControl.findFullBuckets(head),
+            context.store().hasSpaceForCommits(),
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            closeNanos);
+    CommitGroup group =
+        new CommitGroup(table.tableName(), head, limits, List.of(current.getCommit()));
+    if (group.getCommits().isEmpty()) {
+      return false;
+    }
+    publishGroup(head, group, closeNanos, () -> current.finishPreparation(head, this::isStopping));
+    counters.addCount("large_commit_attempts", 1);
+    counters.addCount("large_commit_attempt_us", (scheduler.getNanoTime() - closeNanos) / 1000);
+    endLargeCommit();
+    return true;
+  }
+
+  private void startLargeCommit(Snapshot head, @Nullable PendingCommit commit) {
+    LargeCommit current = largeCommit;
+    if (current != null && current.getCommit().isResolved()) {
+      endLargeCommit();
+    }
+    if (commit != null && largeCommit == null) {
+      largeCommit =
+          new LargeCommit(
+              context,
+              commit,
+              assignment.copyForCommit(head, commit.getDescriptor().sizeBytes()),
+              getLatestState(),
+              () -> publishedHead.snapshot());
+    }
+  }
+
+  private void runGroupAttempt(Snapshot head) {
     long closeNanos = scheduler.getNanoTime();
     pendingCommits.addAll(queue.takeArrivals(closeNanos));
     refuseCommits(
@@ -247,6 +320,7 @@ final class Committer {
             admission.findDelayedBuckets(head, closeNanos),
             context.store().hasSpaceForCommits(),
             getMaxGroupBytes(),
+            settings.getLargeCommitBytes(),
             closeNanos);
     CommitGroup group = new CommitGroup(table.tableName(), head, limits, pendingCommits);
     if (!group.getHistoryAnswers().isEmpty()) {
@@ -259,14 +333,45 @@ final class Committer {
       group.getHistoryAnswers().forEach(Runnable::run);
       sessions.forEach(GatewaySession::answerPoll);
     }
-    List<PendingCommit> commits = group.getCommits();
-    if (commits.isEmpty() && !pendingCommits.stream().allMatch(PendingCommit::isResolved)) {
-      retryNanos = closeNanos + RETRY_INTERVAL_NANOS;
+    startLargeCommit(head, group.getNextLargeCommit());
+    if (group.getCommits().isEmpty()
+        && largeCommit == null
+        && !pendingCommits.stream().allMatch(PendingCommit::isResolved)) {
       counters.addCount("delayed_groups", 1);
     }
+    publishGroup(head, group, closeNanos, () -> prepareGroup(head, group));
+    hasBacklog =
+        group.hasBacklog() || !group.getCommits().stream().allMatch(PendingCommit::isResolved);
+    pendingReviewNanos = closeNanos + (hasBacklog ? 0 : RETRY_INTERVAL_NANOS);
+  }
+
+  private PrepareRound.Result prepareGroup(Snapshot head, CommitGroup group) {
+    BitSet buckets = (BitSet) group.getBuckets().clone();
+    compactions
+        .takeFinishedOwners()
+        .forEach(nodeId ->
+            buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
+    if (buckets.isEmpty()) {
+      return new PrepareRound.Result(List.of(), List.of(), List.of());
+    }
+    long startNanos = scheduler.getNanoTime();
+    PrepareRound.Result result =
+        new PrepareRound(context, assignment, getLatestState(), head, group.getCommits(), null)
+            .prepareBuckets(buckets, this::isStopping);
+    assignment.recordPrepareTime(scheduler.getNanoTime() - startNanos);
+    counters.addCount("prepare_us", (scheduler.getNanoTime() - startNanos) / 1000);
+    return result;
+  }
+
+  private void publishGroup(
+      Snapshot head,
+      CommitGroup group,
+      long closeNanos,
+      Supplier<PrepareRound.Result> preparation) {
+    List<PendingCommit> commits = group.getCommits();
     SnapshotLog.WrittenSnapshot written;
     try {
-      written = writeSnapshot(head, group, commits);
+      written = writeSnapshot(head, commits, preparation.get());
     } catch (FoldlakeException e) {
       ErrorCode code =
           e.getCode() == ErrorCode.BACKPRESSURE
@@ -290,23 +395,11 @@ final class Committer {
   }
 
   /**
-   * Prepares the group and writes its manifest. Returns null if there is nothing to publish, or a
+   * Writes the manifest of prepared commits. Returns null if there is nothing to publish, or a
    * commit was lost.
    */
   private SnapshotLog.@Nullable WrittenSnapshot writeSnapshot(
-      Snapshot head, CommitGroup group, List<PendingCommit> commits) {
-    BitSet buckets = (BitSet) group.getBuckets().clone();
-    compactions
-        .takeFinishedOwners()
-        .forEach(nodeId ->
-            buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
-    TableState state = getLatestState();
-    long startNanos = scheduler.getNanoTime();
-    PrepareRound.Result result =
-        new PrepareRound(context, assignment, state, head, commits)
-            .prepareBuckets(buckets, this::isStopping);
-    assignment.recordPrepareTime(scheduler.getNanoTime() - startNanos);
-    counters.addCount("prepare_us", (scheduler.getNanoTime() - startNanos) / 1000);
+      Snapshot head, List<PendingCommit> commits, PrepareRound.Result result) {
     if (!result.lostStageIds().isEmpty()) {
       Set<Long> lostStageIds = new HashSet<>(result.lostStageIds());
       refuseCommits(
@@ -336,7 +429,7 @@ final class Committer {
             result.buckets(),
             result.changelogFiles(),
             writerCommits);
-    return table.snapshotLog().writeSnapshot(head, delta, state.collectionEpoch());
+    return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch());
   }
 
   /**

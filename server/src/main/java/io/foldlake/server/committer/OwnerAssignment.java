@@ -82,16 +82,34 @@ final class OwnerAssignment {
               .flatMap(run -> run.slices().stream())
               .mapToLong(Slice::decodedBytes)
               .sum();
-      while (ownerCount < table.definition().bucketCount()
-          && sizeBytes > ownerCount * bytesPerOwner) {
-        ownerCount *= 2;
-      }
+      addOwners(sizeBytes);
     }
     Inputs newInputs = new Inputs(view, List.copyOf(excludedUntilNanos.keySet()), ownerCount);
     if (!newInputs.equals(inputs)) {
       inputs = newInputs;
       setBucketOwners(computeOwners(view));
     }
+  }
+
+  private void addOwners(long sizeBytes) {
+    while (ownerCount < table.definition().bucketCount()
+        && sizeBytes > ownerCount * bytesPerOwner) {
+      ownerCount *= 2;
+    }
+  }
+
+  /**
+   * Adds the owners that a commit of {@code sizeBytes} justifies, and returns a copy for the task
+   * that prepares it.
+   */
+  OwnerAssignment copyForCommit(Snapshot head, long sizeBytes) {
+    addOwners(sizeBytes);
+    updateAssignment(head);
+    OwnerAssignment copy = new OwnerAssignment(context, table, bytesPerOwner);
+    copy.ownerCount = ownerCount;
+    copy.excludedUntilNanos.putAll(excludedUntilNanos);
+    copy.updateAssignment(head);
+    return copy;
   }
 
   private List<String> computeOwners(ClusterView view) {

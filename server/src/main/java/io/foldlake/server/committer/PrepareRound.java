@@ -46,6 +46,7 @@ final class PrepareRound {
   private final Snapshot base;
   private final List<PendingCommit> commits;
   private final List<SizeSample> samples;
+  private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
   private final List<OwnerCall> calls = new ArrayList<>();
 
   /** The combined results of the owners, or the commits whose rows are lost. */
@@ -81,8 +82,10 @@ final class PrepareRound {
       OwnerAssignment assignment,
       TableState state,
       Snapshot base,
-      List<PendingCommit> commits) {
+      List<PendingCommit> commits,
+      OwnerProtocol.@Nullable LargeCommitRound largeCommit) {
     this.context = context;
+    this.largeCommit = largeCommit;
     this.assignment = assignment;
     this.state = state;
     this.base = base;
@@ -201,7 +204,8 @@ final class PrepareRound {
             BucketVersions.describeBuckets(base, base, buckets),
             state.collectionEpoch(),
             listStageGroups(buckets),
-            samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList());
+            samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
+            largeCommit);
     OwnerCall call =
         new OwnerCall(
             nodeId,

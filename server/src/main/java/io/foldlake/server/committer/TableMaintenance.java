@@ -30,6 +30,7 @@ final class TableMaintenance implements AutoCloseable {
   private final LocalTable table;
   private final long term;
   private final LongSupplier minimumRunningEpoch;
+  private final LongSupplier minimumRunningSnapshotId;
   private final Consumer<TableState> stateListener;
   private final GarbageCollector collector;
   private final ReentrantLock lock = new ReentrantLock();
@@ -44,10 +45,12 @@ final class TableMaintenance implements AutoCloseable {
       TableState state,
       Snapshot head,
       LongSupplier minimumRunningEpoch,
+      LongSupplier minimumRunningSnapshotId,
       Consumer<TableState> stateListener) {
     this.context = context;
     this.table = table;
     this.minimumRunningEpoch = minimumRunningEpoch;
+    this.minimumRunningSnapshotId = minimumRunningSnapshotId;
     this.stateListener = stateListener;
     term = state.term();
     collector = new GarbageCollector(table.tableId(), table.snapshotLog(), context.store());
@@ -102,8 +105,10 @@ final class TableMaintenance implements AutoCloseable {
         loadRetention(context.coordinator().getTable(table.tableId()));
     GarbageCollector.FloorTargets targets =
         collector.computeFloorTargets(retention, context.scheduler().getCurrentTimeMillis());
-    if (targets.snapshotFloor() > retention.snapshotFloor()
-        || targets.changelogFloor() > retention.changelogFloor()) {
+    long maxFloor = Math.max(retention.snapshotFloor(), minimumRunningSnapshotId.getAsLong());
+    long snapshotFloor = Math.min(targets.snapshotFloor(), maxFloor);
+    long changelogFloor = Math.min(targets.changelogFloor(), maxFloor);
+    if (snapshotFloor > retention.snapshotFloor() || changelogFloor > retention.changelogFloor()) {
       retention =
           loadRetention(
               context
@@ -111,8 +116,8 @@ final class TableMaintenance implements AutoCloseable {
                   .raiseFloors(
                       table.tableId(),
                       term,
-                      targets.snapshotFloor(),
-                      targets.changelogFloor(),
+                      snapshotFloor,
+                      changelogFloor,
                       targets.minimumConsumerSnapshotId()));
     }
     deleteExpiredObjects(retention);

@@ -17,15 +17,16 @@ import io.foldlake.server.protocol.StagingProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.prepare.EarlyChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -39,6 +40,9 @@ final class Preparer {
    */
   private static final int CHUNK_MEMORY_FACTOR = 6;
 
+  /** Early chunks are this much smaller, so that several fit into their share of the memory. */
+  private static final int EARLY_CHUNKS_PER_CHUNK = 4;
+
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
   private static final long FETCH_NANOS_PER_BYTE = 500;
   private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(50);
@@ -48,6 +52,8 @@ final class Preparer {
   private final ServerCounters counters;
   private final int memoryKibibytes;
   private final Semaphore memory;
+  private final Semaphore earlyMemory;
+  private final EarlyChunkCache earlyChunks;
 
   private record Chunk(KeyPosition from, KeyPosition to, long sizeBytes) {}
 
@@ -69,6 +75,8 @@ final class Preparer {
     this.counters = counters;
     memoryKibibytes = (int) Math.max(1, settings.prepareBytes() >> 10);
     memory = new Semaphore(memoryKibibytes, true);
+    earlyMemory = new Semaphore(getEarlyMemoryKibibytes(), true);
+    earlyChunks = new EarlyChunkCache(context.scheduler());
   }
 
   OwnerProtocol.PrepareResponse prepareBuckets(
@@ -86,7 +94,10 @@ final class Preparer {
             table.definition(), request.base().snapshotId() + 1, request.epoch(), states);
     TableEngine.PrepareResult result;
     try {
-      result = table.engine().finishPrepare(base, prepareChunks(table, request, base));
+      result =
+          request.largeCommit() == null
+              ? prepareGroup(table, request, base)
+              : prepareLargeCommit(table, request, request.largeCommit(), base);
     } catch (StageLostException e) {
       return e.response;
     }
@@ -99,36 +110,113 @@ final class Preparer {
     return new OwnerProtocol.PrepareResponse(deltas, result.changelogFiles(), List.of(), false);
   }
 
-  private List<TableEngine.PreparedChunk> prepareChunks(
+  private TableEngine.PrepareResult prepareGroup(
       LocalTable table, OwnerProtocol.PrepareRequest request, TableEngine.PrepareBase base) {
-    List<Chunk> chunks = planChunks(request, table.definition().bucketCount());
-    List<CompletableFuture<Optional<TableEngine.PreparedChunk>>> results = new ArrayList<>();
-    for (Chunk chunk : chunks) {
-      if (results.size() > settings.coreCount()) {
-        Futures.join(results.get(results.size() - settings.coreCount() - 1));
-      }
-      Supplier<Optional<TableEngine.PreparedChunk>> task =
-          () -> prepareChunk(table, request, base, chunk);
-      boolean isLast = results.size() == chunks.size() - 1;
-      results.add(
-          isLast
-              ? CompletableFuture.completedFuture(task.get())
-              : context.scheduler().submit(task));
-    }
-    return results.stream().map(Futures::join).flatMap(Optional::stream).toList();
+    BitSet buckets = collectBuckets(request);
+    List<TableEngine.PreparedChunk> chunks =
+        runTasks(
+            planChunks(request, buckets, settings.maxChunkBytes()),
+            settings.coreCount() + 1,
+            chunk ->
+                runWithMemory(
+                    memory,
+                    countPermits(chunk.sizeBytes(), memoryKibibytes),
+                    () -> table.engine().prepareChunk(base, fetchRows(request, buckets, chunk))));
+    return table.engine().finishPrepare(base, chunks);
   }
 
-  private List<Chunk> planChunks(OwnerProtocol.PrepareRequest request, int bucketCount) {
-    if (request.stageGroups().isEmpty()) {
+  /**
+   * Advances the chunks of earlier rounds to {@code base}, and prepares the buckets that they lack.
+   */
+  private TableEngine.PrepareResult prepareLargeCommit(
+      LocalTable table,
+      OwnerProtocol.PrepareRequest request,
+      OwnerProtocol.LargeCommitRound round,
+      TableEngine.PrepareBase base) {
+    long snapshotId = request.base().snapshotId();
+    BitSet buckets = collectBuckets(request);
+    BitSet missingBuckets = (BitSet) buckets.clone();
+    List<EarlyChunk> cachedChunks = new ArrayList<>();
+    for (EarlyChunkCache.Part part :
+        earlyChunks.takeParts(round.preparationId(), buckets, snapshotId)) {
+      cachedChunks.addAll(part.chunks());
+      missingBuckets.andNot(part.buckets());
+    }
+    int taskCount =
+        round.isLast() ? settings.coreCount() + 1 : Math.ceilDiv(settings.coreCount(), 2);
+    List<EarlyChunk> chunks =
+        new ArrayList<>(
+            runTasks(
+                cachedChunks,
+                settings.coreCount() + 1,
+                chunk ->
+                    runWithEarlyMemory(
+                        chunk.getSizeBytes(),
+                        () -> chunk.advanceBase(base.buckets(), base.epoch()))));
+    runTasks(
+            planChunks(
+                request,
+                missingBuckets,
+                Math.ceilDiv(settings.maxChunkBytes(), EARLY_CHUNKS_PER_CHUNK)),
+            taskCount,
+            chunk ->
+                runWithEarlyMemory(
+                    chunk.sizeBytes(),
+                    () -> {
+                      List<TableEngine.CommitRows> rows = fetchRows(request, missingBuckets, chunk);
+                      return rows.isEmpty()
+                          ? List.<EarlyChunk>of()
+                          : List.of(table.engine().prepareEarlyChunk(base, rows));
+                    }))
+        .forEach(chunks::addAll);
+    if (round.isLast()) {
+      return table.engine().finishEarlyPrepare(base, chunks);
+    }
+    earlyChunks.addPart(
+        round.preparationId(), new EarlyChunkCache.Part(buckets, snapshotId, chunks));
+    return new TableEngine.PrepareResult(List.of(), List.of());
+  }
+
+  private static BitSet collectBuckets(OwnerProtocol.PrepareRequest request) {
+    BitSet buckets = new BitSet();
+    Arrays.stream(request.base().buckets()).forEach(buckets::set);
+    return buckets;
+  }
+
+  /**
+   * Returns the results of {@code task} in the order of {@code inputs}. The last one runs on the
+   * caller.
+   */
+  private <T, R> List<R> runTasks(List<T> inputs, int concurrency, Function<T, R> task) {
+    List<CompletableFuture<R>> results = new ArrayList<>();
+    for (T input : inputs) {
+      if (results.size() >= concurrency) {
+        Futures.join(results.get(results.size() - concurrency));
+      }
+      results.add(
+          results.size() == inputs.size() - 1
+              ? CompletableFuture.completedFuture(task.apply(input))
+              : context.scheduler().submit(() -> task.apply(input)));
+    }
+    return results.stream().map(Futures::join).toList();
+  }
+
+  private static List<Chunk> planChunks(
+      OwnerProtocol.PrepareRequest request, BitSet buckets, long maxChunkBytes) {
+    if (request.stageGroups().isEmpty() || buckets.isEmpty()) {
       return List.of();
     }
-    long totalBytes = request.samples().stream().mapToLong(SizeSample::sizeBytes).sum();
-    long chunkCount = Math.max(1, Math.ceilDiv(totalBytes, settings.maxChunkBytes()));
+    List<SizeSample> samples =
+        request.samples().stream()
+            .filter(sample -> buckets.get(sample.position().bucket()))
+            .toList();
+    long totalBytes = samples.stream().mapToLong(SizeSample::sizeBytes).sum();
+    long chunkCount = Math.max(1, Math.ceilDiv(totalBytes, maxChunkBytes));
     long targetBytes = Math.ceilDiv(totalBytes, chunkCount);
     List<Chunk> chunks = new ArrayList<>();
     KeyPosition from = KeyPosition.atBucketStart(0);
     long sizeBytes = 0;
-    for (SizeSample sample : request.samples()) {
+    for (SizeSample sample : samples) {
       if (chunkCount > 1
           && sizeBytes > 0
           && sizeBytes + sample.sizeBytes() / 2 > targetBytes
@@ -139,36 +227,36 @@ final class Preparer {
       }
       sizeBytes += sample.sizeBytes();
     }
-    chunks.add(new Chunk(from, KeyPosition.atBucketStart(bucketCount), sizeBytes));
+    chunks.add(new Chunk(from, KeyPosition.atBucketStart(buckets.length()), sizeBytes));
     return chunks;
   }
 
-  private Optional<TableEngine.PreparedChunk> prepareChunk(
-      LocalTable table,
-      OwnerProtocol.PrepareRequest request,
-      TableEngine.PrepareBase base,
-      Chunk chunk) {
-    int permitCount =
-        Math.clamp((chunk.sizeBytes() * CHUNK_MEMORY_FACTOR) >> 10, 1, memoryKibibytes);
-    memory.acquireUninterruptibly(permitCount);
+  /** Large commits leave a third of the memory to the groups that are published meanwhile. */
+  private int getEarlyMemoryKibibytes() {
+    return Math.max(1, memoryKibibytes / 3 * 2);
+  }
+
+  private static int countPermits(long chunkBytes, int maxKibibytes) {
+    return Math.clamp(chunkBytes * CHUNK_MEMORY_FACTOR >> 10, 1, maxKibibytes);
+  }
+
+  private <R> R runWithEarlyMemory(long chunkBytes, Supplier<R> task) {
+    int permitCount = countPermits(chunkBytes, getEarlyMemoryKibibytes());
+    return runWithMemory(earlyMemory, permitCount, () -> runWithMemory(memory, permitCount, task));
+  }
+
+  private static <R> R runWithMemory(Semaphore budget, int permitCount, Supplier<R> task) {
+    budget.acquireUninterruptibly(permitCount);
     try {
-      long startNanos = context.scheduler().getNanoTime();
-      List<TableEngine.CommitRows> rows = fetchRows(request, chunk);
-      counters.addCount("prepare_chunks", 1);
-      counters.addCount(
-          "prepare_fetch_us", (context.scheduler().getNanoTime() - startNanos) / 1000);
-      return rows.isEmpty()
-          ? Optional.empty()
-          : Optional.of(table.engine().prepareChunk(base, rows));
+      return task.get();
     } finally {
-      memory.release(permitCount);
+      budget.release(permitCount);
     }
   }
 
   private List<TableEngine.CommitRows> fetchRows(
-      OwnerProtocol.PrepareRequest request, Chunk chunk) {
-    BitSet buckets = new BitSet();
-    Arrays.stream(request.base().buckets()).forEach(buckets::set);
+      OwnerProtocol.PrepareRequest request, BitSet buckets, Chunk chunk) {
+    long startNanos = context.scheduler().getNanoTime();
     Duration timeout = FETCH_TIMEOUT.plusNanos(chunk.sizeBytes() * FETCH_NANOS_PER_BYTE);
     List<CompletableFuture<StagingProtocol.FetchResponse>> responses =
         request.stageGroups().stream()
@@ -201,6 +289,8 @@ final class Preparer {
                 commitIndexes));
       }
     }
+    counters.addCount("prepare_chunks", 1);
+    counters.addCount("prepare_fetch_us", (context.scheduler().getNanoTime() - startNanos) / 1000);
     return rows;
   }
 

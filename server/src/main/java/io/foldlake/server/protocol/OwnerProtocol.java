@@ -6,6 +6,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that a bucket owner serves. Each names its inputs by version, so any worker can serve
@@ -37,6 +38,7 @@ public final class OwnerProtocol {
    *
    * @param stageGroups in commit order
    * @param samples in position order
+   * @param largeCommit set if the only commit is prepared in several rounds
    */
   public record PrepareRequest(
       long requestId,
@@ -44,7 +46,14 @@ public final class OwnerProtocol {
       BucketVersions base,
       long epoch,
       List<StageGroup> stageGroups,
-      List<SizeSample> samples) {}
+      List<SizeSample> samples,
+      @Nullable LargeCommitRound largeCommit) {}
+
+  /**
+   * One round of a large commit. An owner keeps the work of a round for the next, and returns a
+   * result only in the last.
+   */
+  public record LargeCommitRound(long preparationId, boolean isLast) {}
 
   /**
    * The owner's result, which is empty if any commit could not be fetched.

@@ -86,13 +86,13 @@ final class BucketCodec {
         input.readKey());
   }
 
-  private static void writePositionList(MetadataOutput output, PositionList positions) {
+  static void writePositionList(MetadataOutput output, PositionList positions) {
     output.writeObject(positions.file());
     output.writeVarint(positions.offset());
     output.writeVarint(positions.length());
   }
 
-  private static PositionList readPositionList(MetadataInput input) {
+  static PositionList readPositionList(MetadataInput input) {
     return new PositionList(input.readObject(), input.readInt(), input.readInt());
   }
 }

@@ -220,8 +220,7 @@ public final class SnapshotLog {
     LoggedSnapshot snapshot = previous.applyManifests(List.of(file), List.of(manifest), buckets);
     loader.cacheSnapshot(file, snapshot);
     long minimumEpoch =
-        Stream.concat(
-                addedObjects.stream(), delta.changelogFiles().stream().map(ChangelogFile::file))
+        Stream.concat(addedObjects.stream(), ChangelogFile.streamObjects(delta.changelogFiles()))
             .mapToLong(ObjectRef::epoch)
             .reduce(epoch, Math::min);
     return new WrittenSnapshot(snapshot, minimumEpoch);

@@ -2,7 +2,9 @@ package io.foldlake.table.manifest;
 
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.PositionList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What is kept of a snapshot down to the changelog floor.
@@ -25,6 +27,9 @@ public record SnapshotSummary(
           output.writeVarint(changelog.firstBucket());
           output.writeVarint(changelog.lastBucket());
           output.writeVarint(changelog.changeCount());
+          output.writeList(
+              Stream.ofNullable(changelog.skippedRows()).toList(),
+              rows -> BucketCodec.writePositionList(output, rows));
         });
     output.writeList(addedObjects, output::writeObject);
   }
@@ -33,9 +38,14 @@ public record SnapshotSummary(
     return new SnapshotSummary(
         input.readVarint(),
         input.readVarint(),
-        input.readList(_ ->
-            new ChangelogFile(
-                input.readObject(), input.readInt(), input.readInt(), input.readInt())),
+        input.readList(SnapshotSummary::readChangelogFile),
         input.readList(MetadataInput::readObject));
+  }
+
+  private static ChangelogFile readChangelogFile(MetadataInput input) {
+    ChangelogFile file =
+        ChangelogFile.of(input.readObject(), input.readInt(), input.readInt(), input.readInt());
+    List<PositionList> skippedRows = input.readList(BucketCodec::readPositionList);
+    return skippedRows.isEmpty() ? file : file.withSkippedRows(skippedRows.getFirst());
   }
 }

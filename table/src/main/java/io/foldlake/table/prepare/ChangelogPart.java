@@ -88,7 +88,7 @@ final class ChangelogPart {
                       lastBucket,
                       epoch,
                       writer.finishFile()));
-      files.add(new ChangelogFile(file, firstBucket, lastBucket, changeCount));
+      files.add(ChangelogFile.of(file, firstBucket, lastBucket, changeCount));
     }
     fileFromKey = nextKey;
     changeCount = 0;

@@ -2,6 +2,7 @@ package io.foldlake.table.retention;
 
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableOptions;
@@ -101,10 +102,8 @@ public final class GarbageCollector {
         previous.changelogFloor() + 1,
         current.changelogFloor(),
         entry ->
-            entry
-                .summary()
-                .changelogFiles()
-                .forEach(changelog -> deleter.addObject(changelog.file())));
+            ChangelogFile.streamObjects(entry.summary().changelogFiles())
+                .forEach(deleter::addObject));
     NavigableSet<Long> taggedIds = new TreeSet<>(current.taggedSnapshotIds());
     snapshotLog.visitIndexPages(
         head,
@@ -197,11 +196,7 @@ public final class GarbageCollector {
         head,
         retention.changelogFloor() + 1,
         head.getSnapshotId(),
-        entry ->
-            entry
-                .summary()
-                .changelogFiles()
-                .forEach(changelog -> visitor.accept(changelog.file())));
+        entry -> ChangelogFile.streamObjects(entry.summary().changelogFiles()).forEach(visitor));
     snapshotLog.visitIndexPages(
         head,
         retention.changelogFloor(),

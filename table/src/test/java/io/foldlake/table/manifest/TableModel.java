@@ -128,7 +128,7 @@ final class TableModel {
     }
     var changelogFiles =
         Stream.generate(() ->
-                new ChangelogFile(putObject(ObjectRef.Kind.CHANGELOG), 0, 2, random.nextInt(999)))
+                ChangelogFile.of(putObject(ObjectRef.Kind.CHANGELOG), 0, 2, random.nextInt(999)))
             .limit(random.nextInt(3))
             .toList();
     var expected =

@@ -1,0 +1,104 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The preparation of one large commit while other commits are published. A background task has the
+ * owners prepare it against the head, and then follow later heads until little is left to do. The
+ * committer's task runs the last round, in a snapshot that holds only this commit.
+ */
+final class LargeCommit {
+  /** After a round this short, the last round is expected to be short as well. */
+  private static final long SHORT_ROUND_NANOS = 2 * CommitQueue.GROUP_INTERVAL_NANOS;
+
+  private static final int MAX_EARLY_ROUND_COUNT = 5;
+
+  private final ServerContext context;
+  private final PendingCommit commit;
+  private final OwnerAssignment assignment;
+  private final TableState state;
+  private final Snapshot firstBase;
+  private final long preparationId;
+  private final CompletableFuture<List<Long>> lostStageIds;
+  private volatile boolean isCancelled;
+
+  /** Starts the background task, which takes over {@code assignment}. */
+  LargeCommit(
+      ServerContext context,
+      PendingCommit commit,
+      OwnerAssignment assignment,
+      TableState state,
+      Supplier<Snapshot> head) {
+    this.context = context;
+    this.commit = commit;
+    this.assignment = assignment;
+    this.state = state;
+    firstBase = head.get();
+    preparationId = context.scheduler().generateRandomLong();
+    lostStageIds = context.scheduler().submit(() -> runEarlyRounds(head));
+  }
+
+  PendingCommit getCommit() {
+    return commit;
+  }
+
+  /** Returns the epoch of the commit's objects, which the orphan floor should not pass. */
+  long getEpoch() {
+    return state.collectionEpoch();
+  }
+
+  /** Returns the earliest snapshot that the owners read, which should not expire. */
+  long getBaseSnapshotId() {
+    return firstBase.getSnapshotId();
+  }
+
+  /** Returns whether the early rounds have ended, also by a failure. */
+  boolean isReady() {
+    return lostStageIds.isDone();
+  }
+
+  void cancelPreparation() {
+    isCancelled = true;
+  }
+
+  /** Runs the last round, or reports the failure of an earlier one. Requires {@link #isReady}. */
+  PrepareRound.Result finishPreparation(Snapshot base, BooleanSupplier isStopping) {
+    List<Long> lost = Futures.join(lostStageIds);
+    return lost.isEmpty()
+        ? runRound(base, true, isStopping)
+        : new PrepareRound.Result(List.of(), List.of(), lost);
+  }
+
+  private List<Long> runEarlyRounds(Supplier<Snapshot> head) {
+    for (int round = 0; round < MAX_EARLY_ROUND_COUNT; round++) {
+      long startNanos = context.scheduler().getNanoTime();
+      Snapshot base = head.get();
+      List<Long> lost = runRound(base, false, () -> isCancelled).lostStageIds();
+      if (!lost.isEmpty()
+          || head.get().getSnapshotId() == base.getSnapshotId()
+          || context.scheduler().getNanoTime() - startNanos < SHORT_ROUND_NANOS) {
+        return lost;
+      }
+    }
+    return List.of();
+  }
+
+  private PrepareRound.Result runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
+    return new PrepareRound(
+            context,
+            assignment,
+            state,
+            base,
+            List.of(commit),
+            new OwnerProtocol.LargeCommitRound(preparationId, isLast))
+        .prepareBuckets(commit.getBuckets(), isStopping);
+  }
+}
