@@ -11,6 +11,9 @@ import io.foldlake.benchmarks.driver.ReadPhase;
 import io.foldlake.benchmarks.driver.RunListener;
 import io.foldlake.benchmarks.driver.TableExchange;
 import io.foldlake.benchmarks.metrics.Report;
+import io.foldlake.benchmarks.shapes.NodeControl;
+import io.foldlake.benchmarks.shapes.Shape;
+import io.foldlake.benchmarks.shapes.ShapeBenchmark;
 import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.common.FoldlakeException;
@@ -19,6 +22,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -122,6 +126,14 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private @Nullable Set<ReadPhase> readPhases;
 
   @Option(
+      names = "--shapes",
+      split = ",",
+      paramLabel = "SHAPE",
+      description =
+          "The shapes of the shapes profile, in order: ${COMPLETION-CANDIDATES}. Default: all that the cluster allows.")
+  private @Nullable List<Shape> shapes;
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIRECTORY",
       description = "Where to write report.json, time-series.csv and the local nodes' logs.")
@@ -147,7 +159,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     Report report =
         endpoints == null
             ? runLocally(workload, outputDirectory)
-            : runOnCluster(endpoints, workload, outputDirectory);
+            : runOnCluster(endpoints, workload, outputDirectory, null);
     return printReport(report, report.formatText());
   }
 
@@ -178,6 +190,17 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
         && !workloadOptions.hasRowCount()) {
       throw FoldlakeException.invalidArgument(
           "--profile=dunmore stores about 1 TB; give --endpoint, or a smaller --rows");
+    }
+    if (workloadOptions.getProfile() == Profile.SHAPES
+        ? driverCount > 1 || keepTable
+        : shapes != null) {
+      throw FoldlakeException.invalidArgument(
+          "--shapes needs --profile=shapes, which allows neither --driver-count nor --keep-table");
+    }
+    if (endpoints != null && shapes != null && shapes.stream().anyMatch(Shape::isFault)) {
+      throw FoldlakeException.invalidArgument(
+          "--shapes=%s stops nodes, which needs a local cluster, but endpoint=%s is set",
+          shapes, endpoints);
     }
     boolean isReads = workloadOptions.getProfile() == Profile.READS;
     if (isReads ? driverCount > 1 || keepTable : readPhases != null) {
@@ -226,7 +249,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
         LocalCluster.startCluster(
             new LocalCluster.Options(nodes, replicas, memory, basePort, parentDirectory))) {
       try {
-        return runOnCluster(cluster.listEndpoints(), workload, runDirectory);
+        return runOnCluster(cluster.listEndpoints(), workload, runDirectory, cluster);
       } finally {
         if (runDirectory != null) {
           cluster.copyLogs(runDirectory);
@@ -235,10 +258,23 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     }
   }
 
-  private Report runOnCluster(List<String> gateways, Workload workload, @Nullable Path runDirectory)
+  private Report runOnCluster(
+      List<String> gateways,
+      Workload workload,
+      @Nullable Path runDirectory,
+      @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
     Driver.Options options = new Driver.Options(keepTable, runDirectory);
     try (Connections connections = new Connections(gateways)) {
+      if (workloadOptions.getProfile() == Profile.SHAPES) {
+        return new ShapeBenchmark(connections, workload, nodeControl, this)
+            .runShapes(
+                shapes != null
+                    ? List.copyOf(new LinkedHashSet<>(shapes))
+                    : Stream.of(Shape.values())
+                        .filter(shape -> nodeControl != null || !shape.isFault())
+                        .toList());
+      }
       if (workloadOptions.getProfile() == Profile.READS) {
         Set<ReadPhase> phases =
             readPhases == null ? EnumSet.allOf(ReadPhase.class) : EnumSet.copyOf(readPhases);

@@ -2,6 +2,7 @@ package io.foldlake.benchmarks;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.benchmarks.metrics.Json;
+import io.foldlake.benchmarks.shapes.NodeControl;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Node processes on loopback that the launcher starts in a temporary directory, and that {@link
  * #close} removes.
  */
-final class LocalCluster implements AutoCloseable {
+final class LocalCluster implements AutoCloseable, NodeControl {
   private static final int PORTS_PER_NODE = 10;
 
   /**
@@ -97,19 +98,34 @@ final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL to a node's process, and returns its process id. */
   long killNode(String nodeId) throws IOException {
-    long pid =
-        readNodes()
-            .valueStream()
-            .filter(node -> node.get("id").asText().equals(nodeId))
-            .findFirst()
-            .orElseThrow(() -> new IOException("No such node: node_id=" + nodeId))
-            .get("pid")
-            .asLong();
+    long pid = readPid(nodeId);
     ProcessHandle process =
         ProcessHandle.of(pid)
             .orElseThrow(() -> new IOException("The node is not running: node_id=" + nodeId));
     process.destroyForcibly();
     return pid;
+  }
+
+  @Override
+  public void signalNode(String nodeId, String signal) throws IOException, InterruptedException {
+    workspace.runCommand(
+        new ProcessBuilder(
+            "sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(readPid(nodeId))));
+  }
+
+  @Override
+  public void restartNodes() throws IOException, InterruptedException {
+    workspace.runCommand(new ProcessBuilder(createCommand("start")));
+  }
+
+  private long readPid(String nodeId) throws IOException {
+    return readNodes()
+        .valueStream()
+        .filter(node -> node.get("id").asText().equals(nodeId))
+        .findFirst()
+        .orElseThrow(() -> new IOException("No such node: node_id=" + nodeId))
+        .get("pid")
+        .asLong();
   }
 
   /** Copies the nodes' log files, which {@link #close} would delete. */

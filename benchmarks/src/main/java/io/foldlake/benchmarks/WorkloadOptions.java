@@ -19,7 +19,7 @@ final class WorkloadOptions {
 
   @Option(
       names = "--profile",
-      paramLabel = "peer|host|dunmore|reads",
+      paramLabel = "peer|host|dunmore|reads|shapes",
       converter = ProfileConverter.class,
       description = "The workload. Default: peer.")
   private Profile profile = Profile.PEER;
@@ -127,7 +127,7 @@ final class WorkloadOptions {
           .findFirst()
           .orElseThrow(() ->
               new TypeConversionException(
-                  "'%s' is not peer, host, dunmore or reads".formatted(text)));
+                  "'%s' is not peer, host, dunmore, reads or shapes".formatted(text)));
     }
   }
 

@@ -9,7 +9,9 @@ public enum Profile {
   HOST,
   DUNMORE,
   /** The traffic of {@link #HOST} on a smaller table, with one kind of read at a time. */
-  READS;
+  READS,
+  /** Other rows, keys and commit sizes, and node failures, one at a time. */
+  SHAPES;
 
   /** The sizes of a profile, which options can override. */
   public record Sizes(
@@ -26,6 +28,7 @@ public enum Profile {
       case PEER -> new Sizes(32_000_000, 400_000, 60, 16, 16, 1, 0);
       case HOST -> new Sizes(100_000_000, 200_000, 300, 256, 64, 40, 20_000);
       case READS -> new Sizes(16_000_000, 100_000, 20, 256, 16, 40, 20_000);
+      case SHAPES -> new Sizes(4_000_000, 100_000, 20, 64, 16, 0, 0);
       case DUNMORE -> new Sizes(3_000_000_000L, 400_000, 3600, 256, 64, 40, 20_000);
     };
   }
