@@ -97,7 +97,8 @@ final class RendezvousRanking {
         Math.max(
             MIN_LOAD_BOUND,
             Math.ceilDiv(
-                BLOCK_GROUP_COUNT * replicaCount * MAX_LOAD_PERCENT, 100 * members.size()));
+                BLOCK_GROUP_COUNT * replicaCount * MAX_LOAD_PERCENT,
+                100 * Math.max(1, members.size())));
     boolean[] isDomainUsed = new boolean[domainCount];
     while (ranked.size() < maxSize) {
       boolean isReplica = ranked.size() < replicaCount;

@@ -111,6 +111,9 @@ public final class ReplicatedObjectStore implements ObjectStore {
         namesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(name);
       }
     }
+    cluster
+        .listDrainedNodeIds(placement)
+        .forEach(nodeId -> namesByNodeId.put(nodeId, List.copyOf(names)));
     runOnLiveNodes(
         namesByNodeId.keySet(),
         nodeId -> {
@@ -129,8 +132,11 @@ public final class ReplicatedObjectStore implements ObjectStore {
   public List<String> list(String namespace) {
     ObjectName.checkNamespace(namespace);
     Set<String> names = new TreeSet<>();
+    Placement placement = cluster.getPlacement();
+    Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
+    nodeIds.addAll(placement.getMap().listNodeIds());
     runOnLiveNodes(
-        cluster.getPlacement().getMap().listNodeIds(),
+        nodeIds,
         nodeId -> {
           List<String> page = List.of();
           do {

@@ -2,6 +2,7 @@ package io.foldlake.storage;
 
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.Placement;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
@@ -13,6 +14,8 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +52,23 @@ final class StorageCluster {
 
   boolean isAlive(String nodeId) {
     return isLocal(nodeId) || membership.getView().isAlive(nodeId);
+  }
+
+  /**
+   * Returns the draining nodes that the map no longer has. A power loss or an old disk can bring
+   * back copies that they had trimmed.
+   */
+  Set<String> listDrainedNodeIds(Placement currentPlacement) {
+    Set<String> nodeIds = new TreeSet<>();
+    for (NodeInfo node : membership.getView().nodes().values()) {
+      if (node.isDraining() && node.roles().contains(NodeRole.STORAGE)) {
+        nodeIds.add(node.nodeId());
+      }
+    }
+    if (!nodeIds.isEmpty()) {
+      currentPlacement.getMap().listNodeIds().forEach(nodeIds::remove);
+    }
+    return nodeIds;
   }
 
   Placement getPlacement() {

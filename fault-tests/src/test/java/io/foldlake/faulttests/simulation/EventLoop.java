@@ -2,13 +2,11 @@ package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.Futures;
 import java.io.PrintStream;
-import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Virtual time and the single thread that runs every simulated task. A task is a virtual thread
@@ -16,7 +14,6 @@ import java.util.concurrent.Executor;
  * that the seed determines.
  */
 final class EventLoop {
-  private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
 
   private final SplittableRandom random;
   private final Thread loopThread = Thread.currentThread();
@@ -32,27 +29,6 @@ final class EventLoop {
 
   EventLoop(long seed) {
     random = new SplittableRandom(seed);
-  }
-
-  private static Constructor<?> findBuilderConstructor() {
-    try {
-      Constructor<?> constructor =
-          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
-              .getDeclaredConstructor(Executor.class);
-      constructor.setAccessible(true);
-      return constructor;
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this JDK has no virtual thread builder with a custom scheduler", e);
-    }
-  }
-
-  /** Returns a builder of virtual threads whose continuations run on {@code executor}. */
-  static Thread.Builder createThreadBuilder(Executor executor) {
-    try {
-      return (Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot create a virtual thread builder", e);
-    }
   }
 
   SplittableRandom getRandom() {
@@ -72,13 +48,17 @@ final class EventLoop {
     return traceHash;
   }
 
+  boolean isSimulationThread() {
+    return Thread.currentThread().isVirtual() || Thread.currentThread().equals(loopThread);
+  }
+
   void addEvent(long delayNanos, Runnable action) {
-    if (!Thread.currentThread().isVirtual() && !Thread.currentThread().equals(loopThread)) {
+    if (!isSimulationThread()) {
       reportFailure(
           new IllegalStateException(
               "thread="
                   + Thread.currentThread().getName()
-                  + " resumed a task: a task blocked in a monitor or a timed JDK wait"));
+                  + " is outside the simulation and added an event"));
       return;
     }
     events.add(new Event(nowNanos + Math.max(0, delayNanos), eventCount++, action));

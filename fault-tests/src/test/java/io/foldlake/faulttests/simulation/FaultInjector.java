@@ -28,6 +28,7 @@ final class FaultInjector {
   private final List<SimulatedNode> drainedNodes = new ArrayList<>();
   private final List<CompletableFuture<?>> operatorTasks = new ArrayList<>();
   private SimulatedDisk oldDisk;
+  private boolean hasCancelledDrain;
 
   /**
    * Only one node in a run loses or corrupts synced data, since a write is confirmed with two
@@ -189,6 +190,7 @@ final class FaultInjector {
             cluster.getClient().sleep(duration);
             changeNode(node, coordinator -> coordinator.setNodeDraining(node.getNodeId(), false));
             drainedNodes.remove(node);
+            hasCancelledDrain = true;
           }
         }));
   }
@@ -243,6 +245,17 @@ final class FaultInjector {
   /** Returns the nodes that must end up without objects, once the operator's requests are done. */
   List<SimulatedNode> awaitDrainedNodes() {
     operatorTasks.forEach(CompletableFuture::join);
+    if (hasCancelledDrain) {
+      // A request with an unknown outcome can take effect after the opposite one, so the operator
+      // repeats the last.
+      cluster.getClient().sleep(Duration.ofSeconds(15));
+      for (SimulatedNode node : cluster.getNodes()) {
+        changeNode(
+            node,
+            coordinator ->
+                coordinator.setNodeDraining(node.getNodeId(), drainedNodes.contains(node)));
+      }
+    }
     return drainedNodes;
   }
 }

@@ -61,6 +61,10 @@ final class SimulatedDisk {
         file.syncedLength = file.bytes.length;
       }
     }
+    // The removal of a directory is undone with that of its files.
+    changedPaths.stream()
+        .filter(files::containsKey)
+        .forEach(path -> directories.add(getParent(path)));
     changedPaths.clear();
     durableFiles.clear();
     durableFiles.putAll(files);
@@ -75,6 +79,7 @@ final class SimulatedDisk {
       content.bytes = Arrays.copyOf(file.bytes, file.syncedLength);
       content.syncedLength = file.syncedLength;
       copy.files.put(path, content);
+      copy.directories.add(getParent(path));
     });
     copy.durableFiles.putAll(copy.files);
     return copy;

@@ -29,6 +29,7 @@ final class SimulatedNetwork {
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> blockedLinks = new HashSet<>();
   private double faultProbability;
+  private RpcMethod<?, ?> duplicatedMethod;
 
   SimulatedNetwork(EventLoop loop) {
     this.loop = loop;
@@ -67,6 +68,11 @@ final class SimulatedNetwork {
    */
   void setFaultProbability(double probability) {
     faultProbability = probability;
+  }
+
+  /** Delivers every later request of one method twice. */
+  void duplicateRequests(RpcMethod<?, ?> method) {
+    duplicatedMethod = method;
   }
 
   private void sendMessage(String from, String to, Runnable delivery) {
@@ -125,7 +131,9 @@ final class SimulatedNetwork {
             method, request, (response, failure) -> completeCall(result, response, failure));
       } else {
         byte[] message = encodeMessage(method, request);
-        sendMessage(address, target, () -> deliverRequest(target, method, message, result));
+        for (int copy = method.equals(duplicatedMethod) ? 2 : 1; copy > 0; copy--) {
+          sendMessage(address, target, () -> deliverRequest(target, method, message, result));
+        }
       }
       return result;
     }

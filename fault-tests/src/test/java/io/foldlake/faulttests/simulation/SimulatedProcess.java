@@ -13,7 +13,7 @@ final class SimulatedProcess implements Scheduler {
   private static final long MAX_SWITCH_NANOS = 100_000;
 
   private final EventLoop loop;
-  private final Thread.Builder threadBuilder;
+
   private final long monotonicOffsetNanos;
   private final long maxBackgroundDelayNanos;
   private long clockOffsetMillis;
@@ -22,11 +22,14 @@ final class SimulatedProcess implements Scheduler {
   private long stepsUntilFault = -1;
   private Runnable stepFault = () -> {};
 
+  /** Stands for an {@link Error} that ends one task and leaves the process running. */
+  static final class InjectedError extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+
   SimulatedProcess(EventLoop loop) {
     this.loop = loop;
-    threadBuilder =
-        EventLoop.createThreadBuilder(
-            continuation -> runLater(loop.getRandom().nextLong(MAX_SWITCH_NANOS), continuation));
+
     monotonicOffsetNanos = loop.getRandom().nextLong() >> 2;
     maxBackgroundDelayNanos = loop.drawChance(0.5) ? 1_000_000 : 1_000_000_000;
   }
@@ -104,15 +107,16 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    threadBuilder.start(() -> {
-      try {
-        task.run();
-      } catch (RuntimeException | Error e) {
-        if (isAlive) {
-          loop.reportFailure(e);
-        }
-      }
-    });
+    new SimulatedTask(loop, step -> runLater(loop.getRandom().nextLong(MAX_SWITCH_NANOS), step))
+        .startTask(() -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            if (isAlive && !(e instanceof InjectedError)) {
+              loop.reportFailure(e);
+            }
+          }
+        });
   }
 
   @Override

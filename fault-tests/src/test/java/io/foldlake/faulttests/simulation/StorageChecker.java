@@ -4,11 +4,13 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.retention.GarbageCollector;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 
@@ -16,6 +18,7 @@ import java.util.function.BiFunction;
 final class StorageChecker {
   private final SimulatedCluster cluster;
   private final List<SimulatedNode> drainedNodes;
+  private String lastMismatch = "";
 
   StorageChecker(SimulatedCluster cluster, List<SimulatedNode> drainedNodes) {
     this.cluster = cluster;
@@ -27,6 +30,14 @@ final class StorageChecker {
    * copies.
    */
   void checkTable(String tableName) {
+    try {
+      awaitRepair(tableName);
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + "; copies=" + lastMismatch, e);
+    }
+  }
+
+  private void awaitRepair(String tableName) {
     cluster.waitUntil(
         "every live object has its replicas",
         () ->
@@ -122,7 +133,46 @@ final class StorageChecker {
                       state.changelogFloor(),
                       List.copyOf(new TreeSet<>(state.tags().values()))),
                   object -> liveNames.add(object.getName(state.tableId())));
-          return query.apply(state.tableId(), liveNames);
+          boolean holds = query.apply(state.tableId(), liveNames);
+          if (!holds) {
+            lastMismatch = describeCopies(state.tableId(), liveNames);
+          }
+          return holds;
         });
+  }
+
+  /**
+   * Lists the holders of each object that is not live with three copies on nodes that are not
+   * drained.
+   */
+  private String describeCopies(String tableId, SortedSet<String> liveNames) {
+    SortedMap<String, List<String>> holders = new TreeMap<>();
+    liveNames.forEach(name -> holders.put(name, new ArrayList<>()));
+    cluster
+        .getNodes()
+        .forEach(node ->
+            node.getDisk()
+                .hashDurableObjects(tableId)
+                .forEach((name, hash) ->
+                    holders
+                        .computeIfAbsent(name, _ -> new ArrayList<>())
+                        .add(
+                            node.getNodeId()
+                                + (drainedNodes.contains(node) ? "(drained)" : "")
+                                + "#"
+                                + hash)));
+    return holders.entrySet().stream()
+        .filter(entry ->
+            !liveNames.contains(entry.getKey())
+                || entry.getValue().size() != SimulatedCluster.REPLICA_COUNT
+                || entry.getValue().stream()
+                        .map(copy -> copy.replaceFirst("^\\w+", ""))
+                        .distinct()
+                        .count()
+                    > 1)
+        .limit(5)
+        .map(entry -> (liveNames.contains(entry.getKey()) ? "live " : "dead ") + entry)
+        .toList()
+        .toString();
   }
 }

@@ -449,7 +449,7 @@ final class Committer {
                   snapshot.getSnapshotId(),
                   manifestName,
                   written.minimumEpoch());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       reportUnknownOutcome(commits, String.valueOf(e.getMessage()));
       throw e;
     }

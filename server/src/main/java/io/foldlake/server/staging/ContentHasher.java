@@ -18,6 +18,12 @@ final class ContentHasher {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final long NULL_MARKER = 0x632BE59BD9B4E019L;
 
+  /**
+   * Is combined with the first column by XOR, so a small marker would equal an upsert of a nearby
+   * key.
+   */
+  private static final long DELETE_MARKER = 0xD6E8FEB86659FD93L;
+
   private final Map<Integer, ByteChecksums> checksumsByColumn = new TreeMap<>();
   private long rowsHash;
 
@@ -27,7 +33,7 @@ final class ContentHasher {
   void addChanges(ChangeBatch changes) {
     int rowCount = changes.rows().rowCount();
     long[] rowHashes = new long[rowCount];
-    changes.deletes().stream().forEach(row -> rowHashes[row] = 1);
+    changes.deletes().stream().forEach(row -> rowHashes[row] = DELETE_MARKER);
     List<Column> columns = changes.rows().columns();
     for (int index = 0; index < columns.size(); index++) {
       Column column = columns.get(index);

@@ -1,0 +1,229 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.Scenario.SHORT_RETENTION;
+import static io.foldlake.faulttests.simulation.Scenario.TABLE;
+import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.putRange;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.RangeReader;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Races of expiry and orphan collection with readers and commits. */
+class RetentionScenarioTest {
+  private static void overwriteAndCompact(Scenario scenario, int commitCount) {
+    for (int index = 0; index < commitCount; index++) {
+      scenario.commitRows(putRange(0, 8, "v" + index));
+    }
+    scenario.runTableTask(TableHandle::compactTable);
+    scenario.readChanges();
+  }
+
+  @Test
+  void keepsEarliestSnapshotReadableAfterEachDeletion() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          AtomicInteger deletionCount = new AtomicInteger();
+          overwriteAndCompact(scenario, 6);
+          scenario.cluster.setInterceptor(call -> {
+            if (!call.getMethodName().equals("delete")) {
+              return call.invokeMethod();
+            }
+            for (Object name : (Collection<?>) call.arguments[0]) {
+              call.node.getStore().delete(List.of((String) name));
+              deletionCount.incrementAndGet();
+              // Server code would log a typed error and continue, so the check runs in a task whose
+              // failure is fatal.
+              scenario
+                  .cluster
+                  .startTask(() -> {
+                    scenario.checkStoredObjects(call.node);
+                    long floor = scenario.readState().changelogFloor();
+                    scenario.callCoordinator((coordinator, tableId) -> {
+                      coordinator.setConsumer(tableId, "reader", floor);
+                      coordinator.deleteConsumer(tableId, "reader");
+                    });
+                  })
+                  .join();
+            }
+            return null;
+          });
+          scenario.sleepSeconds(15);
+          assertThat(deletionCount).hasValueGreaterThan(12);
+        });
+  }
+
+  @Test
+  void refusesExpiredPositionAndResumesAtFloor() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          scenario.callCoordinator(
+              (coordinator, tableId) -> coordinator.setConsumer(tableId, "reader", 0));
+          for (int index = 1; index <= 10; index++) {
+            scenario.commitRows(put(index, "a"));
+          }
+          SimulatedNode gateway = scenario.findOtherNode(scenario.findCommitter());
+          RangeReader openFile =
+              scenario.callTable(
+                  gateway,
+                  table -> table.openChangelogFile(1, table.getChangelogFiles(1).getFirst()));
+          scenario.callCoordinator(
+              (coordinator, tableId) -> coordinator.setConsumer(tableId, "reader", 5));
+          scenario.sleepSeconds(4);
+
+          assertFailure(
+              ErrorCode.SNAPSHOT_EXPIRED,
+              () -> scenario.cluster.callGateway(gateway, _ -> openFile.readRange(0, 1)));
+          assertFailure(
+              ErrorCode.SNAPSHOT_EXPIRED,
+              () -> scenario.queryTable(table -> TABLE.readChanges(table, 3)));
+          assertFailure(
+              ErrorCode.SNAPSHOT_EXPIRED,
+              () ->
+                  scenario.callCoordinator(
+                      (coordinator, tableId) -> coordinator.setConsumer(tableId, "late", 2)));
+          assertFailure(ErrorCode.SNAPSHOT_EXPIRED, () -> scenario.scanRows(6L));
+          assertFailure(
+              ErrorCode.SNAPSHOT_NOT_FOUND,
+              () -> scenario.queryTable(table -> TABLE.readChanges(table, 51)));
+          List<History.Change> changes = scenario.queryTable(table -> TABLE.readChanges(table, 6));
+          assertThat(changes).extracting(History.Change::key).containsExactly(6L);
+        });
+  }
+
+  @Test
+  void keepsSnapshotWhileItIsScanned() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          SimulatedNode gateway = scenario.findOtherNode(scenario.findCommitter());
+          try (SnapshotReader reader =
+              scenario.callTable(gateway, table -> table.openSnapshot(null))) {
+            overwriteAndCompact(scenario, 2);
+            // Longer than a lease, which the gateway must renew.
+            scenario.sleepSeconds(40);
+            Map<Long, String> rows =
+                scenario.cluster.callGateway(gateway, _ -> TABLE.scanRows(reader));
+            assertThat(rows).isEqualTo(Map.of(1L, "a"));
+          }
+          scenario.sleepSeconds(3);
+          assertFailure(ErrorCode.SNAPSHOT_EXPIRED, () -> scenario.scanRows(1L));
+        });
+  }
+
+  /** {@code RetentionTest} in the table module fails each operation of a collection in turn. */
+  @Test
+  void keepsTagWhileReadsOfCollectionFail() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          scenario.commitRows(putRange(0, 8, "tagged"));
+          scenario.callCoordinator(
+              (coordinator, tableId) -> coordinator.createTag(tableId, "first", 1));
+          overwriteAndCompact(scenario, 40);
+          AtomicInteger failureCount = new AtomicInteger();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().startsWith("read")
+                && scenario.cluster.getLoop().drawChance(0.2)) {
+              failureCount.incrementAndGet();
+              throw new FoldlakeException(
+                  ErrorCode.DATA_UNAVAILABLE, "the read was failed on purpose");
+            }
+            return call.invokeMethod();
+          });
+          for (int round = 0; round < 3; round++) {
+            // A restart empties the caches, so that the collection has to read.
+            scenario
+                .cluster
+                .getNodes()
+                .forEach(node -> node.crashNode(false, Duration.ofSeconds(1)));
+            scenario.cluster.waitUntil(
+                "a collection completes",
+                () -> {
+                  scenario.runTableTask(TableHandle::expireSnapshots);
+                  return true;
+                });
+          }
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          assertThat(failureCount).hasPositiveValue();
+          assertThat(scenario.readState().snapshotFloor()).isGreaterThan(40);
+          assertThat(scenario.scanRows(1L).values()).hasSize(8).containsOnly("tagged");
+        });
+  }
+
+  @Test
+  void preparesAgainWhenOrphanCollectionOvertakesHeadUpdate() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          CompletableFuture<?> commit =
+              scenario.cluster.startTask(() -> scenario.commitRows(put(1, "a")));
+          update.arrival().join();
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          update.release().complete(null);
+          commit.join();
+          assertThat(scenario.readChanges()).containsExactly("+I 1=a");
+        });
+  }
+
+  @Test
+  void keepsCommitThatLandsJustBeforeOrphanFloorRises() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          CompletableFuture<?> commit =
+              scenario.cluster.startTask(() -> scenario.commitRows(put(1, "a")));
+          update.arrival().join();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("advanceCollectionEpoch")
+                && (long) call.arguments[2] > 0) {
+              update.release().complete(null);
+              commit.join();
+            }
+            return call.invokeMethod();
+          });
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          assertThat(scenario.readState().orphanFloor()).isPositive();
+          assertThat(scenario.readChanges()).containsExactly("+I 1=a");
+        });
+  }
+
+  @Test
+  void collectsDamagedOrphanThatReappearsOnDrainedNode() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          overwriteAndCompact(scenario, 3);
+          SimulatedNode drained = scenario.findCommitter();
+          SimulatedDisk oldDisk = drained.getDisk().copyDisk();
+          scenario.callCoordinator(
+              (coordinator, _) -> coordinator.setNodeDraining(drained.getNodeId(), true));
+          StorageChecker checker = new StorageChecker(scenario.cluster, List.of(drained));
+          scenario.sleepSeconds(10);
+          checker.checkTable(SimulatedTable.NAME);
+
+          // The restart makes the other nodes forget which objects they deleted.
+          scenario.cluster.getNodes().forEach(node -> node.crashNode(true, Duration.ofSeconds(1)));
+          oldDisk.corruptFiles(1);
+          drained.replaceDisk(oldDisk);
+          checker.checkTable(SimulatedTable.NAME);
+        });
+  }
+}

@@ -1,0 +1,341 @@
+package io.foldlake.faulttests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.changelog.ChangelogWriter;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.TableMemory;
+import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * One table on a simulated cluster without random faults, which a test drives step by step. Every
+ * scenario ends with {@link #checkRetainedSnapshots}.
+ */
+final class Scenario {
+  static final String WRITER_ID = "writer";
+  static final SimulatedTable TABLE = new SimulatedTable(SimulatedTable.KeyShape.INTEGER);
+  static final Map<String, String> SHORT_RETENTION =
+      Map.of("snapshot_retention", "1s", "changelog_retention", "1s");
+
+  private static final int NODE_COUNT = 4;
+  private static final long MEMORY_BYTES = 640 << 10;
+  private static final List<String> KIND_NAMES = createKindNames();
+
+  final SimulatedCluster cluster;
+  private final List<Map<Long, String>> states = new ArrayList<>(List.of(Map.of()));
+  private final List<String> changes = new ArrayList<>();
+  private final SortedSet<Long> changedKeys = new TreeSet<>(List.of(-1L));
+
+  private Scenario(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  private static List<String> createKindNames() {
+    String[] names = new String[4];
+    names[ChangelogWriter.INSERT] = "+I";
+    names[ChangelogWriter.UPDATE_BEFORE] = "-U";
+    names[ChangelogWriter.UPDATE_AFTER] = "+U";
+    names[ChangelogWriter.DELETE] = "-D";
+    return List.of(names);
+  }
+
+  static void runScenario(Map<String, String> options, Consumer<Scenario> steps) {
+    runScenario(options, Duration.ZERO, steps);
+  }
+
+  static void runScenario(
+      Map<String, String> options, Duration compactionDelay, Consumer<Scenario> steps) {
+    EventLoop loop = new EventLoop(1);
+    ServerSettings settings =
+        new ServerSettings(
+            2,
+            MEMORY_BYTES,
+            MEMORY_BYTES,
+            MEMORY_BYTES,
+            16 << 10,
+            64 << 10,
+            1 << 20,
+            SizeLimits.DEFAULT,
+            Duration.ofHours(1),
+            compactionDelay);
+    Scenario scenario = new Scenario(new SimulatedCluster(loop, NODE_COUNT, settings));
+    loop.runUntil(
+        scenario.cluster.startTask(() -> {
+          scenario.cluster.awaitStart();
+          scenario.cluster.callGateway(
+              scenario.cluster.chooseNode(),
+              service ->
+                  service.createTable(SimulatedTable.NAME, TABLE.createDefinition(2, options)));
+          scenario.cluster.waitUntil(
+              "the table has a committer", () -> scenario.readState().committerNodeId() != null);
+          steps.accept(scenario);
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          scenario.checkRetainedSnapshots();
+        }),
+        Duration.ofMinutes(10));
+  }
+
+  static History.Operation put(long key, String value) {
+    return new History.Operation(key, value);
+  }
+
+  static History.Operation delete(long key) {
+    return new History.Operation(key, null);
+  }
+
+  static History.Operation[] putRange(long fromKey, long toKey, String value) {
+    return LongStream.range(fromKey, toKey)
+        .mapToObj(key -> put(key, value))
+        .toArray(History.Operation[]::new);
+  }
+
+  static void assertFailure(ErrorCode expectedCode, Runnable action) {
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            FoldlakeException.class,
+            failure ->
+                assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(expectedCode));
+  }
+
+  void sleepSeconds(int seconds) {
+    cluster.getClient().sleep(Duration.ofSeconds(seconds));
+  }
+
+  SimulatedNode findCommitter() {
+    String nodeId = readState().committerNodeId();
+    return cluster.getNodes().stream()
+        .filter(node -> node.getNodeId().equals(nodeId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  SimulatedNode findOtherNode(SimulatedNode excluded) {
+    return cluster.getNodes().reversed().stream()
+        .filter(node -> !node.equals(excluded))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Cuts a node off, and waits until another one is the committer. */
+  void deposeCommitter(SimulatedNode committer) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!node.equals(committer)) {
+        cluster.getNetwork().blockLink(node.getAddress(), committer.getAddress());
+        cluster.getNetwork().blockLink(committer.getAddress(), node.getAddress());
+      }
+    }
+    cluster.waitUntil("the table has another committer", () -> !findCommitter().equals(committer));
+  }
+
+  <T> T callTable(SimulatedNode node, Function<TableHandle, T> request) {
+    return cluster.callGateway(
+        node, service -> request.apply(service.openTable(SimulatedTable.NAME, null)));
+  }
+
+  /** Runs a request on some gateway, and repeats it after a retryable error. */
+  <T> T queryTable(Function<TableHandle, T> request) {
+    while (true) {
+      try {
+        return callTable(cluster.chooseNode(), request);
+      } catch (FoldlakeException e) {
+        if (!e.getCode().isRetryable()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void runTableTask(Consumer<TableHandle> task) {
+    queryTable(table -> {
+      task.accept(table);
+      return true;
+    });
+  }
+
+  void callCoordinator(BiConsumer<Coordinator, String> request) {
+    String tableId = readState().tableId();
+    cluster.callGateway(
+        cluster.chooseNode(),
+        service -> {
+          request.accept(service.getCoordinator(), tableId);
+          return true;
+        });
+  }
+
+  TableState readState() {
+    return queryTable(table -> table.readHead().state());
+  }
+
+  /** Sends one commit once. */
+  CommitResult sendCommit(
+      SimulatedNode node, String writerId, long sequence, History.Operation... operations) {
+    return callTable(
+        node,
+        table -> Futures.join(TABLE.submitCommit(table, writerId, sequence, List.of(operations))));
+  }
+
+  /** Commits without a writer id, and folds the new changes. */
+  long commitRows(History.Operation... operations) {
+    long snapshotId = sendCommit(cluster.chooseNode(), null, 0, operations).snapshotId();
+    readChanges();
+    return snapshotId;
+  }
+
+  /** Commits as {@link #WRITER_ID}, retrying as a client does. */
+  CommitResult commitSequence(long sequence, History.Operation... operations) {
+    return queryTable(
+        table -> Futures.join(TABLE.submitCommit(table, WRITER_ID, sequence, List.of(operations))));
+  }
+
+  /**
+   * Folds the changelog up to the head, checks each before-image, and returns all changes so far.
+   */
+  List<String> readChanges() {
+    for (long headSnapshotId = readState().headSnapshotId(); states.size() <= headSnapshotId; ) {
+      Map<Long, String> state = new TreeMap<>(states.getLast());
+      for (History.Change change :
+          queryTable(table -> {
+            table.readHead();
+            return TABLE.readChanges(table, states.size());
+          })) {
+        if (change.kind() == ChangelogWriter.DELETE
+            || change.kind() == ChangelogWriter.UPDATE_BEFORE) {
+          assertThat(state.remove(change.key()))
+              .as("the folded value before %s", change)
+              .isEqualTo(change.value());
+        } else {
+          assertThat(state.put(change.key(), change.value()))
+              .as("the folded value before %s", change)
+              .isNull();
+        }
+        changedKeys.add(change.key());
+        changes.add(KIND_NAMES.get(change.kind()) + " " + change.key() + "=" + change.value());
+      }
+      states.add(state);
+    }
+    return changes;
+  }
+
+  Map<Long, String> scanRows(Long snapshotId) {
+    return queryTable(table -> {
+      try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+        return TABLE.scanRows(reader);
+      }
+    });
+  }
+
+  private static SortedSet<Long> listRetainedIds(TableState state) {
+    SortedSet<Long> snapshotIds = new TreeSet<>(state.tags().values());
+    LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).forEach(snapshotIds::add);
+    return snapshotIds;
+  }
+
+  /** Reads everything that the coordinator advertises from the file service, past all caches. */
+  void checkStoredObjects(SimulatedNode node) {
+    TableHandle table = node.getTableService().openTable(SimulatedTable.NAME, null);
+    TableState state = table.readHead().state();
+    SnapshotLog log =
+        new SnapshotLog(
+            state.tableId(),
+            table.getDefinition(),
+            state.createdAtMillis(),
+            node.getStore(),
+            node.getProcess());
+    TableEngine engine =
+        new TableEngine(
+            state.tableId(), node.getStore(), new TableMemory(MEMORY_BYTES), node.getProcess());
+    Snapshot head = log.loadSnapshot(state.headManifest());
+    for (long snapshotId : listRetainedIds(state)) {
+      for (BucketState bucket : log.loadEarlierSnapshot(head, snapshotId).getBuckets()) {
+        assertThat(engine.verifyBucket(table.getDefinition(), bucket)).isEmpty();
+      }
+    }
+    for (long snapshotId = state.changelogFloor() + 1;
+        snapshotId <= state.headSnapshotId();
+        snapshotId++) {
+      for (ChangelogFile changelog : log.getChangelogFiles(head, snapshotId)) {
+        assertThat(
+                (long)
+                    node.getStore()
+                        .readObject(changelog.file().getName(state.tableId()))
+                        .remaining())
+            .isEqualTo(changelog.file().sizeBytes());
+      }
+    }
+  }
+
+  /** Checks that the folded changelog, a scan and lookups agree at every retained snapshot. */
+  private void checkRetainedSnapshots() {
+    cluster.getNetwork().healLinks();
+    // Snapshots that a short retention is about to expire must not do so during the check.
+    sleepSeconds(4);
+    TableState state = readState();
+    readChanges();
+    for (long snapshotId : listRetainedIds(state)) {
+      Map<Long, String> expected = states.get((int) snapshotId);
+      assertThat(scanRows(snapshotId))
+          .as("a scan of snapshotId=%d", snapshotId)
+          .isEqualTo(expected);
+      assertThat(
+              queryTable(table -> TABLE.lookUpRows(table, snapshotId, 0, List.copyOf(changedKeys)))
+                  .rows())
+          .as("lookups at snapshotId=%d", snapshotId)
+          .isEqualTo(expected);
+    }
+    checkStoredObjects(findCommitter());
+  }
+
+  /**
+   * Blocks the next call of a method before it is made, until {@link HeldCall#release} completes.
+   */
+  HeldCall holdNextCall(String methodName) {
+    HeldCall held = new HeldCall(new CompletableFuture<>(), new CompletableFuture<>());
+    interceptNextCall(
+        methodName,
+        call -> {
+          held.arrival().complete(null);
+          held.release().join();
+          return call.invokeMethod();
+        });
+    return held;
+  }
+
+  record HeldCall(CompletableFuture<Void> arrival, CompletableFuture<Void> release) {}
+
+  void interceptNextCall(String methodName, CallInterceptor interceptor) {
+    CallInterceptor previous = cluster.getInterceptor();
+    AtomicBoolean isPending = new AtomicBoolean(true);
+    cluster.setInterceptor(call ->
+        (call.getMethodName().equals(methodName) && isPending.getAndSet(false)
+                ? interceptor
+                : previous)
+            .interceptCall(call));
+  }
+}

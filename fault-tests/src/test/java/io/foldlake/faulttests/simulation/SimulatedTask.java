@@ -1,0 +1,89 @@
+package io.foldlake.faulttests.simulation;
+
+import java.lang.reflect.Constructor;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A virtual thread that runs on the event loop, one step between two blocking points at a time. */
+final class SimulatedTask {
+  private static final Constructor<?> BUILDER_CONSTRUCTOR = findBuilderConstructor();
+  private static final long MONITOR_TIMEOUT_SECONDS = 30;
+
+  private final EventLoop loop;
+  private final Executor stepExecutor;
+  private final Semaphore externalResumptions = new Semaphore(0);
+  private Thread thread;
+  private boolean isStepScheduled;
+
+  SimulatedTask(EventLoop loop, Executor stepExecutor) {
+    this.loop = loop;
+    this.stepExecutor = stepExecutor;
+  }
+
+  private static Constructor<?> findBuilderConstructor() {
+    try {
+      Constructor<?> constructor =
+          Class.forName("java.lang.ThreadBuilders$VirtualThreadBuilder")
+              .getDeclaredConstructor(Executor.class);
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JDK has no virtual thread builder with a custom scheduler", e);
+    }
+  }
+
+  void startTask(Runnable task) {
+    try {
+      thread =
+          ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance((Executor) this::scheduleStep))
+              .unstarted(task);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create a virtual thread builder", e);
+    }
+    thread.start();
+  }
+
+  private void scheduleStep(Runnable continuation) {
+    if (loop.isSimulationThread()) {
+      isStepScheduled = true;
+      stepExecutor.execute(() -> runStep(continuation));
+    } else {
+      externalResumptions.release();
+    }
+  }
+
+  /**
+   * A task can find a monitor held by one of the JVM's own threads. The loop then waits in real
+   * time and continues the same step, so that the schedule still depends on the seed alone.
+   */
+  private void runStep(Runnable continuation) {
+    while (true) {
+      isStepScheduled = false;
+      continuation.run();
+      Thread.State state = thread.getState();
+      if (isStepScheduled || state == Thread.State.WAITING || state == Thread.State.TERMINATED) {
+        return;
+      }
+      if (state == Thread.State.TIMED_WAITING || !awaitExternalResumption()) {
+        IllegalStateException failure =
+            new IllegalStateException(
+                "a task in state="
+                    + state
+                    + " is in a timed JDK wait, or needs the monitor of a blocked task");
+        failure.setStackTrace(thread.getStackTrace());
+        loop.reportFailure(failure);
+        return;
+      }
+    }
+  }
+
+  private boolean awaitExternalResumption() {
+    try {
+      return externalResumptions.tryAcquire(MONITOR_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}
