@@ -59,6 +59,12 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
           "Gateways of a running cluster. Default: FOLDLAKE_ENDPOINT, else a temporary local cluster.")
   private @Nullable List<String> endpoints;
 
+  @Option(
+      names = "--pin-endpoints",
+      description =
+          "Writers, live readers and lookups use only these gateways. Scans and the preload use all.")
+  private boolean pinEndpoints;
+
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the local cluster.")
   private @Nullable Integer nodeCount;
 
@@ -265,7 +271,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
     Driver.Options options = new Driver.Options(keepTable, runDirectory);
-    try (Connections connections = new Connections(gateways)) {
+    try (Connections connections = new Connections(gateways, pinEndpoints)) {
       if (workloadOptions.getProfile() == Profile.SHAPES) {
         return new ShapeBenchmark(connections, workload, nodeControl, this)
             .runShapes(

@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
         "Runs shipments traffic on three local nodes, kills one, and verifies that the folded changelog equals the snapshot.")
 @SuppressWarnings("NullAway.Init")
 public final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int DEMO_NODE_COUNT = 3;
   private static final String NODE_MEMORY = "1g";
   private static final int ROW_COUNT = 100_000;
   private static final int CHANGES_PER_SECOND = 4000;
@@ -58,12 +58,13 @@ public final class DemoCommand implements Callable<Integer> {
             new Workload.Readers(0, 1, 0),
             null,
             Schedule.createSchedule(0, DURATION_SECONDS, false));
-    printLine("Starting %d node processes with %d replicas", NODE_COUNT, NODE_COUNT);
+    printLine("Starting %d node processes with %d replicas", DEMO_NODE_COUNT, DEMO_NODE_COUNT);
     JsonNode report;
     try (LocalCluster cluster =
             LocalCluster.startCluster(
-                new LocalCluster.Options(NODE_COUNT, NODE_COUNT, NODE_MEMORY, basePort, null));
-        Connections connections = new Connections(cluster.listEndpoints())) {
+                new LocalCluster.Options(
+                    DEMO_NODE_COUNT, DEMO_NODE_COUNT, NODE_MEMORY, basePort, null));
+        Connections connections = new Connections(cluster.listEndpoints(), false)) {
       report =
           new Driver(
                   connections,

@@ -64,6 +64,13 @@ final class WorkloadOptions {
   private @Nullable Long lookupsPerSecond;
 
   @Option(
+      names = "--scan-interval",
+      paramLabel = "TIME",
+      converter = SecondsConverter.class,
+      description = "Time between the analysts' scans. Default: 10s, or a third of the duration.")
+  private @Nullable Long scanIntervalSeconds;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed of the rows and the traffic. Default: a new one.")
@@ -101,8 +108,17 @@ final class WorkloadOptions {
                 Math.min(30, 2 * sizes.durationSeconds()),
                 0,
                 MAX_SECONDS);
-    return profile.createWorkload(
-        sizes, selectValue("--seed", seed, Traffic.drawSeed(), 0, Long.MAX_VALUE), warmup);
+    Workload workload =
+        profile.createWorkload(
+            sizes, selectValue("--seed", seed, Traffic.drawSeed(), 0, Long.MAX_VALUE), warmup);
+    return workload.withScanInterval(
+        (int)
+            selectValue(
+                "--scan-interval",
+                scanIntervalSeconds,
+                workload.schedule().scanIntervalSeconds(),
+                1,
+                sizes.durationSeconds()));
   }
 
   static void checkRange(String option, long value, long min, long max) {

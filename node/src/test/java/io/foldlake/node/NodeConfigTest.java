@@ -41,18 +41,18 @@ class NodeConfigTest {
     Path file =
         Files.writeString(
             directory.resolve("node.properties"),
-            "id=other\nhost=node3 \ncoordinators=node0:7400, node1:7500\n");
+            "id=other\nhost=host3 \ncoordinators=host0:7400, host1:7500\n");
     NodeConfig config = parseOptions("--config=" + file + " --coordinator-override --replicas 2");
     assertThat(config)
         .isEqualTo(
             new NodeConfig(
                 "n0",
                 Path.of("data"),
-                "node3",
+                "host3",
                 7400,
-                List.of("node0:7401", "node1:7501"),
+                List.of("host0:7401", "host1:7501"),
                 List.of(NodeRole.STORAGE, NodeRole.WORKER, NodeRole.GATEWAY),
-                "node3",
+                "host3",
                 2,
                 2L << 30,
                 true));
@@ -68,7 +68,7 @@ class NodeConfigTest {
     "--host 0.0.0.0,host=0.0.0.0",
     "--roles reader,role=reader",
     "--roles storage,must include coordinator",
-    "--coordinators node0,address=node0",
+    "--coordinators host0,address=host0",
     "--replicas 0,replicas=0",
     "--memory 2,memory=2",
     "--memory 500m,memory=500m",
@@ -84,7 +84,7 @@ class NodeConfigTest {
   @CsvSource({"768m,gateway", "2g,gateway", "3g,worker", "64g,gateway", "256m,storage"})
   void leavesRoomOutsideTheHeapAndDirectBuffers(String memory, String role) {
     NodeConfig config =
-        parseOptions("--coordinators node0:7400 --roles " + role + " --memory " + memory);
+        parseOptions("--coordinators host0:7400 --roles " + role + " --memory " + memory);
     MemoryPlan plan = config.getMemoryPlan();
     assertThat(plan.heapBytes()).isGreaterThan(config.memoryLimitBytes() / 3);
     assertThat(config.memoryLimitBytes() - plan.heapBytes() - plan.directBytes())

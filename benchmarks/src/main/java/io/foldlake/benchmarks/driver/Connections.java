@@ -16,10 +16,18 @@ public final class Connections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
 
   private final List<String> endpoints;
+  private final boolean isPinned;
   private final List<FoldlakeClient> clients = new CopyOnWriteArrayList<>();
 
-  public Connections(List<String> endpoints) {
+  /** With {@code isPinned}, writers, live readers and lookups use only {@code endpoints}. */
+  public Connections(List<String> endpoints, boolean isPinned) {
     this.endpoints = endpoints;
+    this.isPinned = isPinned;
+  }
+
+  /** Opens a client for writers or live readers. */
+  FoldlakeClient openTrafficClient() {
+    return openClient(ClientOptions.forEndpoints(endpoints).withDiscovery(!isPinned));
   }
 
   /** Opens a client that spreads its streams over the cluster's gateways. */
@@ -27,11 +35,9 @@ public final class Connections implements AutoCloseable {
     return openClient(ClientOptions.forEndpoints(endpoints));
   }
 
-  /**
-   * Opens a client for one stream, which knows only three of {@code gateways}, from {@code
-   * firstIndex}.
-   */
-  FoldlakeClient openSmallClient(List<String> gateways, int firstIndex) {
+  /** Opens a client for one stream, which knows only three gateways, from {@code firstIndex}. */
+  FoldlakeClient openSmallClient(List<String> clusterGateways, int firstIndex) {
+    List<String> gateways = isPinned ? endpoints : clusterGateways;
     List<String> selected =
         IntStream.range(firstIndex, firstIndex + 3)
             .mapToObj(index -> gateways.get(index % gateways.size()))

@@ -131,6 +131,7 @@ final class RunAnalysis {
         .scans()
         .forEach(scan -> scanLatencies.recordLatency(scan.scheduledMicros(), scan.latencyMicros()));
     Histogram scans = scanLatencies.sumSeconds(start, end);
+    report.putValue("scan_interval_seconds", schedule.scanIntervalSeconds());
     report.putValue("scan_count", scans.getTotalCount());
     report.putPercentile("scan_p50_ms", scans, 50);
     report.putPercentile("scan_max_ms", scans, 100);

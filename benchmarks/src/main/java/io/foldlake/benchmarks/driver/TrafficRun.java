@@ -102,8 +102,8 @@ final class TrafficRun implements AutoCloseable {
     consumers.put("paused_reader", pausedReaders);
     consumers.values().removeIf(List::isEmpty);
     consumers.keySet().forEach(name -> table.setConsumer(name, context.baseSnapshotId()));
-    writerClient = connections.openClient();
-    readerClient = connections.openClient();
+    writerClient = connections.openTrafficClient();
+    readerClient = connections.openTrafficClient();
     scanClient = connections.openClient();
     for (int index :
         driverId.selectIndexes(

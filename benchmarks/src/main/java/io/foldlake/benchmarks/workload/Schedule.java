@@ -10,7 +10,16 @@ public record Schedule(
     int warmupSeconds, int durationSeconds, int scanIntervalSeconds, int phaseSeconds) {
   public static Schedule createSchedule(
       int warmupSeconds, int durationSeconds, boolean attributeAnalysts) {
-    int scanIntervalSeconds = Math.clamp(durationSeconds / 3, 1, 10);
+    return createSchedule(
+        warmupSeconds, durationSeconds, Math.clamp(durationSeconds / 3, 1, 10), attributeAnalysts);
+  }
+
+  public Schedule withScanInterval(int intervalSeconds) {
+    return createSchedule(warmupSeconds, durationSeconds, intervalSeconds, phaseSeconds > 0);
+  }
+
+  private static Schedule createSchedule(
+      int warmupSeconds, int durationSeconds, int scanIntervalSeconds, boolean attributeAnalysts) {
     int scansPerPhase = Math.clamp(durationSeconds / 15 / scanIntervalSeconds, 1, 6);
     return new Schedule(
         warmupSeconds,

@@ -32,6 +32,18 @@ public record Workload(
   /** The lookups, spread over connections, and the periodic scan. */
   public record Analysts(int connectionCount, int lookupsPerSecond, Projection scanProjection) {}
 
+  public Workload withScanInterval(int intervalSeconds) {
+    return new Workload(
+        profile,
+        traffic,
+        bucketCount,
+        compactPreload,
+        writerCount,
+        readers,
+        analysts,
+        schedule.withScanInterval(intervalSeconds));
+  }
+
   /** The seed is part of the name, so a run never touches a table that it did not generate. */
   public String getTableName() {
     return "shipments_" + traffic.seed();
