@@ -39,7 +39,7 @@ public final class Driver {
    */
   public record Options(boolean keepTable, @Nullable Path outputDirectory) {}
 
-  private record Setup(Workload workload, boolean tableExisted) {}
+  private record Setup(Workload workload, boolean tableExisted, boolean isPreloadIncomplete) {}
 
   private final Connections connections;
   private final FoldlakeClient client;
@@ -92,7 +92,12 @@ public final class Driver {
           workload.bucketCount(),
           TABLE_OPTIONS);
     }
-    return new Setup(workload, exists);
+    return new Setup(
+        workload,
+        exists,
+        exists
+            && client.openTable(workload.getTableName()).describeTable().rowCount()
+                < workload.traffic().rowCount());
   }
 
   private void dropTable(Table table) {
@@ -106,8 +111,13 @@ public final class Driver {
 
   private Report measureTable(Table table, Setup setup) throws IOException, InterruptedException {
     Workload workload = setup.workload();
-    TableLoader loader = new TableLoader(table, client.getAllocator(), workload, driverId);
+    TableLoader loader = new TableLoader(table, client, workload, driverId);
     exchange.awaitBarrier("created");
+    if (setup.isPreloadIncomplete()) {
+      listener.reportStep("Resuming the preload of table " + table.getName());
+      loader.resumePreload(listener::reportStep);
+      exchange.awaitBarrier("resumed");
+    }
     listener.reportStep(
         setup.tableExisted()
             ? "Scanning the existing table " + table.getName()
