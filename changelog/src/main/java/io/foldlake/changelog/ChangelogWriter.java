@@ -1,4 +1,5 @@
 package io.foldlake.changelog;
+import io.foldlake.changelog.arrow.BatchCompressor;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.foldlake.changelog.arrow.ArrowTypes;
@@ -219,7 +220,7 @@ public final class ChangelogWriter {
             : RowBatch.concatenateBatches(pendingParts);
     pendingParts.clear();
     pendingBytes = 0;
-    EncodedBatch batch = ColumnEncoder.encodeCompressedBatch(columns, rows);
+    EncodedBatch batch = BatchCompressor.compressBatch(columns, rows);
     long offset = fileBytes;
     int headerBytes = appendHeader(batch.encodeHeader());
     batch.columns().forEach(column -> appendBytes(column.bytes()));

@@ -20,77 +20,16 @@ import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStrea
 
 /**
  * Arrow IPC buffer compression: a buffer is empty, or its uncompressed length as a little-endian
- * int64 and a frame, or -1 and the plain bytes. Writes zstd; reads zstd and LZ4.
+ * int64 and a frame, or -1 and the plain bytes. Reads zstd and LZ4; {@link BatchCompressor} writes it.
  */
 public final class BufferCompression {
-  private static final long NOT_COMPRESSED = -1;
-  private static final int MIN_COMPRESSED_BYTES = 256;
-  private static final int ZSTD_LEVEL = 1;
-
-  // Short values repeat in neighboring rows, and distant matches cost more than they save; see
-  // journal/changelog-compression.md. Other columns keep the level's defaults, selected by 0.
-  private static final int MAX_SHORT_VALUE_BYTES = 32;
-  private static final int SHORT_VALUE_MIN_MATCH = 7;
-  private static final int SHORT_VALUE_HASH_LOG = 10;
-
-  private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
+  static final long NOT_COMPRESSED = -1;
+private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
   private static final int MAX_IDLE_CONTEXT_COUNT = 16;
-  private static final BlockingQueue<ZstdCompressCtx> IDLE_COMPRESSORS =
-      new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
   private static final BlockingQueue<ZstdDecompressCtx> IDLE_DECOMPRESSORS =
       new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);
 
   private BufferCompression() {}
-
-  /** Returns the capacity that {@link #compressColumn} needs for a column of {@code sizeBytes}. */
-  public static int getMaxCompressedBytes(int sizeBytes) {
-    return Math.toIntExact(Zstd.compressBound(sizeBytes) + 512);
-  }
-
-  /**
-   * Compresses the buffers of a heap column into {@code scratch} and returns an exact copy. A
-   * buffer that is small or does not shrink stays plain.
-   */
-  public static EncodedColumn compressColumn(EncodedColumn column, int rowCount, byte[] scratch) {
-    ZstdCompressCtx context =
-        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.poll(), ZstdCompressCtx::new);
-    boolean hasShortValues = column.bytes().remaining() / MAX_SHORT_VALUE_BYTES <= rowCount;
-    context
-        .setLevel(ZSTD_LEVEL)
-        .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
-        .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0);
-    ByteBuffer output = ByteBuffer.wrap(scratch).order(ByteOrder.LITTLE_ENDIAN);
-    int[] lengths = new int[column.bufferLengths().length];
-    for (int index = 0; index < lengths.length; index++) {
-      ByteBuffer input = column.getBuffer(index);
-      int length = input.remaining();
-      if (length == 0) {
-        continue;
-      }
-      int start = output.position();
-      int frameLength =
-          length < MIN_COMPRESSED_BYTES
-              ? length
-              : context.compressByteArray(
-                  scratch,
-                  start + Long.BYTES,
-                  scratch.length - start - Long.BYTES,
-                  input.array(),
-                  input.arrayOffset(),
-                  length);
-      if (frameLength < length) {
-        output.putLong(length).position(start + Long.BYTES + frameLength);
-      } else {
-        output.putLong(NOT_COMPRESSED).put(input);
-      }
-      lengths[index] = EncodedColumn.finishBuffer(output, start);
-    }
-    if (!IDLE_COMPRESSORS.offer(context)) {
-      context.close();
-    }
-    return new EncodedColumn(
-        column.nullCount(), ByteBuffer.wrap(Arrays.copyOf(scratch, output.position())), lengths);
-  }
 
   /** Returns the plain bytes of a buffer, after passing their size to {@code reserveBytes}. */
   static ByteRange decompressBuffer(byte codec, ByteRange buffer, LongConsumer reserveBytes) {

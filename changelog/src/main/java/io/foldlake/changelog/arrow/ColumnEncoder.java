@@ -62,26 +62,6 @@ public final class ColumnEncoder {
     return new EncodedBatch(rows.rowCount(), columns, false);
   }
 
-  /** Returns {@code rows} with each buffer compressed. */
-  public static EncodedBatch encodeCompressedBatch(
-      List<ColumnDefinition> definitions, RowBatch rows) {
-    int maxBytes = 0;
-    for (int index = 0; index < definitions.size(); index++) {
-      maxBytes =
-          Math.max(
-              maxBytes, getEncodedBytes(definitions.get(index).type(), rows.columns().get(index)));
-    }
-    ByteBuffer plain = ByteBuffer.allocate(maxBytes);
-    byte[] scratch = new byte[BufferCompression.getMaxCompressedBytes(maxBytes)];
-    List<EncodedColumn> columns = new ArrayList<>(definitions.size());
-    for (int index = 0; index < definitions.size(); index++) {
-      EncodedColumn column =
-          encodeColumn(definitions.get(index).type(), rows.columns().get(index), plain.clear());
-      columns.add(BufferCompression.compressColumn(column, rows.rowCount(), scratch));
-    }
-    return new EncodedBatch(rows.rowCount(), columns, true);
-  }
-
   /** Appends {@code column} to {@code output} and returns a view of it. */
   public static EncodedColumn encodeColumn(ColumnType type, Column column, ByteBuffer output) {
     output.order(ByteOrder.LITTLE_ENDIAN);

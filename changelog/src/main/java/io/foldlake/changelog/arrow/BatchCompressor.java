@@ -1,0 +1,120 @@
+package io.foldlake.changelog.arrow;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+
+import io.foldlake.changelog.zstd.ValueCompressor;
+import io.foldlake.format.Bytes;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.RowBatch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+
+/**
+ * Encodes batches with Arrow's buffer compression, as zstd frames. A buffer that is small or does
+ * not shrink stays plain. Instances hold scratch memory and are pooled.
+ */
+public final class BatchCompressor {
+  private static final int MIN_COMPRESSED_BYTES = 256;
+  private static final int ZSTD_LEVEL = 1;
+
+  // Short values repeat in neighboring rows, and distant matches cost more than they save; see
+  // journal/changelog-compression.md. Other columns keep the level's defaults, selected by 0.
+  private static final int MAX_SHORT_VALUE_BYTES = 32;
+  private static final int SHORT_VALUE_MIN_MATCH = 7;
+  private static final int SHORT_VALUE_HASH_LOG = 10;
+
+  private static final int MAX_RETAINED_COLUMN_BYTES = 1 << 20;
+  private static final BlockingDeque<BatchCompressor> IDLE_COMPRESSORS =
+      new LinkedBlockingDeque<>(8);
+
+  private final ZstdCompressCtx generalCompressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
+  private final ValueCompressor valueCompressor = new ValueCompressor();
+  private byte[] plain = new byte[0];
+  private byte[] compressed = new byte[0];
+
+  private BatchCompressor() {}
+
+  /** Returns {@code rows} with each buffer compressed. */
+  public static EncodedBatch compressBatch(List<ColumnDefinition> definitions, RowBatch rows) {
+    BatchCompressor compressor =
+        Objects.requireNonNullElseGet(IDLE_COMPRESSORS.pollFirst(), BatchCompressor::new);
+    List<EncodedColumn> columns = new ArrayList<>(definitions.size());
+    for (int index = 0; index < definitions.size(); index++) {
+      columns.add(
+          compressor.compressColumn(definitions.get(index).type(), rows.columns().get(index)));
+    }
+    if (compressor.plain.length > MAX_RETAINED_COLUMN_BYTES
+        || !IDLE_COMPRESSORS.offerFirst(compressor)) {
+      compressor.generalCompressor.close();
+    }
+    return new EncodedBatch(rows.rowCount(), columns, true);
+  }
+
+  private EncodedColumn compressColumn(ColumnType type, Column column) {
+    int capacity = ColumnEncoder.getEncodedBytes(type, column) + Bytes.PADDING_BYTES;
+    if (plain.length < capacity) {
+      plain = new byte[capacity];
+      compressed =
+          new byte
+              [Math.toIntExact(Zstd.compressBound(capacity) + ValueCompressor.MAX_OVERHEAD_BYTES)];
+    }
+    EncodedColumn encoded = ColumnEncoder.encodeColumn(type, column, ByteBuffer.wrap(plain));
+    ByteBuffer output = ByteBuffer.wrap(compressed).order(ByteOrder.LITTLE_ENDIAN);
+    int[] lengths = new int[encoded.bufferLengths().length];
+    for (int index = 0; index < lengths.length; index++) {
+      ByteBuffer input = encoded.getBuffer(index);
+      int length = input.remaining();
+      if (length == 0) {
+        continue;
+      }
+      int start = output.position();
+      int frameStart = start + Long.BYTES;
+      int frameEnd =
+          length < MIN_COMPRESSED_BYTES
+              ? frameStart + length
+              : compressBuffer(column, index, input.arrayOffset(), length, frameStart);
+      if (frameEnd - frameStart < length) {
+        output.putLong(length).position(frameEnd);
+      } else {
+        output.putLong(BufferCompression.NOT_COMPRESSED).put(input);
+      }
+      lengths[index] = EncodedColumn.finishBuffer(output, start);
+    }
+    return new EncodedColumn(
+        encoded.nullCount(),
+        ByteBuffer.wrap(Arrays.copyOf(compressed, output.position())),
+        lengths);
+  }
+
+  /** Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the frame's end. */
+  private int compressBuffer(Column column, int bufferIndex, int from, int length, int frameStart) {
+    int valueBytes = length / column.rowCount();
+    int frameEnd = ValueCompressor.UNSUITABLE;
+    if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
+      frameEnd =
+          valueCompressor.compressNumbers(
+              plain, from, from + length, valueBytes, compressed, frameStart);
+    } else if (bufferIndex == 2) {
+      frameEnd = valueCompressor.compressStrings((BytesColumn) column, compressed, frameStart);
+    }
+    if (frameEnd != ValueCompressor.UNSUITABLE) {
+      return frameEnd;
+    }
+    boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
+    return frameStart
+        + generalCompressor
+            .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
+            .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0)
+            .compressByteArray(
+                compressed, frameStart, compressed.length - frameStart, plain, from, length);
+  }
+}
