@@ -42,13 +42,16 @@ public final class ChangelogWriter {
   static final String BUCKET_INDEX_KEY = "foldlake.bucket_index";
   static final byte[] MAGIC = "ARROW1".getBytes(StandardCharsets.US_ASCII);
 
-  /** A batch ends at the first change that is not a +U once it has this many uncompressed bytes. */
-  private static final int BATCH_BYTES = 2 << 20;
+  /** Appended changes wait for more until they have this many uncompressed bytes. */
+private static final int MIN_BATCH_BYTES = 1 << 20;
 
-  private final List<ColumnDefinition> columns;
+/** Changes are divided into batches of about equal size, which is at most about this. */
+private static final int MAX_BATCH_BYTES = 4 << 20;
+
+private final List<ColumnDefinition> columns;
   private final Schema arrowSchema;
   private final long snapshotId;
-  private final int fixedRowBytes;
+  
   private final List<ByteBuffer> content = new ArrayList<>();
   private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<RowBatch> pendingParts = new ArrayList<>();
@@ -62,10 +65,6 @@ public final class ChangelogWriter {
     this.columns = ChangeColumns.appendChangeColumns(schema.columns());
     this.arrowSchema = ArrowTypes.toArrowSchema(columns, true, Map.of());
     this.snapshotId = snapshotId;
-    this.fixedRowBytes =
-        columns.stream()
-            .mapToInt(column -> column.type().isStoredAsLong() ? Long.BYTES : Integer.BYTES)
-            .sum();
     appendBytes(ByteBuffer.wrap(Arrays.copyOf(MAGIC, Long.BYTES)));
     appendHeader(MessageSerializer.serializeMetadata(arrowSchema, IpcOption.DEFAULT));
   }
@@ -86,24 +85,29 @@ public final class ChangelogWriter {
     if (changeCount == 0) {
       return;
     }
-    int[] variableBytes = measureRows(sources, sourceIndexes, rowIndexes, changeCount);
-    int from = 0;
-    for (int change = 0; change < changeCount; change++) {
-      if (pendingBytes >= BATCH_BYTES && kinds[change] != UPDATE_AFTER) {
-        addPart(sources, sourceIndexes, rowIndexes, kinds, commitIndexes, from, change);
-        finishBatch();
-        from = change;
-      }
-      if (buckets[change] != currentBucket) {
-        beginBucket(buckets[change]);
-      }
-      currentBucketRowCount++;
-      pendingBytes += fixedRowBytes + variableBytes[change];
-    }
-    addPart(sources, sourceIndexes, rowIndexes, kinds, commitIndexes, from, changeCount);
+    List<Column> changeColumns =
+ new ArrayList<>(RowBatch.gatherRows(sources, sourceIndexes, rowIndexes, changeCount).columns());
+long[] snapshotIds = new long[changeCount];
+Arrays.fill(snapshotIds, snapshotId);
+changeColumns.add(ChangeColumns.encodeKinds(kinds, 0, changeCount));
+changeColumns.add(new LongColumn(changeCount, snapshotIds, null));
+changeColumns.add(widenValues(commitIndexes, changeCount));
+RowBatch changes = new RowBatch(changeCount, changeColumns);
+long totalBytes = pendingBytes + changes.getSizeBytes();
+long batchBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_BATCH_BYTES));
+for (int from = 0, to; from < changeCount; from = to) {
+  to = findBatchEnd(changes, from, batchBytes - pendingBytes);
+  to += to < changeCount && kinds[to] == UPDATE_AFTER ? 1 : 0;
+  countBuckets(buckets, from, to);
+  pendingParts.add(changes.sliceRows(from, to));
+  pendingBytes += pendingParts.getLast().getSizeBytes();
+  if (pendingBytes >= MIN_BATCH_BYTES && kinds[to - 1] != UPDATE_BEFORE) {
+    finishBatch();
   }
+}
+}
 
-  /** Returns an upper estimate of the size of the file so far. */
+/** Returns an upper estimate of the size of the file so far. */
   public long getSizeBytes() {
     return fileBytes + pendingBytes;
   }
@@ -139,60 +143,40 @@ public final class ChangelogWriter {
     return content;
   }
 
-  /** Returns the size of the variable-length values of each change. */
-  private static int[] measureRows(
-      List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int changeCount) {
-    int[] sizes = new int[changeCount];
-    List<Column> sampleColumns = sources.get(sourceIndexes[0]).columns();
-    int[][] offsets = new int[sources.size()][];
-    for (int columnIndex = 0; columnIndex < sampleColumns.size(); columnIndex++) {
-      if (sampleColumns.get(columnIndex) instanceof BytesColumn) {
-        for (int source = 0; source < offsets.length; source++) {
-          offsets[source] =
-              ((BytesColumn) sources.get(source).columns().get(columnIndex)).offsets();
-        }
-        for (int change = 0; change < changeCount; change++) {
-          int[] sourceOffsets = offsets[sourceIndexes[change]];
-          sizes[change] +=
-              sourceOffsets[rowIndexes[change] + 1] - sourceOffsets[rowIndexes[change]];
-        }
-      }
-    }
-    return sizes;
-  }
+  private static LongColumn widenValues(int[] values, int rowCount) {
+long[] widened = new long[rowCount];
+for (int row = 0; row < rowCount; row++) { widened[row] = values[row]; }
+return new LongColumn(rowCount, widened, null);
+}
 
-  private void addPart(
-      List<RowBatch> sources,
-      int[] sourceIndexes,
-      int[] rowIndexes,
-      byte[] kinds,
-      int[] commitIndexes,
-      int from,
-      int to) {
-    int rowCount = to - from;
-    if (rowCount == 0) {
-      return;
-    }
-    RowBatch rows =
-        RowBatch.gatherRows(
-            sources,
-            Arrays.copyOfRange(sourceIndexes, from, to),
-            Arrays.copyOfRange(rowIndexes, from, to),
-            rowCount);
-    long[] snapshotIds = new long[rowCount];
-    long[] commits = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      snapshotIds[row] = snapshotId;
-      commits[row] = commitIndexes[from + row];
-    }
-    List<Column> partColumns = new ArrayList<>(rows.columns());
-    partColumns.add(ChangeColumns.encodeKinds(kinds, from, to));
-    partColumns.add(new LongColumn(rowCount, snapshotIds, null));
-    partColumns.add(new LongColumn(rowCount, commits, null));
-    pendingParts.add(new RowBatch(rowCount, partColumns));
-  }
+/** Returns the first row after {@code from} at which the rows reach {@code sizeBytes}, or the end. */
+private static int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
+int low = from + 1;
+for (int high = rows.rowCount(); low < high; ) {
+  int middle = (low + high) >>> 1;
+  if (computeSizeBytes(rows, from, middle) < sizeBytes) { low = middle + 1; } else { high = middle; }
+}
+return low;
+}
 
-  private void beginBucket(int bucket) {
+private static long computeSizeBytes(RowBatch rows, int from, int to) {
+long sizeBytes = 0;
+for (Column column : rows.columns()) {
+  sizeBytes += column instanceof BytesColumn bytes
+     ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
+     : (long) Long.BYTES * (to - from);
+}
+return sizeBytes;
+}
+
+private void countBuckets(int[] buckets, int from, int to) {
+for (int change = from; change < to; change++) {
+  if (buckets[change] != currentBucket) { beginBucket(buckets[change]); }
+  currentBucketRowCount++;
+}
+}
+
+private void beginBucket(int bucket) {
     if (bucket < currentBucket) {
       throw new IllegalArgumentException(
           "bucket=%d follows bucket=%d".formatted(bucket, currentBucket));
@@ -214,11 +198,8 @@ public final class ChangelogWriter {
 
   private void finishBatch() {
     finishBucket(';');
-    RowBatch rows =
-        pendingParts.size() == 1
-            ? pendingParts.getFirst()
-            : RowBatch.concatenateBatches(pendingParts);
-    pendingParts.clear();
+    RowBatch rows = RowBatch.concatenateBatches(pendingParts);
+pendingParts.clear();
     pendingBytes = 0;
     EncodedBatch batch = BatchCompressor.compressBatch(columns, rows);
     long offset = fileBytes;

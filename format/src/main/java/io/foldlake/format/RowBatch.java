@@ -32,10 +32,11 @@ public record RowBatch(int rowCount, List<Column> columns) {
    */
   public static RowBatch gatherRows(
       List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
-    Column[] gathered = new Column[sources.getFirst().columns.size()];
+    Column[][] sourceColumns = transposeBatches(sources);
+Column[] gathered = new Column[sourceColumns.length];
     for (int index = 0; index < gathered.length; index++) {
       gathered[index] =
-          Columns.gatherRows(getColumns(sources, index), sourceIndexes, rowIndexes, rowCount);
+          Columns.gatherRows(sourceColumns[index], sourceIndexes, rowIndexes, rowCount);
     }
     return new RowBatch(rowCount, List.of(gathered));
   }
@@ -49,9 +50,10 @@ public record RowBatch(int rowCount, List<Column> columns) {
     for (RowBatch batch : batches) {
       rowCount = Math.addExact(rowCount, batch.rowCount);
     }
-    Column[] concatenated = new Column[batches.getFirst().columns.size()];
+    Column[][] sourceColumns = transposeBatches(batches);
+Column[] concatenated = new Column[sourceColumns.length];
     for (int index = 0; index < concatenated.length; index++) {
-      concatenated[index] = Columns.concatenateColumns(getColumns(batches, index));
+      concatenated[index] = Columns.concatenateColumns(sourceColumns[index]);
     }
     return new RowBatch(rowCount, List.of(concatenated));
   }
@@ -80,7 +82,19 @@ public record RowBatch(int rowCount, List<Column> columns) {
     return new RowBatch(to - from, List.of(sliced));
   }
 
-  /** Returns column {@code columnIndex} of each batch. */
+  /** Returns for each column index that column of every batch, visiting each batch only once. */
+private static Column[][] transposeBatches(List<RowBatch> batches) {
+  Column[][] columns = new Column[batches.getFirst().columns.size()][batches.size()];
+  for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+    Object[] batchColumns = batches.get(batchIndex).columns.toArray();
+    for (int index = 0; index < columns.length; index++) {
+      columns[index][batchIndex] = (Column) batchColumns[index];
+    }
+  }
+  return columns;
+}
+
+/** Returns column {@code columnIndex} of each batch. */
   public static Column[] getColumns(List<RowBatch> batches, int columnIndex) {
     Column[] columns = new Column[batches.size()];
     for (int index = 0; index < columns.length; index++) {

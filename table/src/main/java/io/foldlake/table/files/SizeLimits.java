@@ -35,8 +35,11 @@ public record SizeLimits(long sliceBytes, int batchRowCount) {
     return sliceBytes;
   }
 
-  /**
-   * Returns the number of keys from which a chunk is divided among concurrent changelog writers.
+  /** Returns the most keys whose changes are resolved at a time. */
+public int getChangelogBatchKeyCount() { return batchRowCount * 3 / 2; }
+
+/**
+ * Returns the number of keys from which a chunk is divided among concurrent changelog writers.
    */
   public int getChangelogKeyCount() {
     return 4 * batchRowCount;

@@ -51,7 +51,10 @@ final class ChangelogPart {
   /** Resolves the keys up to {@code toKey}. The last file stays open until {@link #flushFile}. */
   void resolveKeys(int toKey, List<SliceMatches> matches, ChangeResolver resolver) {
     SizeLimits limits = store.getLimits();
-    int stepKeyCount = limits.batchRowCount();
+    // Steps of equal size give batches of equal size, and no short one at the end.
+int keyCount = toKey - nextKey;
+int maxStepKeyCount = Math.ceilDiv(keyCount, Math.max(1, Math.ceilDiv(keyCount, limits.getChangelogBatchKeyCount())));
+int stepKeyCount = maxStepKeyCount;
     while (nextKey < toKey) {
       int endKey = Math.min(toKey, nextKey + stepKeyCount);
       FetchedRows oldRows =
@@ -62,7 +65,7 @@ final class ChangelogPart {
         continue;
       }
       if (oldRows.sizeBytes() < limits.getChangelogBytes() / 4) {
-        stepKeyCount = Math.min(limits.batchRowCount(), 2 * stepKeyCount);
+        stepKeyCount = Math.min(maxStepKeyCount, 2 * stepKeyCount);
       }
       changeCount += resolver.resolveKeys(oldRows, writer);
       oldRowBytes += oldRows.sizeBytes();
