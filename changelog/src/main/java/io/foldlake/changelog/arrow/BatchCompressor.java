@@ -2,7 +2,8 @@ package io.foldlake.changelog.arrow;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 
-import io.foldlake.changelog.zstd.ValueCompressor;
+import io.foldlake.changelog.zstd.NumberCompressor;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
@@ -37,7 +38,7 @@ public final class BatchCompressor {
       new LinkedBlockingDeque<>(8);
 
   private final ZstdCompressCtx generalCompressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-  private final ValueCompressor valueCompressor = new ValueCompressor();
+  private final NumberCompressor numberCompressor = new NumberCompressor();
   private byte[] plain = new byte[0];
   private byte[] compressed = new byte[0];
 
@@ -60,12 +61,12 @@ public final class BatchCompressor {
   }
 
   private EncodedColumn compressColumn(ColumnType type, Column column) {
-    int capacity = ColumnEncoder.getEncodedBytes(type, column) + Bytes.PADDING_BYTES;
+    int capacity = ColumnEncoder.getEncodedBytes(type, column);
     if (plain.length < capacity) {
       plain = new byte[capacity];
       compressed =
           new byte
-              [Math.toIntExact(Zstd.compressBound(capacity) + ValueCompressor.MAX_OVERHEAD_BYTES)];
+              [Math.toIntExact(Zstd.compressBound(capacity) + NumberCompressor.MAX_OVERHEAD_BYTES)];
     }
     EncodedColumn encoded = ColumnEncoder.encodeColumn(type, column, ByteBuffer.wrap(plain));
     ByteBuffer output = ByteBuffer.wrap(compressed).order(ByteOrder.LITTLE_ENDIAN);
@@ -81,7 +82,7 @@ public final class BatchCompressor {
       int frameEnd =
           length < MIN_COMPRESSED_BYTES
               ? frameStart + length
-              : compressBuffer(column, index, input.arrayOffset(), length, frameStart);
+              : compressBuffer(type, column, index, input.arrayOffset(), length, frameStart);
       if (frameEnd - frameStart < length) {
         output.putLong(length).position(frameEnd);
       } else {
@@ -96,20 +97,21 @@ public final class BatchCompressor {
   }
 
   /** Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the frame's end. */
-  private int compressBuffer(Column column, int bufferIndex, int from, int length, int frameStart) {
-    int valueBytes = length / column.rowCount();
-    int frameEnd = ValueCompressor.UNSUITABLE;
-    if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
-      frameEnd =
-          valueCompressor.compressNumbers(
-              plain, from, from + length, valueBytes, compressed, frameStart);
-    } else if (bufferIndex == 2) {
-      frameEnd = valueCompressor.compressStrings((BytesColumn) column, compressed, frameStart);
-    }
-    if (frameEnd != ValueCompressor.UNSUITABLE) {
-      return frameEnd;
-    }
-    boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
+  private int compressBuffer(ColumnType type, Column column, int bufferIndex, int from, int length, int frameStart) {
+int rowCount = column.rowCount();
+int valueBytes = length / rowCount;
+int frameEnd = NumberCompressor.UNSUITABLE;
+if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
+ if (column instanceof LongColumn longs) {
+  frameEnd = numberCompressor.compressValues(longs.values(), rowCount, valueBytes, compressed, frameStart);
+ } else if (type.kind() != ColumnType.Kind.DECIMAL) {
+  frameEnd = numberCompressor.compressOffsets(((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);
+ }
+}
+if (frameEnd != NumberCompressor.UNSUITABLE) {
+ return frameEnd == NumberCompressor.INCOMPRESSIBLE ? frameStart + length : frameEnd;
+}
+boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
     return frameStart
         + generalCompressor
             .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)

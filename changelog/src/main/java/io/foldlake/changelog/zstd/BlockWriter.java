@@ -3,53 +3,54 @@ package io.foldlake.changelog.zstd;
 import io.foldlake.format.Bytes;
 import java.util.Arrays;
 /**
- * Writes one zstd block from its literals and sequences (RFC 8878, section 3.1.1). Literals are
- * stored raw. A match finder fills the fields.
+ * Writes the blocks of one zstd frame at a time (RFC 8878, section 3.1.1). Literals are stored raw,
+ * and all matches have one distance, so that offsets take no bits after the frame's first sequence.
  */
 final class BlockWriter {
   static final int MAX_BLOCK_BYTES = 32 << 10;
   static final int MIN_MATCH_BYTES = 3;
 
-  /** The offset value that repeats the previous offset, in a sequence that has literals. */
-  static final int REPEATED_OFFSET = 1;
-
-  /** What is added to the distance of a match to give its offset value. */
-  static final int OFFSET_BIAS = 3;
-
-  /** Sequences are at least 4 bytes apart, and take at most 10 bytes. */
+  /** Sequences are at least 4 bytes apart. */
   private static final int MAX_SEQUENCE_COUNT = MAX_BLOCK_BYTES / 4 + 2;
 
-  /** The most bytes by which an attempt at a block can exceed its content. */
-  static final int MAX_OVERHEAD_BYTES = 10 * MAX_SEQUENCE_COUNT + 512;
+  private static final int FRAME_MAGIC = 0xFD2FB528;
+
+  /** One segment, with a content size of 4 bytes, and no checksum or dictionary. */
+  private static final int FRAME_DESCRIPTOR = 0xA0;
 
   private static final int HEADER_BYTES = 3;
   private static final int COMPRESSED_TYPE = 2 << 1;
   private static final int LONG_RAW_LITERALS_TYPE = 3 << 2;
+  private static final int REPEATED_MODES = 0xFC;
+  private static final int OFFSET_BIAS = 3;
+  private static final int DIRECT_LITERAL_LENGTH_COUNT = 16;
+  private static final int DIRECT_MATCH_LENGTH_COUNT = 32;
 
-  /** By length: its symbol, and the number of its low bits that follow, times 256. */
+  /** By length: its symbol, plus 256 times the number of its low bits that follow. */
   private static final char[] LITERAL_LENGTH_CODES =
-      createLengthCodes(16, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+      createLengthCodes(DIRECT_LITERAL_LENGTH_COUNT, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
 
   private static final char[] MATCH_LENGTH_CODES =
-      createLengthCodes(32, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+      createLengthCodes(DIRECT_MATCH_LENGTH_COUNT, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 15);
 
-  final byte[] literals = new byte[MAX_BLOCK_BYTES + 2 * Bytes.PADDING_BYTES];
-  int literalCount;
+  /** The literals of the next block. */
+  final byte[] literals = new byte[MAX_BLOCK_BYTES + Bytes.PADDING_BYTES];
 
-  // Sequences are numbered from 1. Each has the literal count and the block's length at its end.
-  final int[] literalEnds = new int[MAX_SEQUENCE_COUNT];
+  /**
+   * For each sequence of the next block, numbered from 1, the totals up to its end: the matched bytes
+   * in the high half and the literals in the low half. Every sequence has a literal.
+   */
   final int[] sequenceEnds = new int[MAX_SEQUENCE_COUNT];
-  final int[] offsetValues = new int[MAX_SEQUENCE_COUNT];
-  int sequenceCount;
-
-  private final int[] symbols = new int[MAX_SEQUENCE_COUNT];
-
-  /** The extra bits of each sequence, above their count in the low byte. */
-  private final long[] extraBits = new long[MAX_SEQUENCE_COUNT];
 
   private final SymbolCoder literalCoder = new SymbolCoder();
   private final SymbolCoder matchCoder = new SymbolCoder();
-  private final SymbolCoder offsetCoder = new SymbolCoder();
+  private BitWriter output = new BitWriter(new byte[0], 0);
+  private int headerPosition;
+
+  /** The distance of the matches until a sequence has announced it, then 0. */
+  private int pendingDistance;
+
+  private boolean hasLowByteTables;
 
   private static char[] createLengthCodes(int directCount, int... extraBitCounts) {
     char[] codes = new char[2 * MAX_BLOCK_BYTES];
@@ -61,110 +62,154 @@ final class BlockWriter {
     return codes;
   }
 
-  /** Appends the block whose content is {@code source[from, to)}; raw, if that is no larger. */
-  void writeBlock(byte[] source, int from, int to, boolean isLast, BitWriter output) {
-    int start = output.position + HEADER_BYTES;
-    output.position = start;
-    if (sequenceCount > 0) {
-      output.writeBits(LONG_RAW_LITERALS_TYPE | literalCount << 4, 3 * Byte.SIZE);
-      output.writeBytes(literals, 0, literalCount);
-      writeSequences(output);
+  void startFrame(int contentBytes, int matchDistance, byte[] target, int targetStart) {
+    output = new BitWriter(target, targetStart);
+    output.writeBits(FRAME_MAGIC, Integer.SIZE);
+    output.writeBits(FRAME_DESCRIPTOR, Byte.SIZE);
+    output.writeBits(contentBytes, Integer.SIZE);
+    pendingDistance = matchDistance;
+    hasLowByteTables = false;
+  }
+
+  int getPosition() {
+    return output.position;
+  }
+
+  /** Marks the latest block as the last, and returns the end of the frame. */
+  int finishFrame() {
+    output.data[headerPosition] = (byte) (output.data[headerPosition] | 1);
+    return output.position;
+  }
+
+  /** Writes the sequences of {@link #sequenceEnds} and the literals that follow them. */
+  void writeBlock(int sequenceCount, int literalCount) {
+    int first = 0;
+    if (pendingDistance != 0 && sequenceCount > 0) {
+      writeSequences(0, ++first, sequenceEnds[1] & 0xFFFF);
     }
-    boolean isCompressed = sequenceCount > 0 && output.position - start < to - from;
-    if (!isCompressed) {
-      output.position = start;
-      output.writeBytes(source, from, to);
-    }
-    int header =
-        (isLast ? 1 : 0) | (isCompressed ? COMPRESSED_TYPE : 0) | (output.position - start) << 3;
-    for (int index = 0; index < HEADER_BYTES; index++) {
-      output.data[start - HEADER_BYTES + index] = (byte) (header >>> (Byte.SIZE * index));
+    if (first < sequenceCount || (sequenceEnds[first] & 0xFFFF) < literalCount) {
+      writeSequences(first, sequenceCount, literalCount);
     }
   }
 
-  private void writeSequences(BitWriter output) {
+  /**
+   * Writes sequences of 1 literal and 3 matched bytes, and the literals that follow them. Each field
+   * has only one symbol, so the sequences take neither bits nor time.
+   */
+  void writeLowByteBlock(int sequenceCount, int literalCount) {
+    int first = 0;
+    if (pendingDistance != 0 && sequenceCount > 0) {
+      sequenceEnds[1] = MIN_MATCH_BYTES << 16 | 1;
+      writeSequences(0, ++first, 1);
+    }
+    if (first == literalCount) {
+      return;
+    }
+    startBlock(first, literalCount, sequenceCount - first);
+    if (first < sequenceCount) {
+      if (hasLowByteTables) {
+        output.writeBits(REPEATED_MODES, Byte.SIZE);
+      } else {
+        int mode = SymbolCoder.RLE_MODE;
+        output.writeBits(combineModes(mode, mode) | 1 << Byte.SIZE, Integer.SIZE);
+        hasLowByteTables = true;
+      }
+      output.writeBits(1, Byte.SIZE);
+    }
+    finishBlock();
+  }
+
+  private static int combineModes(int literalMode, int matchMode) {
+    return literalMode << 6 | SymbolCoder.RLE_MODE << 4 | matchMode << 2;
+  }
+
+  private void startBlock(int literalStart, int literalEnd, int sequenceCount) {
+    headerPosition = output.position;
+    output.position += HEADER_BYTES;
+    int literalCount = literalEnd - literalStart;
+    if (literalCount < 32) {
+      output.writeBits(literalCount << 3, Byte.SIZE);
+    } else {
+      output.writeBits(LONG_RAW_LITERALS_TYPE | literalCount << 4, 3 * Byte.SIZE);
+    }
+    output.writeBytes(literals, literalStart, literalEnd);
     if (sequenceCount >= 0x80) {
       output.writeBits(0x80 + (sequenceCount >>> Byte.SIZE), Byte.SIZE);
     }
     output.writeBits(sequenceCount, Byte.SIZE);
-    computeSymbols();
-    int modesPosition = output.position++;
-    int modes = literalCoder.writeTable(sequenceCount, output) << 6;
-    modes |= offsetCoder.writeTable(sequenceCount, output) << 4;
-    modes |= matchCoder.writeTable(sequenceCount, output) << 2;
-    output.data[modesPosition] = (byte) modes;
-    output.position = encodeSymbols(output.data, output.position);
   }
 
-  private void computeSymbols() {
+  private void finishBlock() {
+    int header = COMPRESSED_TYPE | (output.position - headerPosition - HEADER_BYTES) << 3;
+    for (int index = 0; index < HEADER_BYTES; index++) {
+      output.data[headerPosition + index] = (byte) (header >>> (Byte.SIZE * index));
+    }
+  }
+
+  /** Writes the sequences after {@code from} and up to {@code to} as a block. */
+  private void writeSequences(int from, int to, int literalEnd) {
+    startBlock(sequenceEnds[from] & 0xFFFF, literalEnd, to - from);
+    if (from < to) {
+      // The value 1 repeats the previous distance.
+      int offsetValue = pendingDistance == 0 ? 1 : pendingDistance + OFFSET_BIAS;
+      int offsetBitCount = 31 - Integer.numberOfLeadingZeros(offsetValue);
+      pendingDistance = 0;
+      countSymbols(from, to);
+      int modesPosition = output.position++;
+      int literalMode = literalCoder.writeTable(to - from, output);
+      output.writeBits(offsetBitCount, Byte.SIZE);
+      int matchMode = matchCoder.writeTable(to - from, output);
+      output.data[modesPosition] = (byte) combineModes(literalMode, matchMode);
+      encodeSequences(from, to, offsetValue, offsetBitCount);
+    }
+    finishBlock();
+  }
+
+  /** Returns the literal length in the low half, and the match length minus 3 in the high half. */
+  private int getLengths(int index) {
+    return sequenceEnds[index] - sequenceEnds[index - 1] - (MIN_MATCH_BYTES << 16);
+  }
+
+  private void countSymbols(int from, int to) {
     int[] literalCounts = literalCoder.counts;
     int[] matchCounts = matchCoder.counts;
-    int[] offsetCounts = offsetCoder.counts;
-    for (int index = 1; index <= sequenceCount; index++) {
-      int literalLength = literalEnds[index] - literalEnds[index - 1];
-      int matchLength =
-          sequenceEnds[index] - sequenceEnds[index - 1] - literalLength - MIN_MATCH_BYTES;
-      int offsetValue = offsetValues[index];
-      if (literalLength < 16 && matchLength < 32 && offsetValue == REPEATED_OFFSET) {
-        literalCounts[literalLength]++;
-        matchCounts[matchLength]++;
-        offsetCounts[0]++;
-        symbols[index] = literalLength | matchLength << 8;
-        extraBits[index] = 0;
-        continue;
-      }
-      int literalCode = LITERAL_LENGTH_CODES[literalLength];
-      int matchCode = MATCH_LENGTH_CODES[matchLength];
-      int offsetSymbol = 31 - Integer.numberOfLeadingZeros(offsetValue);
-      literalCounts[literalCode & 0xFF]++;
-      matchCounts[matchCode & 0xFF]++;
-      offsetCounts[offsetSymbol]++;
-      symbols[index] = (literalCode & 0xFF) | (matchCode & 0xFF) << 8 | offsetSymbol << 16;
-      long bits = offsetValue ^ (1 << offsetSymbol);
-      bits = bits << (matchCode >>> 8) | (matchLength & ~(-1 << (matchCode >>> 8)));
-      bits = bits << (literalCode >>> 8) | (literalLength & ~(-1 << (literalCode >>> 8)));
-      extraBits[index] = bits << 8 | (offsetSymbol + (matchCode >>> 8) + (literalCode >>> 8));
+    for (int index = from + 1; index <= to; index++) {
+      int lengths = getLengths(index);
+      literalCounts[LITERAL_LENGTH_CODES[lengths & 0xFFFF] & 0x3F]++;
+      matchCounts[MATCH_LENGTH_CODES[lengths >>> 16] & 0x3F]++;
     }
   }
 
-  /** Writes the bit stream, which a decoder reads backwards, and returns its end. */
-  private int encodeSymbols(byte[] data, int start) {
-    // The writer does not escape, so the compiler keeps its fields in registers.
-    BitWriter output = new BitWriter(data, start);
-    int literalState = literalCoder.getFinalState(symbols[sequenceCount] & 0xFF);
-    int matchState = matchCoder.getFinalState((symbols[sequenceCount] >>> 8) & 0xFF);
-    int offsetState = offsetCoder.getFinalState(symbols[sequenceCount] >>> 16);
-    for (int index = sequenceCount - 1; index > 0; index--) {
-      long extra = extraBits[index + 1];
-      if (extra != 0) {
-        output.writeBits(extra >>> 8, (int) extra & 0xFF);
+  /** Writes the bit stream, which a decoder reads backwards. */
+  private void encodeSequences(int from, int to, int offsetValue, int offsetBitCount) {
+    int lengths = getLengths(to);
+    int literalState = literalCoder.getFinalState(LITERAL_LENGTH_CODES[lengths & 0xFFFF] & 0x3F);
+    int matchState = matchCoder.getFinalState(MATCH_LENGTH_CODES[lengths >>> 16] & 0x3F);
+    writeExtraBits(lengths);
+    output.writeBits(offsetValue, offsetBitCount);
+    for (int index = to - 1; index > from; index--) {
+      lengths = getLengths(index);
+      int literalCode = LITERAL_LENGTH_CODES[lengths & 0xFFFF];
+      int matchCode = MATCH_LENGTH_CODES[lengths >>> 16];
+      int literalBitCount = literalCoder.countBits(literalState, literalCode & 0x3F);
+      int matchBitCount = matchCoder.countBits(matchState, matchCode & 0x3F);
+      output.writeBits(
+          literalState << matchBitCount | (matchState & ~(-1 << matchBitCount)),
+          literalBitCount + matchBitCount);
+      literalState = literalCoder.getNextState(literalState >>> literalBitCount, literalCode & 0x3F);
+      matchState = matchCoder.getNextState(matchState >>> matchBitCount, matchCode & 0x3F);
+      if ((literalCode | matchCode) > 0xFF) {
+        writeExtraBits(lengths);
       }
-      int literalSymbol = symbols[index] & 0xFF;
-      int matchSymbol = (symbols[index] >>> 8) & 0xFF;
-      int offsetSymbol = symbols[index] >>> 16;
-      int literalBitCount = (literalState + literalCoder.bitCountBiases[literalSymbol]) >>> 16;
-      int matchBitCount = (matchState + matchCoder.bitCountBiases[matchSymbol]) >>> 16;
-      int offsetBitCount = (offsetState + offsetCoder.bitCountBiases[offsetSymbol]) >>> 16;
-      int bits = literalState << matchBitCount | (matchState & ~(-1 << matchBitCount));
-      bits = bits << offsetBitCount | (offsetState & ~(-1 << offsetBitCount));
-      output.writeBits(bits, literalBitCount + matchBitCount + offsetBitCount);
-      literalState =
-          literalCoder
-              .nextStates[
-              (literalState >>> literalBitCount) + literalCoder.stateBiases[literalSymbol]];
-      matchState =
-          matchCoder
-              .nextStates[(matchState >>> matchBitCount) + matchCoder.stateBiases[matchSymbol]];
-      offsetState =
-          offsetCoder
-              .nextStates[(offsetState >>> offsetBitCount) + offsetCoder.stateBiases[offsetSymbol]];
     }
-    output.writeBits(extraBits[1] >>> 8, (int) extraBits[1] & 0xFF);
     output.writeBits(matchState, matchCoder.getTableLog());
-    output.writeBits(offsetState, offsetCoder.getTableLog());
     output.writeBits(literalState, literalCoder.getTableLog());
     output.writeBits(1, 1);
     output.alignToByte();
-    return output.position;
+  }
+
+  private void writeExtraBits(int lengths) {
+    output.writeBits(lengths, LITERAL_LENGTH_CODES[lengths & 0xFFFF] >>> 8);
+    output.writeBits(lengths >>> 16, MATCH_LENGTH_CODES[lengths >>> 16] >>> 8);
   }
 }

@@ -6,22 +6,23 @@ import java.util.Arrays;
  * are counted, the table is built and written, and then they are encoded from last to first.
  */
 final class SymbolCoder {
-  static final int SYMBOL_COUNT = 64;
+  static final int RLE_MODE = 1;
+private static final int SYMBOL_COUNT = 64;
   private static final int MAX_TABLE_LOG = 8;
   private static final int MIN_TABLE_LOG = 6;
   private static final int MIN_LARGE_TABLE_SEQUENCE_COUNT = 1024;
-  private static final int RLE_MODE = 1;
+  
   private static final int TABLE_MODE = 2;
 
   final int[] counts = new int[SYMBOL_COUNT];
 
   /** For each symbol, the value whose sum with a state has the output bit count in its high half. */
-  final int[] bitCountBiases = new int[SYMBOL_COUNT];
+  private final int[] bitCountBiases = new int[SYMBOL_COUNT];
 
   /** For each symbol, what is added to a shifted state to index {@link #nextStates}. */
-  final int[] stateBiases = new int[SYMBOL_COUNT];
+  private final int[] stateBiases = new int[SYMBOL_COUNT];
 
-  final int[] nextStates = new int[1 << MAX_TABLE_LOG];
+  private final int[] nextStates = new int[1 << MAX_TABLE_LOG];
   private final int[] nextStateIndexes = new int[SYMBOL_COUNT];
   private final byte[] stateSymbols = new byte[1 << MAX_TABLE_LOG];
   private int tableLog;
@@ -33,10 +34,16 @@ final class SymbolCoder {
   /** Returns a state from which a decoder reads {@code symbol}. */
   int getFinalState(int symbol) {
     int state = 1 << tableLog;
-    return nextStates[(state >>> ((state + bitCountBiases[symbol]) >>> 16)) + stateBiases[symbol]];
-  }
+    return getNextState(state >>> countBits(state, symbol), symbol);
+}
 
-  /** Builds the code of the counted symbols, writes its description, and returns its mode. */
+/** Returns how many low bits of {@code state} are written before {@code symbol}. */
+int countBits(int state, int symbol) { return (state + bitCountBiases[symbol]) >>> 16; }
+
+/** Returns the state after {@code symbol}, given the bits of the state that were not written. */
+int getNextState(int remainingBits, int symbol) { return nextStates[remainingBits + stateBiases[symbol]]; }
+
+/** Builds the code of the counted symbols, writes its description, and returns its mode. */
   int writeTable(int sequenceCount, BitWriter output) {
     int usedCount = 0;
     int commonSymbol = 0;
