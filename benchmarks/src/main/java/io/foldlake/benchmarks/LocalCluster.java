@@ -1,4 +1,7 @@
 package io.foldlake.benchmarks;
+import java.util.Objects;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.benchmarks.metrics.Json;
@@ -23,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * #close} removes.
  */
 final class LocalCluster implements AutoCloseable, NodeControl {
-  private static final int PORTS_PER_NODE = 10;
+  private static final int MIN_MEMORY_MEBIBYTES = 768;
+
+/** The heap that Paimon gets in a comparison. */
+private static final int MAX_MEMORY_MEBIBYTES = 28 << 10;
+
+private static final int PORTS_PER_NODE = 10;
 
   /**
    * Below Linux's ephemeral range, so that no outgoing connection takes a port before its node
@@ -69,9 +77,7 @@ final class LocalCluster implements AutoCloseable, NodeControl {
               "--nodes=" + options.nodeCount(),
               "--replicas=" + options.replicaCount(),
               "--base-port=" + basePort));
-      if (options.memory() != null) {
-        command.add("--memory=" + options.memory());
-      }
+      command.add("--memory=" + Objects.requireNonNullElseGet(options.memory(), () -> chooseMemory(options.nodeCount())));
       cluster.workspace.setCleanupCommand(
           () -> Files.exists(cluster.getClusterFile()) ? cluster.createCommand("stop") : List.of());
       cluster.workspace.runCommand(new ProcessBuilder(command));
@@ -82,7 +88,13 @@ final class LocalCluster implements AutoCloseable, NodeControl {
     }
   }
 
-  static Path findLauncher() {
+  /** Divides half of the machine, which the benchmark has to itself, among the nodes. */
+private static String chooseMemory(int nodeCount) {
+long machineBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+return Math.clamp((machineBytes / 2 / nodeCount) >> 20, MIN_MEMORY_MEBIBYTES, MAX_MEMORY_MEBIBYTES) + "m";
+}
+
+static Path findLauncher() {
     String launcher = System.getProperty("foldlake.launcher");
     if (launcher == null) {
       throw new FoldlakeException(

@@ -154,19 +154,9 @@ private static int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
 int low = from + 1;
 for (int high = rows.rowCount(); low < high; ) {
   int middle = (low + high) >>> 1;
-  if (computeSizeBytes(rows, from, middle) < sizeBytes) { low = middle + 1; } else { high = middle; }
+  if (rows.getSizeBytes(from, middle) < sizeBytes) { low = middle + 1; } else { high = middle; }
 }
 return low;
-}
-
-private static long computeSizeBytes(RowBatch rows, int from, int to) {
-long sizeBytes = 0;
-for (Column column : rows.columns()) {
-  sizeBytes += column instanceof BytesColumn bytes
-     ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
-     : (long) Long.BYTES * (to - from);
-}
-return sizeBytes;
 }
 
 private void countBuckets(int[] buckets, int from, int to) {

@@ -13,7 +13,18 @@ public record RowBatch(int rowCount, List<Column> columns) {
     return sizeBytes;
   }
 
-  public RowBatch selectColumns(List<Integer> columnIndexes) {
+  /** Returns the size of the rows {@code [from, to)}. */
+public long getSizeBytes(int from, int to) {
+long sizeBytes = 0;
+for (Column column : columns) {
+  sizeBytes += column instanceof BytesColumn bytes
+     ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
+     : (long) Long.BYTES * (to - from);
+}
+return sizeBytes;
+}
+
+public RowBatch selectColumns(List<Integer> columnIndexes) {
     return new RowBatch(rowCount, columnIndexes.stream().map(columns::get).toList());
   }
 

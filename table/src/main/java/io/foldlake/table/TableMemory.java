@@ -14,7 +14,7 @@ import java.util.function.LongFunction;
 
 /** The caches and memory budgets that all tables of one node share. */
 public final class TableMemory {
-  private static final int RESIDENT_SLICE_PERCENT = 25;
+  private static final int RESIDENT_FILE_PERCENT = 25;
   private static final int PAGE_PERCENT = 62;
   private static final int OPEN_FILE_PERCENT = 7;
   private static final int POSITION_PERCENT = 6;
@@ -36,7 +36,7 @@ public final class TableMemory {
     long percentBytes = capacityBytes / 100;
     sliceCaches =
         new SliceStore.Caches(
-            new BoundedCache<>(RESIDENT_SLICE_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
+            new BoundedCache<>(RESIDENT_FILE_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
             new BoundedCache<>(
                 OPEN_FILE_PERCENT * percentBytes,
                 BoundedCache.Eviction.LEAST_RECENTLY_USED,
@@ -49,7 +49,7 @@ public final class TableMemory {
 
   /** Returns the heap that the caches hold now. */
   public long getUsedBytes() {
-    return sliceCaches.residentSlices().getSizeBytes()
+    return sliceCaches.residentFiles().getSizeBytes()
         + sliceCaches.openFiles().getSizeBytes()
         + sliceCaches.pages().getUsedBytes()
         + positions.getSizeBytes();

@@ -74,7 +74,7 @@ final class MergeOutput {
    * Notes that only pending rows keep {@code candidates} in memory. Returns whether to flush now.
    */
   boolean retireSource(RunCursor.Candidates candidates) {
-    retiredBytes += candidates.batch().rows().getSizeBytes();
+    retiredBytes += (long) candidates.meanRowBytes() * (candidates.batch().to() - candidates.batch().from());
     return retiredBytes >= 4 * maxBatchBytes;
   }
 

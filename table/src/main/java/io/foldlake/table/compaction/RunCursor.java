@@ -58,19 +58,20 @@ final class RunCursor {
   }
 
   private Candidates selectCandidates(SliceReader.Batch batch) {
-    int batchRowCount = batch.rows().rowCount();
+    int batchRowCount = batch.to() - batch.from();
     DeletionVector vector = requireNonNull(deletionVector);
     BitSet tombstones = batch.tombstones();
-    for (int row = tombstones.nextSetBit(0); row >= 0; row = tombstones.nextSetBit(row + 1)) {
+    for (int row = tombstones.nextSetBit(batch.from()); row >= 0 && row < batch.to(); row = tombstones.nextSetBit(row + 1)) {
       vector.restoreRow(batch.firstRow() + row);
     }
     int[] rows = new int[batchRowCount];
-    int rowCount = vector.selectLiveRows(batch.firstRow(), batch.firstRow() + batchRowCount, rows);
+    int rowCount = vector.selectLiveRows(batch.firstRow() + batch.from(), batch.firstRow() + batch.to(), rows);
+for (int index = 0; index < rowCount; index++) { rows[index] += batch.from(); }
     return new Candidates(
         batch,
         requireNonNull(input).mapping(),
         rows,
         rowCount,
-        (int) (batch.rows().getSizeBytes() / batchRowCount));
+        (int) (batch.rows().getSizeBytes(batch.from(), batch.to()) / batchRowCount));
   }
 }

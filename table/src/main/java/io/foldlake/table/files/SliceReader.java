@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class SliceReader {
-  /** The rows of a slice from its row {@code firstRow} on, with their keys. */
-  public record Batch(int firstRow, RowBatch rows, KeyColumn keys, BitSet tombstones) {}
+  /**
+ * Rows of the slice with their keys, of which {@code [from, to)} belong to the batch. Row {@code i} is
+ * row {@code firstRow + i} of the slice.
+ */
+public record Batch(int firstRow, RowBatch rows, KeyColumn keys, BitSet tombstones, int from, int to) {}
 
-  private final SliceStore store;
+private final SliceStore store;
   private final TableSchema schema;
   private final Slice slice;
   private @Nullable RowReader reader;
@@ -34,10 +37,10 @@ public final class SliceReader {
       return null;
     }
     if (reader == null) {
-      ResidentSlice resident = store.findResidentSlice(schema, slice);
+      ResidentFile resident = store.findResidentFile(schema, slice);
       if (resident != null) {
         nextRow = slice.rowCount();
-        return new Batch(0, resident.getRows(), resident.getKeys(), resident.getTombstones());
+        return new Batch(-slice.firstRow(), resident.getRows(), resident.getKeys(), resident.getTombstones(), slice.firstRow(), slice.firstRow() + slice.rowCount());
       }
       reader =
           store
@@ -53,6 +56,6 @@ public final class SliceReader {
         firstRow,
         rows,
         KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes())),
-        reader.readTombstones(fromRow, toRow));
+        reader.readTombstones(fromRow, toRow), 0, rows.rowCount());
   }
 }

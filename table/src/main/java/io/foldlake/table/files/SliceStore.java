@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class SliceStore {
   /** The node's caches, keyed by the random ids of immutable objects. */
   public record Caches(
-      BoundedCache<SliceId, ResidentSlice> residentSlices,
+      BoundedCache<ObjectRef, ResidentFile> residentFiles,
       BoundedCache<ObjectRef, DataFile> openFiles,
       PageCache pages) {}
 
@@ -51,12 +51,12 @@ public final class SliceStore {
    * buckets.
    */
   public long getMaxResidentRunBytes(int bucketCount) {
-    return caches.residentSlices().getCapacityBytes() / (4L * Math.max(1, bucketCount));
+    return caches.residentFiles().getCapacityBytes() / (4L * Math.max(1, bucketCount));
   }
 
-  /** Returns the slice if it is in memory with the columns of {@code schema}. */
-  public @Nullable ResidentSlice findResidentSlice(TableSchema schema, Slice slice) {
-    ResidentSlice resident = caches.residentSlices().getValue(SliceId.of(slice));
+  /** Returns the file of {@code slice} if it is in memory with the columns of {@code schema}. */
+  public @Nullable ResidentFile findResidentFile(TableSchema schema, Slice slice) {
+    ResidentFile resident = caches.residentFiles().getValue(slice.file());
     return resident != null && Objects.equals(resident.getSchema(), schema) ? resident : null;
   }
 
@@ -90,7 +90,7 @@ public final class SliceStore {
     List<ObjectRef> files =
         slices.stream()
             .filter(slice ->
-                findResidentSlice(schema, slice) == null && findOpenFile(slice.file()) == null)
+                findResidentFile(schema, slice) == null && findOpenFile(slice.file()) == null)
             .map(Slice::file)
             .distinct()
             .toList();
@@ -107,19 +107,20 @@ public final class SliceStore {
 
   /** Frees the memory of a slice that is no longer live. Files that other slices share age out. */
   public void releaseSlice(Slice slice) {
-    caches.residentSlices().removeValue(SliceId.of(slice));
+    ResidentFile resident = caches.residentFiles().getValue(slice.file());
+if (resident != null && resident.releaseSlice(slice)) { caches.residentFiles().removeValue(slice.file()); }
     if (slice.rowCount() == slice.fileRowCount()) {
       caches.openFiles().removeValue(slice.file());
     }
   }
 
   public void releaseMemory() {
-    caches.residentSlices().removeValuesOf(this);
+    caches.residentFiles().removeValuesOf(this);
     caches.openFiles().removeValuesOf(this);
   }
 
-  void cacheResidentSlice(Slice slice, ResidentSlice resident) {
-    caches.residentSlices().putValue(this, SliceId.of(slice), resident, resident.getSizeBytes());
+  void cacheResidentFile(ObjectRef file, ResidentFile resident) {
+    caches.residentFiles().putValue(this, file, resident, resident.getSizeBytes());
   }
 
   void cacheWrittenFile(ObjectRef file, EncodedFile content) {

@@ -5,7 +5,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.RowReader;
 import io.foldlake.table.files.KeyBounds;
-import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
@@ -77,9 +77,10 @@ final class SliceIntersection {
   /** Passes the keys of {@code slice} in batches, each with the index of its first row. */
   private static void visitKeys(
       SliceStore store, TableSchema schema, Slice slice, ObjIntConsumer<KeyColumn> visitor) {
-    ResidentSlice resident = store.findResidentSlice(schema, slice);
+    ResidentFile resident = store.findResidentFile(schema, slice);
     if (resident != null) {
-      visitor.accept(resident.getKeys(), 0);
+      int[] rows = IntStream.range(slice.firstRow(), slice.firstRow() + slice.rowCount()).toArray();
+visitor.accept(resident.getKeys().selectRows(rows, 0, rows.length), 0);
       return;
     }
     int endRow = slice.firstRow() + slice.rowCount();

@@ -1,11 +1,12 @@
 package io.foldlake.table.read;
+import java.util.IdentityHashMap;
 
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
-import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +31,7 @@ public record FetchedRows(
   public static final int ABSENT = -1;
 
   /**
-   * A slice in memory whose rows are all this small is not copied, and its rows count at their mean
+   * A file in memory whose rows are all this small is not copied, and its rows count at their mean
    * size.
    */
   private static final int MAX_ESTIMATED_ROW_BYTES = 4096;
@@ -52,6 +53,7 @@ public record FetchedRows(
     RowBatch[] sources = new RowBatch[allMatches.size()];
     int sourceCount = 0;
     List<Read> reads = new ArrayList<>();
+IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
     long estimatedBytes = 0;
     for (SliceMatches matches : allMatches) {
       int[] keyIndexes = matches.keyIndexes();
@@ -60,21 +62,24 @@ public record FetchedRows(
       if (from == to) {
         continue;
       }
-      ResidentSlice resident = matches.resident();
+      ResidentFile resident = matches.resident();
       boolean isShared = resident != null && resident.getMaxRowBytes() <= MAX_ESTIMATED_ROW_BYTES;
-      if (isShared) {
-        sources[sourceCount] = requireNonNull(resident).getRows();
-        estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
-      } else {
-        reads.add(new Read(matches, from, to, sourceCount));
-      }
-      for (int index = from; index < to; index++) {
-        sourceIndexes[keyIndexes[index] - fromKey] = sourceCount;
-        rowIndexes[keyIndexes[index] - fromKey] = isShared ? matches.rows()[index] : index - from;
-      }
-      sourceCount++;
-    }
-    AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
+      int sourceIndex = sourceCount;
+if (isShared) {
+  Integer sharedIndex = sharedIndexes.putIfAbsent(resident, sourceCount);
+  sourceIndex = sharedIndex == null ? sourceCount++ : sharedIndex;
+  sources[sourceIndex] = requireNonNull(resident).getRows();
+  estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
+} else {
+  reads.add(new Read(matches, from, to, sourceCount++));
+}
+int firstRow = matches.slice().firstRow();
+for (int index = from; index < to; index++) {
+  sourceIndexes[keyIndexes[index] - fromKey] = sourceIndex;
+  rowIndexes[keyIndexes[index] - fromKey] = isShared ? firstRow + matches.rows()[index] : index - from;
+}
+}
+AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
     ParallelLoop.runIterations(
         store.getScheduler(),
         reads.size(),
@@ -98,16 +103,13 @@ public record FetchedRows(
 
   private static RowBatch readRows(SliceStore store, TableSchema schema, Read read) {
     SliceMatches matches = read.matches();
-    ResidentSlice resident = matches.resident();
-    if (resident != null) {
-      return resident.getRows().selectRows(matches.rows(), read.from(), read.to());
-    }
     int[] fileRows = new int[read.to() - read.from()];
     for (int index = 0; index < fileRows.length; index++) {
       fileRows[index] = matches.slice().firstRow() + matches.rows()[read.from() + index];
     }
-    return store
-        .openFile(matches.slice().file())
+    ResidentFile resident = matches.resident();
+if (resident != null) { return resident.getRows().selectRows(fileRows, 0, fileRows.length); }
+return store.openFile(matches.slice().file())
         .gatherRows(schema.columns(), fileRows, 0, fileRows.length);
   }
 

@@ -7,7 +7,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.table.files.KeyBounds;
 import io.foldlake.table.files.ParallelLoop;
-import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
@@ -131,7 +131,7 @@ public final class KeySearch {
   }
 
   private int searchSlice(Slice slice, boolean isWholeRun, List<SortedRun> runs, int runIndex) {
-    ResidentSlice resident = isWholeRun ? store.findResidentSlice(schema, slice) : null;
+    ResidentFile resident = isWholeRun ? store.findResidentFile(schema, slice) : null;
     int from = 0;
     int to = pendingCount;
     if (resident == null) {
@@ -141,11 +141,11 @@ public final class KeySearch {
       if (from == to) {
         return 0;
       }
-      resident = isWholeRun ? null : store.findResidentSlice(schema, slice);
+      resident = isWholeRun ? null : store.findResidentFile(schema, slice);
     }
     if (resident != null) {
       int foundCount =
-          resident.findKeys(keys, hashes, pendingKeyIndexes, from, to, foundKeyIndexes, foundRows);
+          resident.findKeys(slice, keys, hashes, pendingKeyIndexes, from, to, foundKeyIndexes, foundRows);
       addMatches(slice, resident, foundCount, null);
       return foundCount;
     }
@@ -161,9 +161,6 @@ public final class KeySearch {
           ((LongColumn)
                   file.gatherRows(TOMBSTONE_COLUMNS, foundRows, 0, foundCount).columns().getFirst())
               .values();
-    }
-    for (int index = 0; index < foundCount; index++) {
-      foundRows[index] -= slice.firstRow();
     }
     addMatches(slice, null, foundCount, tombstoneFlags);
     return foundCount;
@@ -183,10 +180,10 @@ public final class KeySearch {
         rowOutput);
   }
 
-  /** Marks the found keys as resolved, and records those that are not tombstones. */
+  /** Marks the found keys, which have rows of the file, as resolved, and records those that are not tombstones. */
   private void addMatches(
       Slice slice,
-      @Nullable ResidentSlice resident,
+      @Nullable ResidentFile resident,
       int foundCount,
       long @Nullable [] tombstoneFlags) {
     BitSet tombstones =
@@ -202,7 +199,7 @@ public final class KeySearch {
               : tombstoneFlags != null && tombstoneFlags[index] != 0;
       if (!isTombstone) {
         foundKeyIndexes[matchCount] = foundKeyIndexes[index];
-        foundRows[matchCount++] = foundRows[index];
+        foundRows[matchCount++] = foundRows[index] - slice.firstRow();
       }
     }
     if (matchCount > 0) {
@@ -240,7 +237,7 @@ public final class KeySearch {
         int from = KeyBounds.findRangeStart(slice, keys, pendingKeyIndexes, 0, pendingCount);
         int to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, pendingCount);
         if (from < to
-            && store.findResidentSlice(schema, slice) == null
+            && store.findResidentFile(schema, slice) == null
             && store.findOpenFile(slice.file()) == null) {
           probes.add(() ->
               findKeysInFile(

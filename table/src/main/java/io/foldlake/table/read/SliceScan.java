@@ -10,7 +10,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.RowRange;
 import io.foldlake.format.parquet.RowReader;
-import io.foldlake.table.files.ResidentSlice;
+import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class SliceScan {
   private final List<Integer> columnIndexes;
   private final List<ColumnFilter> filters;
   private final int[] filterColumnIndexes;
-  private final @Nullable ResidentSlice resident;
+  private final @Nullable ResidentFile resident;
   private final @Nullable DataFile file;
   private final @Nullable RowReader[] readers;
   private final Iterator<RowRange> ranges;
@@ -53,7 +53,7 @@ final class SliceScan {
         filters.stream()
             .mapToInt(filter -> schema.getColumnIndex(filter.column().name()))
             .toArray();
-    resident = store.findResidentSlice(schema, slice);
+    resident = store.findResidentFile(schema, slice);
     file = resident == null ? store.openFile(slice.file()) : null;
     readers = new RowReader[schema.columns().size()];
     int toRow = slice.firstRow() + slice.rowCount();
@@ -87,7 +87,7 @@ final class SliceScan {
     int selectedCount = deletionVector.selectLiveRows(from, to, selectedRows);
     if (resident != null) {
       for (int index = 0; index < selectedCount; index++) {
-        selectedRows[index] += from;
+        selectedRows[index] += slice.firstRow() + from;
       }
     }
     @Nullable Column[] decodedColumns = new Column[readers.length];
@@ -133,7 +133,7 @@ final class SliceScan {
     return new RowBatch(selectedCount, columns);
   }
 
-  /** Returns the whole column of a slice in memory, and else the rows {@code [from, to)}. */
+  /** Returns the whole column of a file in memory, and else the rows {@code [from, to)}. */
   private Column readColumn(int columnIndex, int from, int to, @Nullable Column[] decodedColumns) {
     if (resident != null) {
       return resident.getRows().columns().get(columnIndex);

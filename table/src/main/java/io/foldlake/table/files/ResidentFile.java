@@ -1,4 +1,6 @@
 package io.foldlake.table.files;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.foldlake.table.metadata.Slice;
 
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
@@ -9,11 +11,12 @@ import io.foldlake.format.TableSchema;
 import java.util.BitSet;
 
 /**
- * A young slice that stays decoded in memory, with an index of its keys. A filter of one word per
+ * A young data file that stays decoded in memory, with an index of its keys. The slices of all
+ * buckets share its arrays, so a batch of keys visits few objects. Rows are those of the file. A filter of one word per
  * probe rejects absent keys without a branch, so that the cache misses of a batch overlap, and a
  * hash table gives the row of the others.
  */
-public final class ResidentSlice {
+public final class ResidentFile {
   private static final int ROWS_PER_FILTER_WORD = 4;
   private static final int COLUMN_OVERHEAD_BYTES = 112;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -29,8 +32,10 @@ public final class ResidentSlice {
 
   private final int rowMask;
 
-  /** {@code content} is sorted by key; its deletes are the tombstones. */
-  ResidentSlice(TableSchema schema, ChangeBatch content) {
+  private final AtomicInteger releasedRowCount = new AtomicInteger();
+
+/** No key occurs twice in {@code content}; its deletes are the tombstones. */
+  ResidentFile(TableSchema schema, ChangeBatch content) {
     this.schema = schema;
     this.content = content;
     RowBatch rows = content.rows();
@@ -68,7 +73,10 @@ public final class ResidentSlice {
     return maxRowBytes;
   }
 
-  TableSchema getSchema() {
+  /** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
+boolean releaseSlice(Slice slice) { return releasedRowCount.addAndGet(slice.rowCount()) >= keys.rowCount(); }
+
+TableSchema getSchema() {
     return schema;
   }
 
@@ -82,10 +90,10 @@ public final class ResidentSlice {
   }
 
   /**
-   * Finds the keys {@code keyIndexes[from, to)} of {@code probes}, tombstones included. Writes the
+   * Finds the keys {@code keyIndexes[from, to)} of {@code probes} in {@code slice}, tombstones included. Writes the
    * key indexes and rows of the matches, in order, from index 0, and returns their number.
    */
-  public int findKeys(
+  public int findKeys(Slice slice,
       KeyColumn probes,
       long[] hashes,
       int[] keyIndexes,
@@ -113,7 +121,8 @@ public final class ResidentSlice {
         int row = (entry & rowMask) - 1;
         if ((entry & ~rowMask) == tag && keys.compareKey(row, probes, keyIndex) == 0) {
           foundKeyIndexes[foundCount] = keyIndex;
-          foundRows[foundCount++] = row;
+          foundRows[foundCount] = row;
+foundCount += row >= slice.firstRow() && row < slice.firstRow() + slice.rowCount() ? 1 : 0;
           break;
         }
         slot = slot + 1 == slots.length ? 0 : slot + 1;
