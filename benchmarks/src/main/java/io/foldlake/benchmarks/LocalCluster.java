@@ -1,14 +1,13 @@
 package io.foldlake.benchmarks;
-import java.util.Objects;
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.OperatingSystemMXBean;
 import io.foldlake.benchmarks.metrics.Json;
 import io.foldlake.benchmarks.shapes.NodeControl;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class LocalCluster implements AutoCloseable, NodeControl {
   private static final int MIN_MEMORY_MEBIBYTES = 768;
 
-/** The heap that Paimon gets in a comparison. */
-private static final int MAX_MEMORY_MEBIBYTES = 28 << 10;
+  /** The heap that Paimon gets in a comparison. */
+  private static final int MAX_MEMORY_MEBIBYTES = 28 << 10;
 
-private static final int PORTS_PER_NODE = 10;
+  private static final int PORTS_PER_NODE = 10;
 
   /**
    * Below Linux's ephemeral range, so that no outgoing connection takes a port before its node
@@ -77,7 +77,10 @@ private static final int PORTS_PER_NODE = 10;
               "--nodes=" + options.nodeCount(),
               "--replicas=" + options.replicaCount(),
               "--base-port=" + basePort));
-      command.add("--memory=" + Objects.requireNonNullElseGet(options.memory(), () -> chooseMemory(options.nodeCount())));
+      command.add(
+          "--memory="
+              + Objects.requireNonNullElseGet(
+                  options.memory(), () -> chooseMemory(options.nodeCount())));
       cluster.workspace.setCleanupCommand(
           () -> Files.exists(cluster.getClusterFile()) ? cluster.createCommand("stop") : List.of());
       cluster.workspace.runCommand(new ProcessBuilder(command));
@@ -89,12 +92,15 @@ private static final int PORTS_PER_NODE = 10;
   }
 
   /** Divides half of the machine, which the benchmark has to itself, among the nodes. */
-private static String chooseMemory(int nodeCount) {
-long machineBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-return Math.clamp((machineBytes / 2 / nodeCount) >> 20, MIN_MEMORY_MEBIBYTES, MAX_MEMORY_MEBIBYTES) + "m";
-}
+  private static String chooseMemory(int nodeCount) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+            (machineBytes / 2 / nodeCount) >> 20, MIN_MEMORY_MEBIBYTES, MAX_MEMORY_MEBIBYTES)
+        + "m";
+  }
 
-static Path findLauncher() {
+  static Path findLauncher() {
     String launcher = System.getProperty("foldlake.launcher");
     if (launcher == null) {
       throw new FoldlakeException(

@@ -1,12 +1,10 @@
 package io.foldlake.changelog;
-import io.foldlake.changelog.arrow.BatchCompressor;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import io.foldlake.changelog.arrow.ArrowTypes;
-import io.foldlake.changelog.arrow.ColumnEncoder;
+import io.foldlake.changelog.arrow.BatchCompressor;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
-import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.LongColumn;
@@ -43,15 +41,15 @@ public final class ChangelogWriter {
   static final byte[] MAGIC = "ARROW1".getBytes(StandardCharsets.US_ASCII);
 
   /** Appended changes wait for more until they have this many uncompressed bytes. */
-private static final int MIN_BATCH_BYTES = 1 << 20;
+  private static final int MIN_BATCH_BYTES = 1 << 20;
 
-/** Changes are divided into batches of about equal size, which is at most about this. */
-private static final int MAX_BATCH_BYTES = 4 << 20;
+  /** Changes are divided into batches of about equal size, which is at most about this. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
 
-private final List<ColumnDefinition> columns;
+  private final List<ColumnDefinition> columns;
   private final Schema arrowSchema;
   private final long snapshotId;
-  
+
   private final List<ByteBuffer> content = new ArrayList<>();
   private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<RowBatch> pendingParts = new ArrayList<>();
@@ -86,28 +84,29 @@ private final List<ColumnDefinition> columns;
       return;
     }
     List<Column> changeColumns =
- new ArrayList<>(RowBatch.gatherRows(sources, sourceIndexes, rowIndexes, changeCount).columns());
-long[] snapshotIds = new long[changeCount];
-Arrays.fill(snapshotIds, snapshotId);
-changeColumns.add(ChangeColumns.encodeKinds(kinds, 0, changeCount));
-changeColumns.add(new LongColumn(changeCount, snapshotIds, null));
-changeColumns.add(widenValues(commitIndexes, changeCount));
-RowBatch changes = new RowBatch(changeCount, changeColumns);
-long totalBytes = pendingBytes + changes.getSizeBytes();
-long batchBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_BATCH_BYTES));
-for (int from = 0, to; from < changeCount; from = to) {
-  to = findBatchEnd(changes, from, batchBytes - pendingBytes);
-  to += to < changeCount && kinds[to] == UPDATE_AFTER ? 1 : 0;
-  countBuckets(buckets, from, to);
-  pendingParts.add(changes.sliceRows(from, to));
-  pendingBytes += pendingParts.getLast().getSizeBytes();
-  if (pendingBytes >= MIN_BATCH_BYTES && kinds[to - 1] != UPDATE_BEFORE) {
-    finishBatch();
+        new ArrayList<>(
+            RowBatch.gatherRows(sources, sourceIndexes, rowIndexes, changeCount).columns());
+    long[] snapshotIds = new long[changeCount];
+    Arrays.fill(snapshotIds, snapshotId);
+    changeColumns.add(ChangeColumns.encodeKinds(kinds, 0, changeCount));
+    changeColumns.add(new LongColumn(changeCount, snapshotIds, null));
+    changeColumns.add(widenValues(commitIndexes, changeCount));
+    RowBatch changes = new RowBatch(changeCount, changeColumns);
+    long totalBytes = pendingBytes + changes.getSizeBytes();
+    long batchBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_BATCH_BYTES));
+    for (int from = 0, to; from < changeCount; from = to) {
+      to = findBatchEnd(changes, from, batchBytes - pendingBytes);
+      to += to < changeCount && kinds[to] == UPDATE_AFTER ? 1 : 0;
+      countBuckets(buckets, from, to);
+      pendingParts.add(changes.sliceRows(from, to));
+      pendingBytes += pendingParts.getLast().getSizeBytes();
+      if (pendingBytes >= MIN_BATCH_BYTES && kinds[to - 1] != UPDATE_BEFORE) {
+        finishBatch();
+      }
+    }
   }
-}
-}
 
-/** Returns an upper estimate of the size of the file so far. */
+  /** Returns an upper estimate of the size of the file so far. */
   public long getSizeBytes() {
     return fileBytes + pendingBytes;
   }
@@ -144,29 +143,39 @@ for (int from = 0, to; from < changeCount; from = to) {
   }
 
   private static LongColumn widenValues(int[] values, int rowCount) {
-long[] widened = new long[rowCount];
-for (int row = 0; row < rowCount; row++) { widened[row] = values[row]; }
-return new LongColumn(rowCount, widened, null);
-}
+    long[] widened = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      widened[row] = values[row];
+    }
+    return new LongColumn(rowCount, widened, null);
+  }
 
-/** Returns the first row after {@code from} at which the rows reach {@code sizeBytes}, or the end. */
-private static int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
-int low = from + 1;
-for (int high = rows.rowCount(); low < high; ) {
-  int middle = (low + high) >>> 1;
-  if (rows.getSizeBytes(from, middle) < sizeBytes) { low = middle + 1; } else { high = middle; }
-}
-return low;
-}
+  /**
+   * Returns the first row after {@code from} at which the rows reach {@code sizeBytes}, or the end.
+   */
+  private static int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
+    int low = from + 1;
+    for (int high = rows.rowCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (rows.getSizeBytes(from, middle) < sizeBytes) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 
-private void countBuckets(int[] buckets, int from, int to) {
-for (int change = from; change < to; change++) {
-  if (buckets[change] != currentBucket) { beginBucket(buckets[change]); }
-  currentBucketRowCount++;
-}
-}
+  private void countBuckets(int[] buckets, int from, int to) {
+    for (int change = from; change < to; change++) {
+      if (buckets[change] != currentBucket) {
+        beginBucket(buckets[change]);
+      }
+      currentBucketRowCount++;
+    }
+  }
 
-private void beginBucket(int bucket) {
+  private void beginBucket(int bucket) {
     if (bucket < currentBucket) {
       throw new IllegalArgumentException(
           "bucket=%d follows bucket=%d".formatted(bucket, currentBucket));
@@ -189,7 +198,7 @@ private void beginBucket(int bucket) {
   private void finishBatch() {
     finishBucket(';');
     RowBatch rows = RowBatch.concatenateBatches(pendingParts);
-pendingParts.clear();
+    pendingParts.clear();
     pendingBytes = 0;
     EncodedBatch batch = BatchCompressor.compressBatch(columns, rows);
     long offset = fileBytes;

@@ -70,20 +70,23 @@ public final class Bytes {
   public static void copyValue(
       byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
     if (length > 2 * PADDING_BYTES || sourceOffset > source.length - PADDING_BYTES) {
- System.arraycopy(source, sourceOffset, target, targetOffset, length);
- return;
-}
-copyTwoWords(source, sourceOffset, target, targetOffset);
-int tailOffset = length - PADDING_BYTES;
-if (tailOffset > 0) { copyTwoWords(source, sourceOffset + tailOffset, target, targetOffset + tailOffset); }
-}
+      System.arraycopy(source, sourceOffset, target, targetOffset, length);
+      return;
+    }
+    copyTwoWords(source, sourceOffset, target, targetOffset);
+    int tailOffset = length - PADDING_BYTES;
+    if (tailOffset > 0) {
+      copyTwoWords(source, sourceOffset + tailOffset, target, targetOffset + tailOffset);
+    }
+  }
 
-private static void copyTwoWords(byte[] source, int sourceOffset, byte[] target, int targetOffset) {
- putLong(target, targetOffset, getLong(source, sourceOffset));
- putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
-}
+  private static void copyTwoWords(
+      byte[] source, int sourceOffset, byte[] target, int targetOffset) {
+    putLong(target, targetOffset, getLong(source, sourceOffset));
+    putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+  }
 
-/** Returns an array for {@code sizeBytes} and the padding, or throws LIMIT_EXCEEDED. */
+  /** Returns an array for {@code sizeBytes} and the padding, or throws LIMIT_EXCEEDED. */
   public static byte[] allocatePadded(long sizeBytes) {
     int maxSizeBytes = Integer.MAX_VALUE - 4 * PADDING_BYTES;
     if (sizeBytes > maxSizeBytes) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Columns {
   private static final int PREFETCH_ROW_COUNT = 256;
 
-private Columns() {}
+  private Columns() {}
 
   /** Returns a column of {@code rowCount} nulls. */
   public static Column createNulls(ColumnType type, int rowCount) {
@@ -149,50 +149,68 @@ private Columns() {}
       sourceData[index] = ((BytesColumn) sources[index]).data();
     }
     int[] offsets = new int[rowCount + 1];
-int[] starts = new int[rowCount];
-byte[] data = Bytes.allocatePadded(locateValues(sourceOffsets, sourceIndexes, rowIndexes, starts, offsets));
-for (int from = 0; from < rowCount; from += PREFETCH_ROW_COUNT) {
-  int to = Math.min(rowCount, from + PREFETCH_ROW_COUNT);
-  // The byte is overwritten or padding; storing it keeps the compiler from removing the loads.
-  data[offsets[from]] = prefetchValues(sourceData, sourceIndexes, starts, from, to);
-  copyValues(sourceData, sourceIndexes, starts, offsets, data, from, to);
-}
-return new BytesColumn(rowCount, offsets, data, validity);
+    int[] starts = new int[rowCount];
+    byte[] data =
+        Bytes.allocatePadded(
+            locateValues(sourceOffsets, sourceIndexes, rowIndexes, starts, offsets));
+    for (int from = 0; from < rowCount; from += PREFETCH_ROW_COUNT) {
+      int to = Math.min(rowCount, from + PREFETCH_ROW_COUNT);
+      // The byte is overwritten or padding; storing it keeps the compiler from removing the loads.
+      data[offsets[from]] = prefetchValues(sourceData, sourceIndexes, starts, from, to);
+      copyValues(sourceData, sourceIndexes, starts, offsets, data, from, to);
+    }
+    return new BytesColumn(rowCount, offsets, data, validity);
   }
 
   /** Stores where each value starts in its source and in the result, and returns their size. */
-private static long locateValues(int[][] sourceOffsets, int[] sourceIndexes, int[] rowIndexes, int[] starts, int[] offsets) {
-  long sizeBytes = 0;
-  for (int row = 0; row < starts.length; row++) {
-    int[] source = sourceOffsets[sourceIndexes[row]];
-    int start = source[rowIndexes[row]];
-    sizeBytes += source[rowIndexes[row] + 1] - start;
-    starts[row] = start;
-    offsets[row + 1] = (int) sizeBytes;
+  private static long locateValues(
+      int[][] sourceOffsets, int[] sourceIndexes, int[] rowIndexes, int[] starts, int[] offsets) {
+    long sizeBytes = 0;
+    for (int row = 0; row < starts.length; row++) {
+      int[] source = sourceOffsets[sourceIndexes[row]];
+      int start = source[rowIndexes[row]];
+      sizeBytes += source[rowIndexes[row] + 1] - start;
+      starts[row] = start;
+      offsets[row + 1] = (int) sizeBytes;
+    }
+    return sizeBytes;
   }
-  return sizeBytes;
-}
 
-/** The copy loop is too long for the processor to overlap many cache misses; this one is short. */
-private static byte prefetchValues(byte[][] sourceData, int[] sourceIndexes, int[] starts, int from, int to) {
-  int sum = 0;
-  for (int row = from; row < to; row++) {
-    byte[] source = sourceData[sourceIndexes[row]];
-    int start = starts[row];
-    if (start < source.length - Bytes.PADDING_BYTES) {
-      sum += source[start] + source[start + Bytes.PADDING_BYTES];
+  /**
+   * The copy loop is too long for the processor to overlap many cache misses; this one is short.
+   */
+  private static byte prefetchValues(
+      byte[][] sourceData, int[] sourceIndexes, int[] starts, int from, int to) {
+    int sum = 0;
+    for (int row = from; row < to; row++) {
+      byte[] source = sourceData[sourceIndexes[row]];
+      int start = starts[row];
+      if (start < source.length - Bytes.PADDING_BYTES) {
+        sum += source[start] + source[start + Bytes.PADDING_BYTES];
+      }
+    }
+    return (byte) sum;
+  }
+
+  private static void copyValues(
+      byte[][] sourceData,
+      int[] sourceIndexes,
+      int[] starts,
+      int[] offsets,
+      byte[] data,
+      int from,
+      int to) {
+    for (int row = from; row < to; row++) {
+      Bytes.copyValue(
+          sourceData[sourceIndexes[row]],
+          starts[row],
+          data,
+          offsets[row],
+          offsets[row + 1] - offsets[row]);
     }
   }
-  return (byte) sum;
-}
 
-private static void copyValues(byte[][] sourceData, int[] sourceIndexes, int[] starts, int[] offsets, byte[] data, int from, int to) {
-  for (int row = from; row < to; row++) {
-    Bytes.copyValue(sourceData[sourceIndexes[row]], starts[row], data, offsets[row], offsets[row + 1] - offsets[row]);
-  }
-}
-
-/** Returns the rows of one or more columns, in order. */
+  /** Returns the rows of one or more columns, in order. */
   public static Column concatenateColumns(Column[] sources) {
     if (sources.length == 1) {
       return sources[0];

@@ -14,17 +14,18 @@ public record RowBatch(int rowCount, List<Column> columns) {
   }
 
   /** Returns the size of the rows {@code [from, to)}. */
-public long getSizeBytes(int from, int to) {
-long sizeBytes = 0;
-for (Column column : columns) {
-  sizeBytes += column instanceof BytesColumn bytes
-     ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
-     : (long) Long.BYTES * (to - from);
-}
-return sizeBytes;
-}
+  public long getSizeBytes(int from, int to) {
+    long sizeBytes = 0;
+    for (Column column : columns) {
+      sizeBytes +=
+          column instanceof BytesColumn bytes
+              ? (long) Integer.BYTES * (to - from) + bytes.offsets()[to] - bytes.offsets()[from]
+              : (long) Long.BYTES * (to - from);
+    }
+    return sizeBytes;
+  }
 
-public RowBatch selectColumns(List<Integer> columnIndexes) {
+  public RowBatch selectColumns(List<Integer> columnIndexes) {
     return new RowBatch(rowCount, columnIndexes.stream().map(columns::get).toList());
   }
 
@@ -44,7 +45,7 @@ public RowBatch selectColumns(List<Integer> columnIndexes) {
   public static RowBatch gatherRows(
       List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
     Column[][] sourceColumns = transposeBatches(sources);
-Column[] gathered = new Column[sourceColumns.length];
+    Column[] gathered = new Column[sourceColumns.length];
     for (int index = 0; index < gathered.length; index++) {
       gathered[index] =
           Columns.gatherRows(sourceColumns[index], sourceIndexes, rowIndexes, rowCount);
@@ -62,7 +63,7 @@ Column[] gathered = new Column[sourceColumns.length];
       rowCount = Math.addExact(rowCount, batch.rowCount);
     }
     Column[][] sourceColumns = transposeBatches(batches);
-Column[] concatenated = new Column[sourceColumns.length];
+    Column[] concatenated = new Column[sourceColumns.length];
     for (int index = 0; index < concatenated.length; index++) {
       concatenated[index] = Columns.concatenateColumns(sourceColumns[index]);
     }
@@ -94,18 +95,18 @@ Column[] concatenated = new Column[sourceColumns.length];
   }
 
   /** Returns for each column index that column of every batch, visiting each batch only once. */
-private static Column[][] transposeBatches(List<RowBatch> batches) {
-  Column[][] columns = new Column[batches.getFirst().columns.size()][batches.size()];
-  for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
-    Object[] batchColumns = batches.get(batchIndex).columns.toArray();
-    for (int index = 0; index < columns.length; index++) {
-      columns[index][batchIndex] = (Column) batchColumns[index];
+  private static Column[][] transposeBatches(List<RowBatch> batches) {
+    Column[][] columns = new Column[batches.getFirst().columns.size()][batches.size()];
+    for (int batchIndex = 0; batchIndex < batches.size(); batchIndex++) {
+      Object[] batchColumns = batches.get(batchIndex).columns.toArray();
+      for (int index = 0; index < columns.length; index++) {
+        columns[index][batchIndex] = (Column) batchColumns[index];
+      }
     }
+    return columns;
   }
-  return columns;
-}
 
-/** Returns column {@code columnIndex} of each batch. */
+  /** Returns column {@code columnIndex} of each batch. */
   public static Column[] getColumns(List<RowBatch> batches, int columnIndex) {
     Column[] columns = new Column[batches.size()];
     for (int index = 0; index < columns.length; index++) {

@@ -50,9 +50,11 @@ public final class JvmOptions {
     int coreCount = Runtime.getRuntime().availableProcessors();
     options.add(
         "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
-    // Inlining whole column loops into their callers doubled the compiler's work and gained nothing.
-options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
-options.addAll(plan.hasTableRole()
+    // Inlining whole column loops into their callers doubled the compiler's work and gained
+    // nothing.
+    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    options.addAll(
+        plan.hasTableRole()
             ? deriveLargeHeapOptions(plan, coreCount)
             : List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m"));
     // The first write to a page, inside a collection, lengthened pauses from 120 ms to 540 ms.

@@ -1,14 +1,13 @@
 package io.foldlake.changelog.arrow;
-import java.util.concurrent.BlockingDeque;
-import java.util.concurrent.LinkedBlockingDeque;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import io.foldlake.changelog.zstd.NumberCompressor;
-import io.foldlake.format.LongColumn;
-import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,8 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
 /**
  * Encodes batches with Arrow's buffer compression, as zstd frames. A buffer that is small or does
@@ -96,22 +95,29 @@ public final class BatchCompressor {
         lengths);
   }
 
-  /** Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the frame's end. */
-  private int compressBuffer(ColumnType type, Column column, int bufferIndex, int from, int length, int frameStart) {
-int rowCount = column.rowCount();
-int valueBytes = length / rowCount;
-int frameEnd = NumberCompressor.UNSUITABLE;
-if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
- if (column instanceof LongColumn longs) {
-  frameEnd = numberCompressor.compressValues(longs.values(), rowCount, valueBytes, compressed, frameStart);
- } else if (type.kind() != ColumnType.Kind.DECIMAL) {
-  frameEnd = numberCompressor.compressOffsets(((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);
- }
-}
-if (frameEnd != NumberCompressor.UNSUITABLE) {
- return frameEnd == NumberCompressor.INCOMPRESSIBLE ? frameStart + length : frameEnd;
-}
-boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
+  /**
+   * Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the frame's end.
+   */
+  private int compressBuffer(
+      ColumnType type, Column column, int bufferIndex, int from, int length, int frameStart) {
+    int rowCount = column.rowCount();
+    int valueBytes = length / rowCount;
+    int frameEnd = NumberCompressor.UNSUITABLE;
+    if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
+      if (column instanceof LongColumn longs) {
+        frameEnd =
+            numberCompressor.compressValues(
+                longs.values(), rowCount, valueBytes, compressed, frameStart);
+      } else if (type.kind() != ColumnType.Kind.DECIMAL) {
+        frameEnd =
+            numberCompressor.compressOffsets(
+                ((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);
+      }
+    }
+    if (frameEnd != NumberCompressor.UNSUITABLE) {
+      return frameEnd == NumberCompressor.INCOMPRESSIBLE ? frameStart + length : frameEnd;
+    }
+    boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
     return frameStart
         + generalCompressor
             .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)

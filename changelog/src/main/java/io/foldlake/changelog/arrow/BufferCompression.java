@@ -1,7 +1,5 @@
 package io.foldlake.changelog.arrow;
 
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.foldlake.common.FoldlakeException;
@@ -10,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -20,11 +17,12 @@ import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStrea
 
 /**
  * Arrow IPC buffer compression: a buffer is empty, or its uncompressed length as a little-endian
- * int64 and a frame, or -1 and the plain bytes. Reads zstd and LZ4; {@link BatchCompressor} writes it.
+ * int64 and a frame, or -1 and the plain bytes. Reads zstd and LZ4; {@link BatchCompressor} writes
+ * it.
  */
 public final class BufferCompression {
   static final long NOT_COMPRESSED = -1;
-private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
+  private static final int MAX_DECOMPRESSED_BYTES = 1 << 30;
   private static final int MAX_IDLE_CONTEXT_COUNT = 16;
   private static final BlockingQueue<ZstdDecompressCtx> IDLE_DECOMPRESSORS =
       new ArrayBlockingQueue<>(MAX_IDLE_CONTEXT_COUNT);

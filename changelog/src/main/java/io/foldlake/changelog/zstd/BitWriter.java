@@ -1,6 +1,7 @@
 package io.foldlake.changelog.zstd;
 
 import io.foldlake.format.Bytes;
+
 /** Appends bits, least significant first, to an array that has 8 spare bytes after them. */
 final class BitWriter {
   final byte[] data;

@@ -2,6 +2,7 @@ package io.foldlake.changelog.zstd;
 
 import io.foldlake.format.Bytes;
 import java.util.Arrays;
+
 /**
  * Writes the blocks of one zstd frame at a time (RFC 8878, section 3.1.1). Literals are stored raw,
  * and all matches have one distance, so that offsets take no bits after the frame's first sequence.
@@ -28,17 +29,58 @@ final class BlockWriter {
 
   /** By length: its symbol, plus 256 times the number of its low bits that follow. */
   private static final char[] LITERAL_LENGTH_CODES =
-      createLengthCodes(DIRECT_LITERAL_LENGTH_COUNT, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+      createLengthCodes(
+          DIRECT_LITERAL_LENGTH_COUNT,
+          1,
+          1,
+          1,
+          1,
+          2,
+          2,
+          3,
+          3,
+          4,
+          6,
+          7,
+          8,
+          9,
+          10,
+          11,
+          12,
+          13,
+          14,
+          15);
 
   private static final char[] MATCH_LENGTH_CODES =
-      createLengthCodes(DIRECT_MATCH_LENGTH_COUNT, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+      createLengthCodes(
+          DIRECT_MATCH_LENGTH_COUNT,
+          1,
+          1,
+          1,
+          1,
+          2,
+          2,
+          3,
+          3,
+          4,
+          4,
+          5,
+          7,
+          8,
+          9,
+          10,
+          11,
+          12,
+          13,
+          14,
+          15);
 
   /** The literals of the next block. */
   final byte[] literals = new byte[MAX_BLOCK_BYTES + Bytes.PADDING_BYTES];
 
   /**
-   * For each sequence of the next block, numbered from 1, the totals up to its end: the matched bytes
-   * in the high half and the literals in the low half. Every sequence has a literal.
+   * For each sequence of the next block, numbered from 1, the totals up to its end: the matched
+   * bytes in the high half and the literals in the low half. Every sequence has a literal.
    */
   final int[] sequenceEnds = new int[MAX_SEQUENCE_COUNT];
 
@@ -93,8 +135,8 @@ final class BlockWriter {
   }
 
   /**
-   * Writes sequences of 1 literal and 3 matched bytes, and the literals that follow them. Each field
-   * has only one symbol, so the sequences take neither bits nor time.
+   * Writes sequences of 1 literal and 3 matched bytes, and the literals that follow them. Each
+   * field has only one symbol, so the sequences take neither bits nor time.
    */
   void writeLowByteBlock(int sequenceCount, int literalCount) {
     int first = 0;
@@ -196,7 +238,8 @@ final class BlockWriter {
       output.writeBits(
           literalState << matchBitCount | (matchState & ~(-1 << matchBitCount)),
           literalBitCount + matchBitCount);
-      literalState = literalCoder.getNextState(literalState >>> literalBitCount, literalCode & 0x3F);
+      literalState =
+          literalCoder.getNextState(literalState >>> literalBitCount, literalCode & 0x3F);
       matchState = matchCoder.getNextState(matchState >>> matchBitCount, matchCode & 0x3F);
       if ((literalCode | matchCode) > 0xFF) {
         writeExtraBits(lengths);

@@ -1,8 +1,9 @@
 package io.foldlake.changelog.zstd;
 
-import io.foldlake.format.Bytes;
 import static io.foldlake.changelog.zstd.BlockWriter.MAX_BLOCK_BYTES;
 import static io.foldlake.changelog.zstd.BlockWriter.MIN_MATCH_BYTES;
+
+import io.foldlake.format.Bytes;
 
 /**
  * Writes zstd frames of little-endian numbers, in which each number copies its high bytes from its
@@ -50,7 +51,9 @@ public final class NumberCompressor {
     return writer.finishFrame();
   }
 
-  /** Compresses the ascending {@code offsets[0, count)}, with a block for each 256 bytes of values. */
+  /**
+   * Compresses the ascending {@code offsets[0, count)}, with a block for each 256 bytes of values.
+   */
   public int compressOffsets(int[] offsets, int count, byte[] target, int start) {
     if (offsets[count - 1] / MAX_MEAN_OFFSET_STEP >= count || offsets[count - 1] < count) {
       return UNSUITABLE;
@@ -72,7 +75,9 @@ public final class NumberCompressor {
       }
       writer.writeLowByteBlock(length, length + (length < maxLength ? Integer.BYTES : 0));
     }
-    return writer.getPosition() - start < count * Integer.BYTES ? writer.finishFrame() : INCOMPRESSIBLE;
+    return writer.getPosition() - start < count * Integer.BYTES
+        ? writer.finishFrame()
+        : INCOMPRESSIBLE;
   }
 
   /** Fills the writer's block without a branch on the values, and returns the sequence count. */
@@ -103,7 +108,8 @@ public final class NumberCompressor {
   }
 
   /** Stores how many low bytes of each value are literals: all, if too few others are equal. */
-  private static void countDifferingBytes(long[] values, int from, int to, int valueBytes, int[] lengths) {
+  private static void countDifferingBytes(
+      long[] values, int from, int to, int valueBytes, int[] lengths) {
     long mask = valueBytes == Integer.BYTES ? 0xFFFFFFFFL : -1L;
     // The sign decides the bytes beyond the eighth.
     int maxLength = Math.min(valueBytes - MIN_MATCH_BYTES, Long.BYTES - 1);

@@ -1,22 +1,26 @@
 package io.foldlake.changelog.zstd;
 
 import java.util.Arrays;
+
 /**
- * The finite state entropy code of one field of a block's sequences (RFC 8878, section 4.1). Symbols
- * are counted, the table is built and written, and then they are encoded from last to first.
+ * The finite state entropy code of one field of a block's sequences (RFC 8878, section 4.1).
+ * Symbols are counted, the table is built and written, and then they are encoded from last to
+ * first.
  */
 final class SymbolCoder {
   static final int RLE_MODE = 1;
-private static final int SYMBOL_COUNT = 64;
+  private static final int SYMBOL_COUNT = 64;
   private static final int MAX_TABLE_LOG = 8;
   private static final int MIN_TABLE_LOG = 6;
   private static final int MIN_LARGE_TABLE_SEQUENCE_COUNT = 1024;
-  
+
   private static final int TABLE_MODE = 2;
 
   final int[] counts = new int[SYMBOL_COUNT];
 
-  /** For each symbol, the value whose sum with a state has the output bit count in its high half. */
+  /**
+   * For each symbol, the value whose sum with a state has the output bit count in its high half.
+   */
   private final int[] bitCountBiases = new int[SYMBOL_COUNT];
 
   /** For each symbol, what is added to a shifted state to index {@link #nextStates}. */
@@ -35,15 +39,19 @@ private static final int SYMBOL_COUNT = 64;
   int getFinalState(int symbol) {
     int state = 1 << tableLog;
     return getNextState(state >>> countBits(state, symbol), symbol);
-}
+  }
 
-/** Returns how many low bits of {@code state} are written before {@code symbol}. */
-int countBits(int state, int symbol) { return (state + bitCountBiases[symbol]) >>> 16; }
+  /** Returns how many low bits of {@code state} are written before {@code symbol}. */
+  int countBits(int state, int symbol) {
+    return (state + bitCountBiases[symbol]) >>> 16;
+  }
 
-/** Returns the state after {@code symbol}, given the bits of the state that were not written. */
-int getNextState(int remainingBits, int symbol) { return nextStates[remainingBits + stateBiases[symbol]]; }
+  /** Returns the state after {@code symbol}, given the bits of the state that were not written. */
+  int getNextState(int remainingBits, int symbol) {
+    return nextStates[remainingBits + stateBiases[symbol]];
+  }
 
-/** Builds the code of the counted symbols, writes its description, and returns its mode. */
+  /** Builds the code of the counted symbols, writes its description, and returns its mode. */
   int writeTable(int sequenceCount, BitWriter output) {
     int usedCount = 0;
     int commonSymbol = 0;
@@ -64,7 +72,9 @@ int getNextState(int remainingBits, int symbol) { return nextStates[remainingBit
     return usedCount == 1 ? RLE_MODE : TABLE_MODE;
   }
 
-  /** Scales the counts to a sum of the table size, leaving at least 1 to each symbol that occurs. */
+  /**
+   * Scales the counts to a sum of the table size, leaving at least 1 to each symbol that occurs.
+   */
   private void normalizeCounts(int sequenceCount, int usedCount, int commonSymbol) {
     int sharedCount = (1 << tableLog) - usedCount;
     int remainingCount = 1 << tableLog;

@@ -1,10 +1,11 @@
 package io.foldlake.changelog.zstd;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.github.luben.zstd.Zstd;
 
 /** Decompresses with the reference implementation. */
 class NumberCompressorTest {
@@ -21,7 +22,11 @@ class NumberCompressorTest {
       long[] values = generateValues(generateCount());
       byte[] content = encodeValues(values, valueBytes);
       byte[] target = allocateTarget(content.length);
-      frameCount += checkFrame(content, target, compressor.compressValues(values, values.length, valueBytes, target, START));
+      frameCount +=
+          checkFrame(
+              content,
+              target,
+              compressor.compressValues(values, values.length, valueBytes, target, START));
     }
     assertThat(frameCount).isGreaterThan(700);
   }
@@ -35,11 +40,14 @@ class NumberCompressorTest {
       int rareInterval = 1 << random.nextInt(14);
       for (int row = 1; row < offsets.length; row++) {
         boolean isRare = random.nextInt(rareInterval) == 0;
-        offsets[row] = offsets[row - 1] + (isRare ? random.nextInt(8 * rareInterval) : commonLength);
+        offsets[row] =
+            offsets[row - 1] + (isRare ? random.nextInt(8 * rareInterval) : commonLength);
       }
       byte[] content = encodeValues(Arrays.stream(offsets).asLongStream().toArray(), Integer.BYTES);
       byte[] target = allocateTarget(content.length);
-      frameCount += checkFrame(content, target, compressor.compressOffsets(offsets, offsets.length, target, START));
+      frameCount +=
+          checkFrame(
+              content, target, compressor.compressOffsets(offsets, offsets.length, target, START));
     }
     assertThat(frameCount).isGreaterThan(400);
   }

@@ -74,7 +74,8 @@ final class MergeOutput {
    * Notes that only pending rows keep {@code candidates} in memory. Returns whether to flush now.
    */
   boolean retireSource(RunCursor.Candidates candidates) {
-    retiredBytes += (long) candidates.meanRowBytes() * (candidates.batch().to() - candidates.batch().from());
+    retiredBytes +=
+        (long) candidates.meanRowBytes() * (candidates.batch().to() - candidates.batch().from());
     return retiredBytes >= 4 * maxBatchBytes;
   }
 

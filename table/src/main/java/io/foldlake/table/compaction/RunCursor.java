@@ -61,12 +61,17 @@ final class RunCursor {
     int batchRowCount = batch.to() - batch.from();
     DeletionVector vector = requireNonNull(deletionVector);
     BitSet tombstones = batch.tombstones();
-    for (int row = tombstones.nextSetBit(batch.from()); row >= 0 && row < batch.to(); row = tombstones.nextSetBit(row + 1)) {
+    for (int row = tombstones.nextSetBit(batch.from());
+        row >= 0 && row < batch.to();
+        row = tombstones.nextSetBit(row + 1)) {
       vector.restoreRow(batch.firstRow() + row);
     }
     int[] rows = new int[batchRowCount];
-    int rowCount = vector.selectLiveRows(batch.firstRow() + batch.from(), batch.firstRow() + batch.to(), rows);
-for (int index = 0; index < rowCount; index++) { rows[index] += batch.from(); }
+    int rowCount =
+        vector.selectLiveRows(batch.firstRow() + batch.from(), batch.firstRow() + batch.to(), rows);
+    for (int index = 0; index < rowCount; index++) {
+      rows[index] += batch.from();
+    }
     return new Candidates(
         batch,
         requireNonNull(input).mapping(),

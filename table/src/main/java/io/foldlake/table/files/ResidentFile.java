@@ -1,6 +1,4 @@
 package io.foldlake.table.files;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.foldlake.table.metadata.Slice;
 
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
@@ -8,13 +6,15 @@ import io.foldlake.format.Column;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
+import io.foldlake.table.metadata.Slice;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A young data file that stays decoded in memory, with an index of its keys. The slices of all
- * buckets share its arrays, so a batch of keys visits few objects. Rows are those of the file. A filter of one word per
- * probe rejects absent keys without a branch, so that the cache misses of a batch overlap, and a
- * hash table gives the row of the others.
+ * buckets share its arrays, so a batch of keys visits few objects. Rows are those of the file. A
+ * filter of one word per probe rejects absent keys without a branch, so that the cache misses of a
+ * batch overlap, and a hash table gives the row of the others.
  */
 public final class ResidentFile {
   private static final int ROWS_PER_FILTER_WORD = 4;
@@ -34,7 +34,7 @@ public final class ResidentFile {
 
   private final AtomicInteger releasedRowCount = new AtomicInteger();
 
-/** No key occurs twice in {@code content}; its deletes are the tombstones. */
+  /** No key occurs twice in {@code content}; its deletes are the tombstones. */
   ResidentFile(TableSchema schema, ChangeBatch content) {
     this.schema = schema;
     this.content = content;
@@ -74,9 +74,11 @@ public final class ResidentFile {
   }
 
   /** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
-boolean releaseSlice(Slice slice) { return releasedRowCount.addAndGet(slice.rowCount()) >= keys.rowCount(); }
+  boolean releaseSlice(Slice slice) {
+    return releasedRowCount.addAndGet(slice.rowCount()) >= keys.rowCount();
+  }
 
-TableSchema getSchema() {
+  TableSchema getSchema() {
     return schema;
   }
 
@@ -90,10 +92,12 @@ TableSchema getSchema() {
   }
 
   /**
-   * Finds the keys {@code keyIndexes[from, to)} of {@code probes} in {@code slice}, tombstones included. Writes the
-   * key indexes and rows of the matches, in order, from index 0, and returns their number.
+   * Finds the keys {@code keyIndexes[from, to)} of {@code probes} in {@code slice}, tombstones
+   * included. Writes the key indexes and rows of the matches, in order, from index 0, and returns
+   * their number.
    */
-  public int findKeys(Slice slice,
+  public int findKeys(
+      Slice slice,
       KeyColumn probes,
       long[] hashes,
       int[] keyIndexes,
@@ -122,7 +126,8 @@ TableSchema getSchema() {
         if ((entry & ~rowMask) == tag && keys.compareKey(row, probes, keyIndex) == 0) {
           foundKeyIndexes[foundCount] = keyIndex;
           foundRows[foundCount] = row;
-foundCount += row >= slice.firstRow() && row < slice.firstRow() + slice.rowCount() ? 1 : 0;
+          foundCount +=
+              row >= slice.firstRow() && row < slice.firstRow() + slice.rowCount() ? 1 : 0;
           break;
         }
         slot = slot + 1 == slots.length ? 0 : slot + 1;

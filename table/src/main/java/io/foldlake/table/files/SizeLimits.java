@@ -36,10 +36,12 @@ public record SizeLimits(long sliceBytes, int batchRowCount) {
   }
 
   /** Returns the most keys whose changes are resolved at a time. */
-public int getChangelogBatchKeyCount() { return batchRowCount * 3 / 2; }
+  public int getChangelogBatchKeyCount() {
+    return batchRowCount * 3 / 2;
+  }
 
-/**
- * Returns the number of keys from which a chunk is divided among concurrent changelog writers.
+  /**
+   * Returns the number of keys from which a chunk is divided among concurrent changelog writers.
    */
   public int getChangelogKeyCount() {
     return 4 * batchRowCount;

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SliceReader {
   /**
- * Rows of the slice with their keys, of which {@code [from, to)} belong to the batch. Row {@code i} is
- * row {@code firstRow + i} of the slice.
- */
-public record Batch(int firstRow, RowBatch rows, KeyColumn keys, BitSet tombstones, int from, int to) {}
+   * Rows of the slice with their keys, of which {@code [from, to)} belong to the batch. Row {@code
+   * i} is row {@code firstRow + i} of the slice.
+   */
+  public record Batch(
+      int firstRow, RowBatch rows, KeyColumn keys, BitSet tombstones, int from, int to) {}
 
-private final SliceStore store;
+  private final SliceStore store;
   private final TableSchema schema;
   private final Slice slice;
   private @Nullable RowReader reader;
@@ -40,7 +41,13 @@ private final SliceStore store;
       ResidentFile resident = store.findResidentFile(schema, slice);
       if (resident != null) {
         nextRow = slice.rowCount();
-        return new Batch(-slice.firstRow(), resident.getRows(), resident.getKeys(), resident.getTombstones(), slice.firstRow(), slice.firstRow() + slice.rowCount());
+        return new Batch(
+            -slice.firstRow(),
+            resident.getRows(),
+            resident.getKeys(),
+            resident.getTombstones(),
+            slice.firstRow(),
+            slice.firstRow() + slice.rowCount());
       }
       reader =
           store
@@ -56,6 +63,8 @@ private final SliceStore store;
         firstRow,
         rows,
         KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes())),
-        reader.readTombstones(fromRow, toRow), 0, rows.rowCount());
+        reader.readTombstones(fromRow, toRow),
+        0,
+        rows.rowCount());
   }
 }

@@ -108,7 +108,9 @@ public final class SliceStore {
   /** Frees the memory of a slice that is no longer live. Files that other slices share age out. */
   public void releaseSlice(Slice slice) {
     ResidentFile resident = caches.residentFiles().getValue(slice.file());
-if (resident != null && resident.releaseSlice(slice)) { caches.residentFiles().removeValue(slice.file()); }
+    if (resident != null && resident.releaseSlice(slice)) {
+      caches.residentFiles().removeValue(slice.file());
+    }
     if (slice.rowCount() == slice.fileRowCount()) {
       caches.openFiles().removeValue(slice.file());
     }

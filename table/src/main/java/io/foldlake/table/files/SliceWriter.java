@@ -24,7 +24,7 @@ public final class SliceWriter {
   private final UploadQueue uploads;
   private final List<PendingSlice> pendingSlices = new ArrayList<>();
   private final List<RowRange> pendingRanges = new ArrayList<>();
-private long pendingBytes;
+  private long pendingBytes;
 
   /** Consecutive rows of one bucket, which share no slice with other rows. */
   public final class Segment {
@@ -41,20 +41,22 @@ private long pendingBytes;
     /**
      * Appends one or more rows, whose deletes are tombstones. Only the newest segment accepts rows.
      */
-    public void appendRows(ChangeBatch rows) { appendRows(rows, 0, rows.rows().rowCount()); }
+    public void appendRows(ChangeBatch rows) {
+      appendRows(rows, 0, rows.rows().rowCount());
+    }
 
-/** Appends the rows {@code [from, to)}. Consecutive ranges of one batch are not copied. */
-public void appendRows(ChangeBatch rows, int from, int to) {
-if (openSlice == null) {
-  openSlice = new PendingSlice(this);
-  pendingSlices.add(openSlice);
-}
-long sizeBytes = rows.rows().getSizeBytes(from, to);
-openSlice.rowCount += to - from;
-openSlice.decodedBytes += sizeBytes;
-pendingBytes += sizeBytes;
-addRange(rows, from, to);
-if (pendingBytes >= store.getLimits().sliceBytes()) {
+    /** Appends the rows {@code [from, to)}. Consecutive ranges of one batch are not copied. */
+    public void appendRows(ChangeBatch rows, int from, int to) {
+      if (openSlice == null) {
+        openSlice = new PendingSlice(this);
+        pendingSlices.add(openSlice);
+      }
+      long sizeBytes = rows.rows().getSizeBytes(from, to);
+      openSlice.rowCount += to - from;
+      openSlice.decodedBytes += sizeBytes;
+      pendingBytes += sizeBytes;
+      addRange(rows, from, to);
+      if (pendingBytes >= store.getLimits().sliceBytes()) {
         flushFile();
       }
     }
@@ -66,16 +68,20 @@ if (pendingBytes >= store.getLimits().sliceBytes()) {
   }
 
   private static final class PendingSlice {
-final Segment segment;
-int rowCount;
-long decodedBytes;
+    final Segment segment;
+    int rowCount;
+    long decodedBytes;
 
-PendingSlice(Segment segment) { this.segment = segment; }
-}
+    PendingSlice(Segment segment) {
+      this.segment = segment;
+    }
+  }
 
-private record RowRange(ChangeBatch changes, int from, int to) {
-ChangeBatch sliceChanges() { return new ChangeBatch(changes.rows().sliceRows(from, to), changes.deletes().get(from, to)); }
-}
+  private record RowRange(ChangeBatch changes, int from, int to) {
+    ChangeBatch sliceChanges() {
+      return new ChangeBatch(changes.rows().sliceRows(from, to), changes.deletes().get(from, to));
+    }
+  }
 
   public SliceWriter(SliceStore store, TableSchema schema, long epoch, UploadQueue uploads) {
     this.store = store;
@@ -84,62 +90,87 @@ ChangeBatch sliceChanges() { return new ChangeBatch(changes.rows().sliceRows(fro
     this.uploads = uploads;
   }
 
-  /** Starts a segment; a file also stays decoded in memory if all its segments have {@code isResident}. */
+  /**
+   * Starts a segment; a file also stays decoded in memory if all its segments have {@code
+   * isResident}.
+   */
   public Segment startSegment(int bucket, boolean isResident) {
     return new Segment(bucket, isResident);
   }
 
   @SuppressWarnings("ReferenceEquality")
-private void addRange(ChangeBatch changes, int from, int to) {
-RowRange last = pendingRanges.isEmpty() ? null : pendingRanges.getLast();
-boolean isContinued = last != null && last.changes() == changes && last.to() == from;
-pendingRanges.add(new RowRange(changes, isContinued ? pendingRanges.removeLast().from() : from, to));
-}
+  private void addRange(ChangeBatch changes, int from, int to) {
+    RowRange last = pendingRanges.isEmpty() ? null : pendingRanges.getLast();
+    boolean isContinued = last != null && last.changes() == changes && last.to() == from;
+    pendingRanges.add(
+        new RowRange(changes, isContinued ? pendingRanges.removeLast().from() : from, to));
+  }
 
-/** Encodes the pending rows as a file and adds its write to the upload queue. */
+  /** Encodes the pending rows as a file and adds its write to the upload queue. */
   public void flushFile() {
     if (pendingSlices.isEmpty()) {
       return;
     }
     List<ChangeBatch> batches = pendingRanges.stream().map(RowRange::sliceChanges).toList();
-boolean isResident = pendingSlices.stream().allMatch(slice -> slice.segment.isResident);
-if (isResident) { batches = List.of(concatenateBatches(batches)); }
-EncodedFile encoded = DataFileWriter.writeFile(schema, batches);
-TableObjects.Upload upload = store.getObjects().startUpload(ObjectRef.Kind.DATA,
-  pendingSlices.getFirst().segment.bucket, pendingSlices.getLast().segment.bucket, epoch, encoded.content());
-describeSlices(upload.file(), batches);
-if (isResident) {
-  store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst()));
-} else {
-  store.cacheWrittenFile(upload.file(), encoded);
-}
-pendingSlices.clear();
-pendingRanges.clear();
-pendingBytes = 0;
-uploads.addUpload(upload);
-}
+    boolean isResident = pendingSlices.stream().allMatch(slice -> slice.segment.isResident);
+    if (isResident) {
+      batches = List.of(concatenateBatches(batches));
+    }
+    EncodedFile encoded = DataFileWriter.writeFile(schema, batches);
+    TableObjects.Upload upload =
+        store
+            .getObjects()
+            .startUpload(
+                ObjectRef.Kind.DATA,
+                pendingSlices.getFirst().segment.bucket,
+                pendingSlices.getLast().segment.bucket,
+                epoch,
+                encoded.content());
+    describeSlices(upload.file(), batches);
+    if (isResident) {
+      store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst()));
+    } else {
+      store.cacheWrittenFile(upload.file(), encoded);
+    }
+    pendingSlices.clear();
+    pendingRanges.clear();
+    pendingBytes = 0;
+    uploads.addUpload(upload);
+  }
 
-private void describeSlices(ObjectRef file, List<ChangeBatch> batches) {
-RowBatch keyRows = RowBatch.concatenateBatches(batches.stream().map(batch -> batch.rows().selectColumns(schema.keyIndexes())).toList());
-int[] boundRows = new int[2 * pendingSlices.size()];
-for (int index = 0, row = 0; index < pendingSlices.size(); index++) {
-  boundRows[2 * index] = row;
-  row += pendingSlices.get(index).rowCount;
-  boundRows[2 * index + 1] = row - 1;
-}
-KeyColumn bounds = KeyColumn.encodeKeys(schema, keyRows.selectRows(boundRows, 0, boundRows.length));
-BitSet tombstones = concatenateDeletes(batches);
-for (int index = 0; index < pendingSlices.size(); index++) {
-  PendingSlice pending = pendingSlices.get(index);
-  int firstRow = boundRows[2 * index];
-  pending.segment.slices.add(new Slice(file, keyRows.rowCount(), firstRow, pending.rowCount,
-     tombstones.get(firstRow, firstRow + pending.rowCount).cardinality(), pending.decodedBytes,
-     KeyBounds.formatLowerBound(bounds.getKey(2 * index)), KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1))));
-  pending.segment.openSlice = null;
-}
-}
+  private void describeSlices(ObjectRef file, List<ChangeBatch> batches) {
+    RowBatch keyRows =
+        RowBatch.concatenateBatches(
+            batches.stream()
+                .map(batch -> batch.rows().selectColumns(schema.keyIndexes()))
+                .toList());
+    int[] boundRows = new int[2 * pendingSlices.size()];
+    for (int index = 0, row = 0; index < pendingSlices.size(); index++) {
+      boundRows[2 * index] = row;
+      row += pendingSlices.get(index).rowCount;
+      boundRows[2 * index + 1] = row - 1;
+    }
+    KeyColumn bounds =
+        KeyColumn.encodeKeys(schema, keyRows.selectRows(boundRows, 0, boundRows.length));
+    BitSet tombstones = concatenateDeletes(batches);
+    for (int index = 0; index < pendingSlices.size(); index++) {
+      PendingSlice pending = pendingSlices.get(index);
+      int firstRow = boundRows[2 * index];
+      pending.segment.slices.add(
+          new Slice(
+              file,
+              keyRows.rowCount(),
+              firstRow,
+              pending.rowCount,
+              tombstones.get(firstRow, firstRow + pending.rowCount).cardinality(),
+              pending.decodedBytes,
+              KeyBounds.formatLowerBound(bounds.getKey(2 * index)),
+              KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1))));
+      pending.segment.openSlice = null;
+    }
+  }
 
-private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
+  private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
     return new ChangeBatch(
         RowBatch.concatenateBatches(batches.stream().map(ChangeBatch::rows).toList()),
         concatenateDeletes(batches));

@@ -68,10 +68,12 @@ public record ObjectRef(Kind kind, int placementKey, long epoch, long id, int si
   }
 
   /** The id is random, and hashing the other components would only cost time. */
-@Override
-public int hashCode() { return Long.hashCode(id); }
+  @Override
+  public int hashCode() {
+    return Long.hashCode(id);
+  }
 
-public ObjectRef withSizeBytes(int newSizeBytes) {
+  public ObjectRef withSizeBytes(int newSizeBytes) {
     return new ObjectRef(kind, placementKey, epoch, id, newSizeBytes);
   }
 }

@@ -52,9 +52,11 @@ final class ChangelogPart {
   void resolveKeys(int toKey, List<SliceMatches> matches, ChangeResolver resolver) {
     SizeLimits limits = store.getLimits();
     // Steps of equal size give batches of equal size, and no short one at the end.
-int keyCount = toKey - nextKey;
-int maxStepKeyCount = Math.ceilDiv(keyCount, Math.max(1, Math.ceilDiv(keyCount, limits.getChangelogBatchKeyCount())));
-int stepKeyCount = maxStepKeyCount;
+    int keyCount = toKey - nextKey;
+    int maxStepKeyCount =
+        Math.ceilDiv(
+            keyCount, Math.max(1, Math.ceilDiv(keyCount, limits.getChangelogBatchKeyCount())));
+    int stepKeyCount = maxStepKeyCount;
     while (nextKey < toKey) {
       int endKey = Math.min(toKey, nextKey + stepKeyCount);
       FetchedRows oldRows =

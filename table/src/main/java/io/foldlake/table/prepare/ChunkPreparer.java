@@ -1,7 +1,6 @@
 package io.foldlake.table.prepare;
 
 import io.foldlake.format.ChangeBatch;
-import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.files.SliceId;
@@ -106,47 +105,59 @@ public final class ChunkPreparer {
 
   private void writeData(List<List<SliceMatches>> bucketMatches) {
     ChangeBatch source = resolver.getNewRowSource();
-int[] selectedRows = new int[keys.getKeyCount()];
-int[] bucketEnds = new int[keys.getBucketCount()];
-BitSet tombstones = new BitSet();
-int rowCount = 0;
-for (int bucketIndex = 0; bucketIndex < bucketEnds.length; bucketIndex++) {
-  rowCount = selectNewRows(bucketIndex, selectedRows, rowCount, tombstones);
-  bucketEnds[bucketIndex] = rowCount;
-}
-ChangeBatch changes = new ChangeBatch(source.rows().selectRows(selectedRows, 0, rowCount), tombstones);
-boolean isResident = changes.rows().getSizeBytes() <= bucketEnds.length * store.getMaxResidentRunBytes(buckets.size());
-SliceWriter writer = new SliceWriter(store, schema, epoch, uploads);
-List<NewRows> written = new ArrayList<>();
-for (int bucketIndex = 0, from = 0; bucketIndex < bucketEnds.length; from = bucketEnds[bucketIndex++]) {
-  int to = bucketEnds[bucketIndex];
-  if (from < to) {
-    SliceWriter.Segment segment = writer.startSegment(keys.getBucket(bucketIndex), isResident);
-    segment.appendRows(changes, from, to);
-    written.add(new NewRows(bucketIndex, segment, to - from, tombstones.get(from, to)));
-  }
-}
-writer.flushFile();
+    int[] selectedRows = new int[keys.getKeyCount()];
+    int[] bucketEnds = new int[keys.getBucketCount()];
+    BitSet tombstones = new BitSet();
+    int rowCount = 0;
+    for (int bucketIndex = 0; bucketIndex < bucketEnds.length; bucketIndex++) {
+      rowCount = selectNewRows(bucketIndex, selectedRows, rowCount, tombstones);
+      bucketEnds[bucketIndex] = rowCount;
+    }
+    ChangeBatch changes =
+        new ChangeBatch(source.rows().selectRows(selectedRows, 0, rowCount), tombstones);
+    boolean isResident =
+        changes.rows().getSizeBytes()
+            <= bucketEnds.length * store.getMaxResidentRunBytes(buckets.size());
+    SliceWriter writer = new SliceWriter(store, schema, epoch, uploads);
+    List<NewRows> written = new ArrayList<>();
+    for (int bucketIndex = 0, from = 0;
+        bucketIndex < bucketEnds.length;
+        from = bucketEnds[bucketIndex++]) {
+      int to = bucketEnds[bucketIndex];
+      if (from < to) {
+        SliceWriter.Segment segment = writer.startSegment(keys.getBucket(bucketIndex), isResident);
+        segment.appendRows(changes, from, to);
+        written.add(new NewRows(bucketIndex, segment, to - from, tombstones.get(from, to)));
+      }
+    }
+    writer.flushFile();
     for (NewRows rows : written) {
       bucketChanges.add(describeChange(rows, bucketMatches.get(rows.bucketIndex()), selectedRows));
     }
   }
 
-  /** Appends the new rows of one bucket to the {@code firstIndex} selected ones; returns the total. */
-private int selectNewRows(int bucketIndex, int[] selectedRows, int firstIndex, BitSet tombstones) {
-BitSet deletes = resolver.getNewRowSource().deletes();
-int[] newRows = resolver.getNewRows();
-int rowCount = firstIndex;
-for (int key = keys.bucketStarts()[bucketIndex]; key < keys.bucketStarts()[bucketIndex + 1]; key++) {
-  if (newRows[key] != ChangeResolver.UNCHANGED) {
-    if (deletes.get(newRows[key])) { tombstones.set(rowCount); }
-    selectedRows[rowCount++] = newRows[key];
+  /**
+   * Appends the new rows of one bucket to the {@code firstIndex} selected ones; returns the total.
+   */
+  private int selectNewRows(
+      int bucketIndex, int[] selectedRows, int firstIndex, BitSet tombstones) {
+    BitSet deletes = resolver.getNewRowSource().deletes();
+    int[] newRows = resolver.getNewRows();
+    int rowCount = firstIndex;
+    for (int key = keys.bucketStarts()[bucketIndex];
+        key < keys.bucketStarts()[bucketIndex + 1];
+        key++) {
+      if (newRows[key] != ChangeResolver.UNCHANGED) {
+        if (deletes.get(newRows[key])) {
+          tombstones.set(rowCount);
+        }
+        selectedRows[rowCount++] = newRows[key];
+      }
+    }
+    return rowCount;
   }
-}
-return rowCount;
-}
 
-private ChunkOutput.BucketChange describeChange(
+  private ChunkOutput.BucketChange describeChange(
       NewRows rows, List<SliceMatches> oldRows, int[] supersededRows) {
     int[] newRows = resolver.getNewRows();
     Map<SliceId, RoaringBitmap> positions = new LinkedHashMap<>();

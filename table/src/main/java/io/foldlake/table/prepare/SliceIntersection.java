@@ -80,7 +80,7 @@ final class SliceIntersection {
     ResidentFile resident = store.findResidentFile(schema, slice);
     if (resident != null) {
       int[] rows = IntStream.range(slice.firstRow(), slice.firstRow() + slice.rowCount()).toArray();
-visitor.accept(resident.getKeys().selectRows(rows, 0, rows.length), 0);
+      visitor.accept(resident.getKeys().selectRows(rows, 0, rows.length), 0);
       return;
     }
     int endRow = slice.firstRow() + slice.rowCount();

@@ -1,5 +1,4 @@
 package io.foldlake.table.read;
-import java.util.IdentityHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public record FetchedRows(
     RowBatch[] sources = new RowBatch[allMatches.size()];
     int sourceCount = 0;
     List<Read> reads = new ArrayList<>();
-IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
+    IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
     long estimatedBytes = 0;
     for (SliceMatches matches : allMatches) {
       int[] keyIndexes = matches.keyIndexes();
@@ -65,21 +65,22 @@ IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
       ResidentFile resident = matches.resident();
       boolean isShared = resident != null && resident.getMaxRowBytes() <= MAX_ESTIMATED_ROW_BYTES;
       int sourceIndex = sourceCount;
-if (isShared) {
-  Integer sharedIndex = sharedIndexes.putIfAbsent(resident, sourceCount);
-  sourceIndex = sharedIndex == null ? sourceCount++ : sharedIndex;
-  sources[sourceIndex] = requireNonNull(resident).getRows();
-  estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
-} else {
-  reads.add(new Read(matches, from, to, sourceCount++));
-}
-int firstRow = matches.slice().firstRow();
-for (int index = from; index < to; index++) {
-  sourceIndexes[keyIndexes[index] - fromKey] = sourceIndex;
-  rowIndexes[keyIndexes[index] - fromKey] = isShared ? firstRow + matches.rows()[index] : index - from;
-}
-}
-AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
+      if (isShared) {
+        Integer sharedIndex = sharedIndexes.putIfAbsent(resident, sourceCount);
+        sourceIndex = sharedIndex == null ? sourceCount++ : sharedIndex;
+        sources[sourceIndex] = requireNonNull(resident).getRows();
+        estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
+      } else {
+        reads.add(new Read(matches, from, to, sourceCount++));
+      }
+      int firstRow = matches.slice().firstRow();
+      for (int index = from; index < to; index++) {
+        sourceIndexes[keyIndexes[index] - fromKey] = sourceIndex;
+        rowIndexes[keyIndexes[index] - fromKey] =
+            isShared ? firstRow + matches.rows()[index] : index - from;
+      }
+    }
+    AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
     ParallelLoop.runIterations(
         store.getScheduler(),
         reads.size(),
@@ -108,8 +109,11 @@ AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
       fileRows[index] = matches.slice().firstRow() + matches.rows()[read.from() + index];
     }
     ResidentFile resident = matches.resident();
-if (resident != null) { return resident.getRows().selectRows(fileRows, 0, fileRows.length); }
-return store.openFile(matches.slice().file())
+    if (resident != null) {
+      return resident.getRows().selectRows(fileRows, 0, fileRows.length);
+    }
+    return store
+        .openFile(matches.slice().file())
         .gatherRows(schema.columns(), fileRows, 0, fileRows.length);
   }
 

@@ -145,7 +145,8 @@ public final class KeySearch {
     }
     if (resident != null) {
       int foundCount =
-          resident.findKeys(slice, keys, hashes, pendingKeyIndexes, from, to, foundKeyIndexes, foundRows);
+          resident.findKeys(
+              slice, keys, hashes, pendingKeyIndexes, from, to, foundKeyIndexes, foundRows);
       addMatches(slice, resident, foundCount, null);
       return foundCount;
     }
@@ -180,7 +181,10 @@ public final class KeySearch {
         rowOutput);
   }
 
-  /** Marks the found keys, which have rows of the file, as resolved, and records those that are not tombstones. */
+  /**
+   * Marks the found keys, which have rows of the file, as resolved, and records those that are not
+   * tombstones.
+   */
   private void addMatches(
       Slice slice,
       @Nullable ResidentFile resident,
