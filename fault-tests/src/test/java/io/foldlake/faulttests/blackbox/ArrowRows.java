@@ -1,0 +1,94 @@
+package io.foldlake.faulttests.blackbox;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Converts between {@link Traffic} and Arrow batches. An instance reads one received batch. */
+final class ArrowRows {
+  private static final ArrowType INT64 = new ArrowType.Int(64, true);
+  static final Schema TABLE_SCHEMA =
+      new Schema(
+          List.of(
+              Field.notNullable("id", INT64),
+              Field.nullable("version", INT64),
+              Field.nullable("amount", INT64),
+              Field.nullable("payload", ArrowType.Utf8.INSTANCE)));
+  static final List<String> PROJECTION = List.of("version", "id");
+  private static final Schema COMMIT_SCHEMA =
+      new Schema(
+          Stream.concat(TABLE_SCHEMA.getFields().stream(), Stream.of(Field.notNullable("_op", ArrowType.Utf8.INSTANCE)))
+              .toList());
+
+  private final VectorSchemaRoot batch;
+  private final boolean isProjected;
+
+  ArrowRows(VectorSchemaRoot batch, boolean isProjected) {
+    this.batch = batch;
+    this.isProjected = isProjected;
+  }
+
+  static VectorSchemaRoot encodeCommit(Traffic.Commit commit, BufferAllocator allocator) {
+    VectorSchemaRoot batch = VectorSchemaRoot.create(COMMIT_SCHEMA, allocator);
+    for (int row = 0; row < commit.keys().length; row++) {
+      long version = commit.versions()[row];
+      ((BigIntVector) batch.getVector("id")).setSafe(row, commit.keys()[row]);
+      setText(batch, "_op", row, version == Traffic.ABSENT ? "D" : "U");
+      if (version != Traffic.ABSENT) {
+        ((BigIntVector) batch.getVector("version")).setSafe(row, version);
+        ((BigIntVector) batch.getVector("amount")).setSafe(row, Traffic.getAmount(version));
+        setText(batch, "payload", row, Traffic.getPayload(version));
+      }
+    }
+    batch.setRowCount(commit.keys().length);
+    return batch;
+  }
+
+  static VectorSchemaRoot encodeKeys(int[] keys, BufferAllocator allocator) {
+    VectorSchemaRoot batch = VectorSchemaRoot.create(new Schema(TABLE_SCHEMA.getFields().subList(0, 1)), allocator);
+    for (int row = 0; row < keys.length; row++) {
+      ((BigIntVector) batch.getVector("id")).setSafe(row, keys[row]);
+    }
+    batch.setRowCount(keys.length);
+    return batch;
+  }
+
+  static void setText(VectorSchemaRoot batch, String column, int row, @Nullable String text) {
+    if (text != null) {
+      ((VarCharVector) batch.getVector(column)).setSafe(row, text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Returns a row's version, negated if its other columns are not those of that version. */
+  long getVersion(int row) {
+    long version = getLong("version", row);
+    boolean isIntact =
+        isProjected
+            || (getLong("amount", row) == Traffic.getAmount(version)
+                && Objects.equals(getText("payload", row), Traffic.getPayload(version)));
+    return isIntact ? version : -version;
+  }
+
+  long getLong(String column, int row) {
+    return ((BigIntVector) batch.getVector(column)).get(row);
+  }
+
+  int getInt(String column, int row) {
+    return ((IntVector) batch.getVector(column)).get(row);
+  }
+
+  @Nullable String getText(String column, int row) {
+    byte[] bytes = ((VarCharVector) batch.getVector(column)).get(row);
+    return bytes == null ? null : new String(bytes, StandardCharsets.UTF_8);
+  }
+}
