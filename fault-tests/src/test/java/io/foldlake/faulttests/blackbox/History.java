@@ -13,11 +13,23 @@ import java.io.Writer;
 final class History implements AutoCloseable {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  static {
+    registerEventTypes(Event.class);
+  }
+
   private final long originMicros = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
   private final Writer output;
 
   History(Path file) throws IOException {
     output = Files.newBufferedWriter(file);
+  }
+
+  private static void registerEventTypes(Class<?> type) {
+    if (type.isSealed()) {
+      List.of(type.getPermittedSubclasses()).forEach(History::registerEventTypes);
+    } else {
+      MAPPER.registerSubtypes(type);
+    }
   }
 
   static List<Event> readEvents(Path file) throws IOException {

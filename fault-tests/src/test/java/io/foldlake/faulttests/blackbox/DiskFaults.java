@@ -1,0 +1,78 @@
+package io.foldlake.faulttests.blackbox;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.NoSuchFileException;
+
+/** Damages the files of a data directory. */
+final class DiskFaults {
+  private static final int BLOCK_BYTES = 4096;
+
+  private DiskFaults() {}
+
+  /** Gives each file, in turn, one of five kinds of damage. Files can disappear meanwhile. */
+  static void corruptFiles(List<Path> files, SplittableRandom random) throws IOException {
+    assertThat(files).isNotEmpty();
+    byte[] previousContent = new byte[BLOCK_BYTES];
+    for (int index = 0; index < files.size(); index++) {
+      try (FileChannel file = FileChannel.open(files.get(index), StandardOpenOption.WRITE)) {
+        byte[] content = Files.readAllBytes(files.get(index));
+        if (content.length == 0) {
+          continue;
+        }
+        int offset = random.nextInt(content.length);
+        switch (index % 5) {
+          case 0 -> file.write(ByteBuffer.wrap(new byte[] {(byte) (content[offset] ^ 1)}), offset);
+          case 1 -> file.truncate(offset);
+          case 2 -> file.write(ByteBuffer.allocate(BLOCK_BYTES), offset - offset % BLOCK_BYTES);
+          case 3 -> file.write(ByteBuffer.wrap(previousContent), 0);
+          default -> Files.delete(files.get(index));
+        }
+        previousContent = content;
+      } catch (NoSuchFileException _) {
+        // Expiry has deleted it.
+      }
+    }
+  }
+
+  /** Returns the stored objects of a node, which can be running. */
+  static List<Path> listObjects(Path dataDirectory) throws IOException {
+    List<Path> objects = new ArrayList<>();
+    try (Stream<Path> namespaces = Files.list(dataDirectory.resolve("storage/objects"))) {
+      for (Path namespace : namespaces.toList()) {
+        try (Stream<Path> files = Files.list(namespace)) {
+          files.filter(file -> !file.getFileName().toString().startsWith("tmp-")).sorted().forEach(objects::add);
+        }
+      }
+    }
+    return objects;
+  }
+
+  /** Returns a directory and everything below it, parents first. */
+  static List<Path> listTree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+
+  static void copyTree(Path source, Path target) throws IOException {
+    for (Path path : listTree(source)) {
+      Files.copy(path, target.resolve(source.relativize(path)));
+    }
+  }
+
+  static void deleteTree(Path directory) throws IOException {
+    for (Path path : listTree(directory).reversed()) {
+      Files.delete(path);
+    }
+  }
+}
