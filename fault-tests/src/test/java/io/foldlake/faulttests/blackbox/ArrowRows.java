@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.IntVector;
@@ -13,6 +12,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between {@link Traffic} and Arrow batches. An instance reads one received batch. */
 final class ArrowRows {
@@ -27,7 +27,9 @@ final class ArrowRows {
   static final List<String> PROJECTION = List.of("version", "id");
   private static final Schema COMMIT_SCHEMA =
       new Schema(
-          Stream.concat(TABLE_SCHEMA.getFields().stream(), Stream.of(Field.notNullable("_op", ArrowType.Utf8.INSTANCE)))
+          Stream.concat(
+                  TABLE_SCHEMA.getFields().stream(),
+                  Stream.of(Field.notNullable("_op", ArrowType.Utf8.INSTANCE)))
               .toList());
 
   private final VectorSchemaRoot batch;
@@ -55,7 +57,8 @@ final class ArrowRows {
   }
 
   static VectorSchemaRoot encodeKeys(int[] keys, BufferAllocator allocator) {
-    VectorSchemaRoot batch = VectorSchemaRoot.create(new Schema(TABLE_SCHEMA.getFields().subList(0, 1)), allocator);
+    VectorSchemaRoot batch =
+        VectorSchemaRoot.create(new Schema(TABLE_SCHEMA.getFields().subList(0, 1)), allocator);
     for (int row = 0; row < keys.length; row++) {
       ((BigIntVector) batch.getVector("id")).setSafe(row, keys[row]);
     }

@@ -12,20 +12,28 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /** Checks a recorded history and prints its report. */
-@CommandLine.Command(name = "check", description = "Checks a history; exits with 1 if it has a violation")
+@CommandLine.Command(
+    name = "check",
+    description = "Checks a history; exits with 1 if it has a violation")
 final class CheckCommand implements Callable<Integer> {
   private static final int MAX_PRINTED_COUNT = 5;
 
   @CommandLine.Parameters(paramLabel = "HISTORY")
   Path historyFile = Path.of("");
 
-  @CommandLine.Option(names = "--faults", description = "A file with a line 'UNIX_MILLIS KIND' for each injected fault")
+  @CommandLine.Option(
+      names = "--faults",
+      description = "A file with a line 'UNIX_MILLIS KIND' for each injected fault")
   @Nullable Path faultFile;
 
-  @CommandLine.Option(names = "--interval", description = "Prints a timeline with intervals of this many seconds")
+  @CommandLine.Option(
+      names = "--interval",
+      description = "Prints a timeline with intervals of this many seconds")
   int intervalSeconds;
 
-  @CommandLine.Option(names = "--incomplete", description = "The workload still runs, or was killed")
+  @CommandLine.Option(
+      names = "--incomplete",
+      description = "The workload still runs, or was killed")
   boolean isIncomplete;
 
   @Override
@@ -45,7 +53,9 @@ final class CheckCommand implements Callable<Integer> {
         .collect(Collectors.groupingBy(Violation::kind, TreeMap::new, Collectors.toList()))
         .forEach((kind, group) -> {
           System.out.println(kind + ": count=" + group.size());
-          group.stream().limit(MAX_PRINTED_COUNT).forEach(violation -> System.out.println("  " + violation.description()));
+          group.stream()
+              .limit(MAX_PRINTED_COUNT)
+              .forEach(violation -> System.out.println("  " + violation.description()));
         });
     System.out.println("violation_count=" + violations.size());
     return violations.isEmpty() ? 0 : 1;

@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.blackbox;
 
+import io.foldlake.client.Table;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.EnumSet;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import io.foldlake.client.Table;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -16,7 +16,11 @@ import org.apache.arrow.memory.RootAllocator;
 final class ClientContext {
   /** The errors that faults explain. */
   private static final Set<ErrorCode> AVAILABILITY_CODES =
-      EnumSet.of(ErrorCode.BACKPRESSURE, ErrorCode.TEMPORARILY_REFUSED, ErrorCode.COMMIT_UNKNOWN, ErrorCode.DATA_UNAVAILABLE);
+      EnumSet.of(
+          ErrorCode.BACKPRESSURE,
+          ErrorCode.TEMPORARILY_REFUSED,
+          ErrorCode.COMMIT_UNKNOWN,
+          ErrorCode.DATA_UNAVAILABLE);
 
   final WorkloadOptions options;
   final Traffic traffic;
@@ -24,9 +28,11 @@ final class ClientContext {
   final Table table;
   final BufferAllocator allocator = new RootAllocator();
 
-  private final ConcurrentSkipListMap<Long, Long> ackMicrosBySnapshotId = new ConcurrentSkipListMap<>();
+  private final ConcurrentSkipListMap<Long, Long> ackMicrosBySnapshotId =
+      new ConcurrentSkipListMap<>();
   private final long startMicros;
   private volatile boolean isStopping;
+  private volatile boolean isAborted;
   private volatile long finalSnapshotId = Long.MAX_VALUE;
 
   ClientContext(WorkloadOptions options, History history, Table table) {
@@ -40,8 +46,8 @@ final class ClientContext {
   static void sleepMillis(long millis) {
     try {
       Thread.sleep(Math.max(0, millis));
-    } catch (InterruptedException e) {
-      throw new IllegalStateException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -52,13 +58,17 @@ final class ClientContext {
   /** Returns the changes a second that all writers together offer now. */
   int getChangeRate() {
     int phaseCount = options.changeRates.size();
-    long phase = (history.getTimeMicros() - startMicros) * phaseCount / (options.durationSeconds * 1_000_000L);
+    long phase =
+        (history.getTimeMicros() - startMicros)
+            * phaseCount
+            / (options.durationSeconds * 1_000_000L);
     return options.changeRates.get((int) Math.min(phase, phaseCount - 1));
   }
 
   void recordAcknowledgement(long commitId, long sentMicros, long snapshotId, int commitIndex) {
     long endMicros = history.getTimeMicros();
-    history.recordEvent(new Event.Acknowledged(commitId, sentMicros, endMicros, snapshotId, commitIndex));
+    history.recordEvent(
+        new Event.Acknowledged(commitId, sentMicros, endMicros, snapshotId, commitIndex));
     ackMicrosBySnapshotId.putIfAbsent(snapshotId, endMicros);
   }
 
@@ -78,8 +88,12 @@ final class ClientContext {
       operation.run();
       return true;
     } catch (RuntimeException e) {
+      if (isAborted) {
+        return false;
+      }
       if (e instanceof FoldlakeException error && AVAILABILITY_CODES.contains(error.getCode())) {
-        history.recordEvent(new Event.Unavailable(clientName, history.getTimeMicros(), error.getCode().name()));
+        history.recordEvent(
+            new Event.Unavailable(clientName, history.getTimeMicros(), error.getCode().name()));
       } else {
         history.recordEvent(new Event.Failed(clientName, e + " at " + List.of(e.getStackTrace())));
       }
@@ -90,6 +104,17 @@ final class ClientContext {
 
   boolean isStopping() {
     return isStopping;
+  }
+
+  boolean isAborted() {
+    return isAborted;
+  }
+
+  /** Makes every client return. Errors after this are not recorded. */
+  void abortClients() {
+    isAborted = true;
+    isStopping = true;
+    finalSnapshotId = 0;
   }
 
   void stopTraffic() {

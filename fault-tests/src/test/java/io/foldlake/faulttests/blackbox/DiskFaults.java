@@ -1,17 +1,18 @@
 package io.foldlake.faulttests.blackbox;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.NoSuchFileException;
 
 /** Damages the files of a data directory. */
 final class DiskFaults {
@@ -50,7 +51,10 @@ final class DiskFaults {
     try (Stream<Path> namespaces = Files.list(dataDirectory.resolve("storage/objects"))) {
       for (Path namespace : namespaces.toList()) {
         try (Stream<Path> files = Files.list(namespace)) {
-          files.filter(file -> !file.getFileName().toString().startsWith("tmp-")).sorted().forEach(objects::add);
+          files
+              .filter(file -> !file.getFileName().toString().startsWith("tmp-"))
+              .sorted()
+              .forEach(objects::add);
         }
       }
     }

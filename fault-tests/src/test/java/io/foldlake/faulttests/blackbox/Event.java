@@ -1,8 +1,8 @@
 package io.foldlake.faulttests.blackbox;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** What a client sent and received. Times are Unix microseconds from one monotonic clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -26,7 +26,8 @@ sealed interface Event {
   /** The first event of a history. */
   record Started(long timeMicros, Traffic traffic, int maxSortedRuns) implements Event {}
 
-  record Acknowledged(long commitId, long startMicros, long endMicros, long snapshotId, int commitIndex)
+  record Acknowledged(
+      long commitId, long startMicros, long endMicros, long snapshotId, int commitIndex)
       implements Observation {}
 
   /** An attempt to commit that must never take effect. */
@@ -37,21 +38,33 @@ sealed interface Event {
 
   /** A scan of the rows with {@code amount < amountBound}. */
   record Scanned(
-      long startMicros, long endMicros, @Nullable Long requestedSnapshotId, long snapshotId, int amountBound, Digest digest)
+      long startMicros,
+      long endMicros,
+      @Nullable Long requestedSnapshotId,
+      long snapshotId,
+      int amountBound,
+      Digest digest)
       implements Read {}
 
   record LookedUp(
-      long startMicros, long endMicros, @Nullable Long requestedSnapshotId, long snapshotId, long lookupSeed, Digest digest)
+      long startMicros,
+      long endMicros,
+      @Nullable Long requestedSnapshotId,
+      long snapshotId,
+      long lookupSeed,
+      Digest digest)
       implements Read {}
 
   /** One of the {@code splitCount} readers that divide the buckets under the same name. */
   record ReaderId(String name, int splitIndex, int splitCount) {}
 
   /** A stream was opened, after the table had reported {@code earliestAfterSnapshotId}. */
-  record StreamOpened(ReaderId reader, long afterSnapshotId, long earliestAfterSnapshotId) implements Event {}
+  record StreamOpened(ReaderId reader, long afterSnapshotId, long earliestAfterSnapshotId)
+      implements Event {}
 
   /** A stream delivered a whole snapshot. {@code commitIds} is keyed by commit index. */
-  record Delivered(ReaderId reader, long endMicros, long snapshotId, Digest digest, Map<Integer, Long> commitIds)
+  record Delivered(
+      ReaderId reader, long endMicros, long snapshotId, Digest digest, Map<Integer, Long> commitIds)
       implements Observation {}
 
   /** A read at {@code position} got SNAPSHOT_EXPIRED, and the table then reported that floor. */
@@ -64,7 +77,8 @@ sealed interface Event {
     REGISTERED_CONSUMER
   }
 
-  record Described(long startMicros, long endMicros, long snapshotId, int maxSortedRunCount) implements Read {}
+  record Described(long startMicros, long endMicros, long snapshotId, int maxSortedRunCount)
+      implements Read {}
 
   /** An error that faults explain, with its code. */
   record Unavailable(String client, long timeMicros, String code) implements Event {}

@@ -1,13 +1,13 @@
 package io.foldlake.faulttests.blackbox;
 
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.Writer;
 
 /** Appends events to a file, one JSON object a line. Thread-safe. */
 final class History implements AutoCloseable {

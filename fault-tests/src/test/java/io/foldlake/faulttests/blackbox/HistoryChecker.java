@@ -1,5 +1,8 @@
 package io.foldlake.faulttests.blackbox;
 
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.faulttests.blackbox.Violation.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,8 +13,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import static java.util.Objects.requireNonNull;
-import io.foldlake.faulttests.blackbox.Violation.Kind;
 
 /**
  * Checks a history against the guarantees.
@@ -42,8 +43,8 @@ final class HistoryChecker {
   }
 
   /**
-   * Returns the violations of a history. If it is not complete, its workload still runs, and content
-   * is checked only as far as the changelog has been read.
+   * Returns the violations of a history. If it is not complete, its workload still runs, and
+   * content is checked only as far as the changelog has been read.
    */
   static List<Violation> findViolations(List<Event> events, boolean isComplete) {
     HistoryChecker checker = new HistoryChecker(events);
@@ -61,17 +62,31 @@ final class HistoryChecker {
       if (event instanceof Event.Acknowledged ack) {
         addCommit(ack.commitId(), new Position(ack.snapshotId(), ack.commitIndex()));
       } else if (event instanceof Event.Delivered delivery) {
-        delivery.commitIds().forEach((index, commitId) -> addCommit(commitId, new Position(delivery.snapshotId(), index)));
+        delivery
+            .commitIds()
+            .forEach((index, commitId) ->
+                addCommit(commitId, new Position(delivery.snapshotId(), index)));
       }
     }
   }
 
   private void addCommit(long commitId, Position position) {
     Position first = positionByCommitId.computeIfAbsent(commitId, _ -> position);
-    checkRule(first.equals(position), Kind.DUPLICATE_COMMIT, () -> Traffic.formatCommitId(commitId) + " has " + first + " and " + position);
-    long occupant = getCommitIds(position.snapshotId).computeIfAbsent(position.commitIndex, _ -> commitId);
-    checkRule(occupant == commitId, Kind.DUPLICATE_COMMIT,
-        () -> position + " has " + Traffic.formatCommitId(occupant) + " and " + Traffic.formatCommitId(commitId));
+    checkRule(
+        first.equals(position),
+        Kind.DUPLICATE_COMMIT,
+        () -> Traffic.formatCommitId(commitId) + " has " + first + " and " + position);
+    long occupant =
+        getCommitIds(position.snapshotId).computeIfAbsent(position.commitIndex, _ -> commitId);
+    checkRule(
+        occupant == commitId,
+        Kind.DUPLICATE_COMMIT,
+        () ->
+            position
+                + " has "
+                + Traffic.formatCommitId(occupant)
+                + " and "
+                + Traffic.formatCommitId(commitId));
   }
 
   private SortedMap<Integer, Long> getCommitIds(long snapshotId) {
@@ -80,22 +95,35 @@ final class HistoryChecker {
 
   private void checkCommits() {
     for (Event.Refused refusal : selectEvents(Event.Refused.class)) {
-      checkRule(!positionByCommitId.containsKey(refusal.commitId()), Kind.REFUSED_COMMIT_APPLIED, refusal::toString);
+      checkRule(
+          !positionByCommitId.containsKey(refusal.commitId()),
+          Kind.REFUSED_COMMIT_APPLIED,
+          refusal::toString);
     }
     for (Event.Delivered delivery : selectEvents(Event.Delivered.class)) {
       checkRule(
-          delivery.reader().splitCount() > 1 || delivery.commitIds().equals(getCommitIds(delivery.snapshotId())),
+          delivery.reader().splitCount() > 1
+              || delivery.commitIds().equals(getCommitIds(delivery.snapshotId())),
           Kind.LOST_COMMIT,
           () -> delivery + " lacks some of commit_ids=" + getCommitIds(delivery.snapshotId()));
     }
     // Later commits of a writer can be acknowledged before the changelog shows an unanswered one.
     long lastSnapshotId = getLastDeliveredSnapshotId();
     positionByCommitId.forEach((commitId, position) -> {
-      boolean hasPredecessor = Traffic.getWriterIndex(commitId) < Traffic.FIRST_RAW_WRITER_INDEX && Traffic.getSequence(commitId) > 1;
+      boolean hasPredecessor =
+          Traffic.getWriterIndex(commitId) < Traffic.FIRST_RAW_WRITER_INDEX
+              && Traffic.getSequence(commitId) > 1;
       if (hasPredecessor && position.snapshotId <= lastSnapshotId) {
         Position previous = positionByCommitId.get(commitId - 1);
-        checkRule(previous != null && previous.compareTo(position) < 0, Kind.COMMIT_ORDER,
-            () -> Traffic.formatCommitId(commitId) + " has " + position + ", its predecessor " + previous);
+        checkRule(
+            previous != null && previous.compareTo(position) < 0,
+            Kind.COMMIT_ORDER,
+            () ->
+                Traffic.formatCommitId(commitId)
+                    + " has "
+                    + position
+                    + ", its predecessor "
+                    + previous);
       }
     });
   }
@@ -121,7 +149,9 @@ final class HistoryChecker {
     for (Event.Read read : selectEvents(Event.Read.class)) {
       long seen = seenSnapshotIdByTime.lowerEntry(read.startMicros()).getValue();
       Long requested = read.requestedSnapshotId();
-      checkRule(requested == null ? read.snapshotId() >= seen : read.snapshotId() == requested, Kind.STALE_READ,
+      checkRule(
+          requested == null ? read.snapshotId() >= seen : read.snapshotId() == requested,
+          Kind.STALE_READ,
           () -> read + " began after snapshot_id=" + seen + " was seen");
     }
     // The first attempt of a commit can be recorded after its retry.
@@ -129,8 +159,16 @@ final class HistoryChecker {
       startMicrosByCommitId.forEach((commitId, startMicros) -> {
         Position position = positionByCommitId.get(commitId);
         long seen = seenSnapshotIdByTime.lowerEntry(startMicros).getValue();
-        checkRule(position == null || position.snapshotId > seen, Kind.COMMIT_ORDER,
-            () -> Traffic.formatCommitId(commitId) + " has " + position + ", but began after snapshot_id=" + seen + " was seen");
+        checkRule(
+            position == null || position.snapshotId > seen,
+            Kind.COMMIT_ORDER,
+            () ->
+                Traffic.formatCommitId(commitId)
+                    + " has "
+                    + position
+                    + ", but began after snapshot_id="
+                    + seen
+                    + " was seen");
       });
     }
   }
@@ -144,29 +182,40 @@ final class HistoryChecker {
         case Event.StreamOpened opening -> {
           positions.put(opening.reader(), opening.afterSnapshotId());
           deliveredSnapshotIds.putIfAbsent(opening.reader(), new BitSet());
-          checkRule(opening.afterSnapshotId() >= opening.earliestAfterSnapshotId(), Kind.WRONG_EXPIRY, opening::toString);
+          checkRule(
+              opening.afterSnapshotId() >= opening.earliestAfterSnapshotId(),
+              Kind.WRONG_EXPIRY,
+              opening::toString);
         }
         case Event.Delivered delivery -> {
           Long position = positions.put(delivery.reader(), delivery.snapshotId());
-          requireNonNull(deliveredSnapshotIds.get(delivery.reader())).set((int) delivery.snapshotId());
-          checkRule(position != null && delivery.snapshotId() == position + 1, Kind.STREAM_GAP,
+          requireNonNull(deliveredSnapshotIds.get(delivery.reader()))
+              .set((int) delivery.snapshotId());
+          checkRule(
+              position != null && delivery.snapshotId() == position + 1,
+              Kind.STREAM_GAP,
               () -> delivery + " follows snapshot_id=" + position);
         }
-        case Event.Observation observation -> lastSnapshotId = Math.max(lastSnapshotId, observation.snapshotId());
+        case Event.Observation observation ->
+            lastSnapshotId = Math.max(lastSnapshotId, observation.snapshotId());
         default -> {}
       }
     }
     for (Map.Entry<Event.ReaderId, BitSet> entry : deliveredSnapshotIds.entrySet()) {
       int missingSnapshotId = entry.getValue().nextClearBit(1);
       if (isComplete && !entry.getKey().name().equals(Workload.UNREGISTERED_READER)) {
-        checkRule(missingSnapshotId > lastSnapshotId, Kind.STREAM_GAP, () -> entry.getKey() + " never got snapshot_id=" + missingSnapshotId);
+        checkRule(
+            missingSnapshotId > lastSnapshotId,
+            Kind.STREAM_GAP,
+            () -> entry.getKey() + " never got snapshot_id=" + missingSnapshotId);
       }
     }
   }
 
   private void checkContent() {
     Map<Long, List<Event.Observation>> observations =
-        selectEvents(Event.Observation.class).stream().collect(Collectors.groupingBy(Event.Observation::snapshotId));
+        selectEvents(Event.Observation.class).stream()
+            .collect(Collectors.groupingBy(Event.Observation::snapshotId));
     TableModel model = new TableModel(start.traffic());
     long lastSnapshotId = getLastDeliveredSnapshotId();
     for (long snapshotId = 0; snapshotId <= lastSnapshotId; snapshotId++) {
@@ -174,13 +223,28 @@ final class HistoryChecker {
       Map<String, Map<Event.ReaderId, Digest>> splitDigestsByName = new HashMap<>();
       for (Event.Observation observation : observations.getOrDefault(snapshotId, List.of())) {
         switch (observation) {
-          case Event.Scanned scan -> checkDigest(model.scanRows(scan.amountBound()), scan.digest(), Kind.WRONG_SCAN, scan);
-          case Event.LookedUp lookup -> checkDigest(model.lookUpRows(lookup.lookupSeed()), lookup.digest(), Kind.WRONG_LOOKUP, lookup);
+          case Event.Scanned scan ->
+              checkDigest(model.scanRows(scan.amountBound()), scan.digest(), Kind.WRONG_SCAN, scan);
+          case Event.LookedUp lookup ->
+              checkDigest(
+                  model.lookUpRows(lookup.lookupSeed()),
+                  lookup.digest(),
+                  Kind.WRONG_LOOKUP,
+                  lookup);
           case Event.Delivered delivery -> {
-            Map<Event.ReaderId, Digest> splits = splitDigestsByName.computeIfAbsent(delivery.reader().name(), _ -> new HashMap<>());
-            checkDigest(splits.computeIfAbsent(delivery.reader(), _ -> delivery.digest()), delivery.digest(), Kind.WRONG_CHANGES, delivery);
+            Map<Event.ReaderId, Digest> splits =
+                splitDigestsByName.computeIfAbsent(delivery.reader().name(), _ -> new HashMap<>());
+            checkDigest(
+                splits.computeIfAbsent(delivery.reader(), _ -> delivery.digest()),
+                delivery.digest(),
+                Kind.WRONG_CHANGES,
+                delivery);
             if (splits.size() == delivery.reader().splitCount()) {
-              checkDigest(changes, splits.values().stream().reduce(Digest.EMPTY, Digest::addDigest), Kind.WRONG_CHANGES, delivery);
+              checkDigest(
+                  changes,
+                  splits.values().stream().reduce(Digest.EMPTY, Digest::addDigest),
+                  Kind.WRONG_CHANGES,
+                  delivery);
             }
           }
           default -> {}
@@ -192,11 +256,19 @@ final class HistoryChecker {
   private void checkErrorsAndBounds() {
     for (Event event : events) {
       switch (event) {
-        case Event.Expired expiry -> checkRule(
-            expiry.read() != Event.ExpiredRead.REGISTERED_CONSUMER && expiry.position() < expiry.earliestPosition(),
-            Kind.WRONG_EXPIRY, expiry::toString);
-        case Event.Described description -> checkRule(description.maxSortedRunCount() <= start.maxSortedRuns(), Kind.RUN_BOUND, description::toString);
-        case Event.Failed failure -> violations.add(new Violation(Kind.FAILURE, failure.toString()));
+        case Event.Expired expiry ->
+            checkRule(
+                expiry.read() != Event.ExpiredRead.REGISTERED_CONSUMER
+                    && expiry.position() < expiry.earliestPosition(),
+                Kind.WRONG_EXPIRY,
+                expiry::toString);
+        case Event.Described description ->
+            checkRule(
+                description.maxSortedRunCount() <= start.maxSortedRuns(),
+                Kind.RUN_BOUND,
+                description::toString);
+        case Event.Failed failure ->
+            violations.add(new Violation(Kind.FAILURE, failure.toString()));
         default -> {}
       }
     }
@@ -212,7 +284,10 @@ final class HistoryChecker {
   }
 
   private void checkDigest(Digest expected, Digest actual, Kind kind, Event event) {
-    checkRule(actual.equals(expected), kind, () -> event + ": expected=" + expected + " actual=" + actual);
+    checkRule(
+        actual.equals(expected),
+        kind,
+        () -> event + ": expected=" + expected + " actual=" + actual);
   }
 
   private void checkRule(boolean isSatisfied, Kind kind, Supplier<String> description) {

@@ -1,5 +1,8 @@
 package io.foldlake.faulttests.blackbox;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.faulttests.blackbox.Violation.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -7,12 +10,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.memory.RootAllocator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.faulttests.blackbox.Violation.Kind;
-import org.apache.arrow.memory.RootAllocator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -22,7 +23,8 @@ class HistoryCheckerTest {
   private static final int SNAPSHOT_COUNT = 6;
   private static final int DEFECTIVE_SNAPSHOT_ID = 4;
   private static final int RAW_WRITER_INDEX = Traffic.FIRST_RAW_WRITER_INDEX;
-  private static final Event.ReaderId FOLLOWER = new Event.ReaderId(Workload.FOLLOWING_READER, 0, 1);
+  private static final Event.ReaderId FOLLOWER =
+      new Event.ReaderId(Workload.FOLLOWING_READER, 0, 1);
   private static final List<Event.ReaderId> READERS =
       List.of(FOLLOWER, new Event.ReaderId("split", 0, 2), new Event.ReaderId("split", 1, 2));
 
@@ -83,7 +85,9 @@ class HistoryCheckerTest {
   @Test
   void detectsColumnsOfAnotherVersion() {
     try (var allocator = new RootAllocator();
-        var batch = ArrowRows.encodeCommit(new Traffic.Commit(new int[] {1, 2}, new long[] {7, 8}), allocator)) {
+        var batch =
+            ArrowRows.encodeCommit(
+                new Traffic.Commit(new int[] {1, 2}, new long[] {7, 8}), allocator)) {
       ArrowRows.setText(batch, "payload", 1, "other");
       ArrowRows rows = new ArrowRows(batch, false);
       assertThat(List.of(rows.getVersion(0), rows.getVersion(1))).containsExactly(7L, -8L);
@@ -113,13 +117,24 @@ class HistoryCheckerTest {
     long first = Traffic.createCommitId(1, 2L * snapshotId - 1);
     long unanswered = Traffic.createCommitId(RAW_WRITER_INDEX, snapshotId);
     long refused = Traffic.createCommitId(RAW_WRITER_INDEX + 1, snapshotId);
-    List<Long> commitIds = new ArrayList<>(isActive(Defect.REORDERS_WRITER_COMMITS) ? List.of(first + 1, first) : List.of(first, first + 1));
+    List<Long> commitIds =
+        new ArrayList<>(
+            isActive(Defect.REORDERS_WRITER_COMMITS)
+                ? List.of(first + 1, first)
+                : List.of(first, first + 1));
     long startMicros = ++timeMicros;
     for (int index = 0; index < commitIds.size(); index++) {
-      events.add(new Event.Acknowledged(commitIds.get(index), startMicros, ++timeMicros, snapshotId, index));
+      events.add(
+          new Event.Acknowledged(
+              commitIds.get(index), startMicros, ++timeMicros, snapshotId, index));
     }
-    events.add(new Event.Acknowledged(first, ++timeMicros, ++timeMicros, snapshotId, commitIds.indexOf(first)));
-    events.add(new Event.Unanswered(unanswered, isActive(Defect.PUBLISHES_INTO_SEEN_SNAPSHOT) ? ++timeMicros : startMicros));
+    events.add(
+        new Event.Acknowledged(
+            first, ++timeMicros, ++timeMicros, snapshotId, commitIds.indexOf(first)));
+    events.add(
+        new Event.Unanswered(
+            unanswered,
+            isActive(Defect.PUBLISHES_INTO_SEEN_SNAPSHOT) ? ++timeMicros : startMicros));
     events.add(new Event.Refused(refused, timeMicros, "BACKPRESSURE"));
     if (isActive(Defect.LOSES_ACKNOWLEDGED_COMMIT)) {
       commitIds.removeLast();
@@ -140,7 +155,9 @@ class HistoryCheckerTest {
     for (int index = 0; index < commitIds.size(); index++) {
       Traffic.Commit commit = TRAFFIC.generateCommit(commitIds.get(index));
       Map<Integer, Long> previousRows = Map.copyOf(rows);
-      boolean isPartial = isActive(Defect.APPLIES_PART_OF_UNANSWERED_COMMIT) && Traffic.getWriterIndex(commitIds.get(index)) == RAW_WRITER_INDEX;
+      boolean isPartial =
+          isActive(Defect.APPLIES_PART_OF_UNANSWERED_COMMIT)
+              && Traffic.getWriterIndex(commitIds.get(index)) == RAW_WRITER_INDEX;
       for (int row = 0; row < commit.keys().length / (isPartial ? 2 : 1); row++) {
         long version = commit.versions()[row];
         rows.compute(commit.keys()[row], (_, _) -> version == Traffic.ABSENT ? null : version);
@@ -149,7 +166,10 @@ class HistoryCheckerTest {
         Long before = previousRows.get(key);
         Long after = rows.get(key);
         if (before != null && !before.equals(after)) {
-          long image = isActive(Defect.EMITS_STALE_BEFORE_IMAGE) ? snapshots.getLast().getOrDefault(key, before) : before;
+          long image =
+              isActive(Defect.EMITS_STALE_BEFORE_IMAGE)
+                  ? snapshots.getLast().getOrDefault(key, before)
+                  : before;
           changes.add(new Change(after == null ? "-D" : "-U", key, image, index));
         }
         if (after != null && !after.equals(before)) {
@@ -168,7 +188,9 @@ class HistoryCheckerTest {
     } else if (isActive(Defect.REPEATS_BEFORE_IMAGE)) {
       changes.add(beforeImageIndex, changes.get(beforeImageIndex));
     } else if (isActive(Defect.SEPARATES_UPDATE_PAIRS)) {
-      changes.sort(Comparator.comparingInt(Change::commitIndex).thenComparing(change -> change.kind().startsWith("+")));
+      changes.sort(
+          Comparator.comparingInt(Change::commitIndex)
+              .thenComparing(change -> change.kind().startsWith("+")));
     } else if (isActive(Defect.EMITS_COMMITS_IN_REVERSE)) {
       changes.sort(Comparator.comparingInt(Change::commitIndex).reversed());
     }
@@ -178,10 +200,15 @@ class HistoryCheckerTest {
       changes.stream()
           .filter(change -> change.key() % reader.splitCount() == reader.splitIndex())
           .skip(isLastReader && isActive(Defect.DROPS_CHANGE_OF_ONE_SPLIT) ? 1 : 0)
-          .forEach(change -> digester.addChange(change.kind(), change.key(), change.version(), snapshotId, change.commitIndex()));
-      boolean isStalled = plantedDefect == Defect.STALLS_STREAM && snapshotId >= DEFECTIVE_SNAPSHOT_ID;
+          .forEach(change ->
+              digester.addChange(
+                  change.kind(), change.key(), change.version(), snapshotId, change.commitIndex()));
+      boolean isStalled =
+          plantedDefect == Defect.STALLS_STREAM && snapshotId >= DEFECTIVE_SNAPSHOT_ID;
       if (!isLastReader || !(isStalled || isActive(Defect.SKIPS_SNAPSHOT_IN_STREAM))) {
-        events.add(new Event.Delivered(reader, ++timeMicros, snapshotId, digester.getDigest(), digester.getCommitIds()));
+        events.add(
+            new Event.Delivered(
+                reader, ++timeMicros, snapshotId, digester.getDigest(), digester.getCommitIds()));
       }
     }
     if (isActive(Defect.REPEATS_SNAPSHOT_IN_STREAM)) {
@@ -202,22 +229,34 @@ class HistoryCheckerTest {
         scan = scan.addRow(row.getKey(), row.getValue());
       }
     }
-    events.add(new Event.Scanned(++timeMicros, ++timeMicros, null, servedId, Traffic.AMOUNT_BOUND, scan));
+    events.add(
+        new Event.Scanned(++timeMicros, ++timeMicros, null, servedId, Traffic.AMOUNT_BOUND, scan));
 
     int[] keys = TRAFFIC.generateLookupKeys(snapshotId);
     Digest lookup = Digest.EMPTY;
     for (int index = 0; index < keys.length; index++) {
-      Long version = snapshots.get(snapshotId - (isActive(Defect.LOOKS_UP_OLD_ROWS) ? 2 : 1)).get(keys[index]);
+      Long version =
+          snapshots.get(snapshotId - (isActive(Defect.LOOKS_UP_OLD_ROWS) ? 2 : 1)).get(keys[index]);
       lookup = version == null ? lookup : lookup.addRow(index, keys[index], version);
     }
-    events.add(new Event.LookedUp(++timeMicros, ++timeMicros, snapshotId - 1L, snapshotId - 1L, snapshotId, lookup));
+    events.add(
+        new Event.LookedUp(
+            ++timeMicros, ++timeMicros, snapshotId - 1L, snapshotId - 1L, snapshotId, lookup));
 
-    events.add(new Event.Described(++timeMicros, ++timeMicros, snapshotId, isActive(Defect.EXCEEDS_RUN_BOUND) ? 33 : 32));
+    events.add(
+        new Event.Described(
+            ++timeMicros, ++timeMicros, snapshotId, isActive(Defect.EXCEEDS_RUN_BOUND) ? 33 : 32));
     events.add(
         new Event.Expired(
-            isActive(Defect.EXPIRES_CONSUMER) ? Event.ExpiredRead.REGISTERED_CONSUMER : Event.ExpiredRead.TIME_TRAVEL,
+            isActive(Defect.EXPIRES_CONSUMER)
+                ? Event.ExpiredRead.REGISTERED_CONSUMER
+                : Event.ExpiredRead.TIME_TRAVEL,
             isActive(Defect.EXPIRES_RETAINED_SNAPSHOT) ? 1 : 0,
             1));
-    events.add(new Event.StreamOpened(new Event.ReaderId(Workload.UNREGISTERED_READER, 0, 1), isActive(Defect.OPENS_EXPIRED_POSITION) ? 0 : 1, 1));
+    events.add(
+        new Event.StreamOpened(
+            new Event.ReaderId(Workload.UNREGISTERED_READER, 0, 1),
+            isActive(Defect.OPENS_EXPIRED_POSITION) ? 0 : 1,
+            1));
   }
 }

@@ -1,6 +1,14 @@
 package io.foldlake.faulttests.blackbox;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.node.JvmOptions;
+import io.foldlake.node.NodeConfig;
+import io.foldlake.node.NodeMain;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,13 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.node.JvmOptions;
-import io.foldlake.node.NodeConfig;
-import io.foldlake.node.NodeMain;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 
 /** Node processes on loopback. The first three are coordinators. */
 final class NodeProcesses implements AutoCloseable {
@@ -53,7 +54,8 @@ final class NodeProcesses implements AutoCloseable {
   private static ServerSocket reservePorts() throws IOException {
     for (int block = 1; ; block++) {
       try {
-        return new ServerSocket(FIRST_PORT + block * BLOCK_PORT_COUNT - 1, 1, InetAddress.getLoopbackAddress());
+        return new ServerSocket(
+            FIRST_PORT + block * BLOCK_PORT_COUNT - 1, 1, InetAddress.getLoopbackAddress());
       } catch (IOException e) {
         if (block == BLOCK_COUNT) {
           throw e;
@@ -63,7 +65,9 @@ final class NodeProcesses implements AutoCloseable {
   }
 
   List<String> getEndpoints() {
-    return IntStream.range(0, nodeCount).mapToObj(index -> "grpc://127.0.0.1:" + getPort(index)).toList();
+    return IntStream.range(0, nodeCount)
+        .mapToObj(index -> "grpc://127.0.0.1:" + getPort(index))
+        .toList();
   }
 
   Path getDataDirectory(int index) {
@@ -81,13 +85,20 @@ final class NodeProcesses implements AutoCloseable {
             .collect(Collectors.joining(","));
     List<String> arguments =
         List.of(
-            "--id", getNodeId(index),
-            "--data-dir", getDataDirectory(index).toString(),
-            "--port", "" + getPort(index),
-            "--coordinators", coordinators,
-            "--failure-domain", getNodeId(index),
-            "--replicas", "" + Math.min(nodeCount, 3),
-            "--memory", "1g");
+            "--id",
+            getNodeId(index),
+            "--data-dir",
+            getDataDirectory(index).toString(),
+            "--port",
+            "" + getPort(index),
+            "--coordinators",
+            coordinators,
+            "--failure-domain",
+            getNodeId(index),
+            "--replicas",
+            "" + Math.min(nodeCount, 3),
+            "--memory",
+            "1g");
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JvmOptions.deriveOptions(NodeConfig.parseArguments(arguments)));
@@ -100,7 +111,9 @@ final class NodeProcesses implements AutoCloseable {
         index,
         new ProcessBuilder(command)
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve(getNodeId(index) + ".log").toFile()))
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(
+                    directory.resolve(getNodeId(index) + ".log").toFile()))
             .start());
   }
 
@@ -110,7 +123,11 @@ final class NodeProcesses implements AutoCloseable {
 
   /** Sends a signal such as STOP or CONT. */
   void sendSignal(int index, String signal) throws IOException, InterruptedException {
-    assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getProcessId(index)).start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + getProcessId(index))
+                .start()
+                .waitFor())
+        .isZero();
   }
 
   @Override

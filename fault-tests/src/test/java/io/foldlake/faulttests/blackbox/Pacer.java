@@ -18,7 +18,8 @@ final class Pacer {
   /** Waits until the next commit is due. Intervals are even, so gaps show outages only. */
   void awaitCommitTime() {
     long nowMicros = context.history.getTimeMicros();
-    long intervalMicros = (long) (1e6 * Traffic.MEAN_ROW_COUNT / (rateShare * context.getChangeRate()));
+    long intervalMicros =
+        (long) (1e6 * Traffic.MEAN_ROW_COUNT / (rateShare * context.getChangeRate()));
     nextMicros = Math.max(nextMicros, nowMicros - MAX_BACKLOG_MICROS) + intervalMicros;
     ClientContext.sleepMillis((nextMicros - nowMicros) / 1000);
   }

@@ -1,6 +1,11 @@
 package io.foldlake.faulttests.blackbox;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.NodeStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,13 +22,12 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.client.NodeStatistics;
 import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the workload on node processes while they fail. A failed test keeps its logs and history. */
+/**
+ * Runs the workload on node processes while they fail. A failed test keeps its logs and history.
+ */
 class ProcessFaultTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final int NODE_COUNT = 4;
@@ -68,7 +72,9 @@ class ProcessFaultTest {
       awaitCommits(workload);
       IntStream.range(0, NODE_COUNT).forEach(nodes::killNode);
       DiskFaults.corruptFiles(
-          DiskFaults.listTree(nodes.getDataDirectory(1).resolve("coordinator")).stream().filter(Files::isRegularFile).toList(),
+          DiskFaults.listTree(nodes.getDataDirectory(1).resolve("coordinator")).stream()
+              .filter(Files::isRegularFile)
+              .toList(),
           random);
       for (int index = 0; index < NODE_COUNT; index++) {
         nodes.startNode(index);
@@ -78,37 +84,53 @@ class ProcessFaultTest {
       recordFault("add-and-drain");
       nodes.startNode(NODE_COUNT);
       workload.getClient().drainNode(NodeProcesses.getNodeId(NODE_COUNT - 1));
-      waitUntil("the drain", () -> DiskFaults.listObjects(nodes.getDataDirectory(NODE_COUNT - 1)).isEmpty());
+      waitUntil(
+          "the drain",
+          () -> DiskFaults.listObjects(nodes.getDataDirectory(NODE_COUNT - 1)).isEmpty());
       nodes.killNode(NODE_COUNT - 1);
+      waitUntil(
+          "the suspicion",
+          () ->
+              !workload.getClient().describeCluster().nodes().stream()
+                  .allMatch(ClusterDescription.Node::isAlive));
       workload.getClient().removeNode(NodeProcesses.getNodeId(NODE_COUNT - 1));
       awaitCommits(workload);
 
       workload.finishWorkload();
-      waitUntil("3 copies of each object", () -> countCopies(nodes).values().stream().allMatch(count -> count == 3));
+      waitUntil(
+          "3 copies of each object",
+          () -> countCopies(nodes).values().stream().allMatch(count -> count == 3));
     }
-    assertThat(checkHistory()).containsKeys("Scanned", "LookedUp", "Unanswered", "Changes lagging", "Changes split");
+    assertThat(checkHistory())
+        .containsKeys("Scanned", "LookedUp", "Unanswered", "Changes lagging", "Changes split");
   }
 
   @Test
   void boundsRunsAndRefusesCommitsWhileCompactionIsThrottled() throws Exception {
-    try (NodeProcesses nodes = new NodeProcesses(directory, 1, "-Dfoldlake.compactionDelayMillis=10000")) {
+    try (NodeProcesses nodes =
+        new NodeProcesses(directory, 1, "-Dfoldlake.compactionDelayMillis=10000")) {
       WorkloadOptions options = createOptions(nodes);
       options.maxSortedRuns = 4;
       options.hasMaintenance = false;
       try (Workload workload = new Workload(options, getHistoryFile())) {
-        waitUntil("BACKPRESSURE", () -> Files.readString(getHistoryFile()).contains("BACKPRESSURE"));
+        waitUntil(
+            "BACKPRESSURE", () -> Files.readString(getHistoryFile()).contains("BACKPRESSURE"));
         long snapshotId = workload.getAcknowledgedSnapshotId();
-        waitUntil("a commit after compaction", () -> workload.getAcknowledgedSnapshotId() > snapshotId);
+        waitUntil(
+            "a commit after compaction", () -> workload.getAcknowledgedSnapshotId() > snapshotId);
       }
     }
-    assertThat(HistoryChecker.findViolations(History.readEvents(getHistoryFile()), false)).isEmpty();
+    assertThat(HistoryChecker.findViolations(History.readEvents(getHistoryFile()), false))
+        .isEmpty();
   }
 
   private SortedMap<String, Long> checkHistory() throws IOException {
     List<Event> events = History.readEvents(getHistoryFile());
     HistoryReport report = new HistoryReport(events);
     System.out.println(report.countEvents() + "\n" + report.formatOutages(faults));
-    assertThat(HistoryChecker.findViolations(events, true).stream().limit(10)).as("violations of %s", getHistoryFile()).isEmpty();
+    assertThat(HistoryChecker.findViolations(events, true).stream().limit(10))
+        .as("violations of %s", getHistoryFile())
+        .isEmpty();
     return report.countEvents();
   }
 
@@ -138,20 +160,23 @@ class ProcessFaultTest {
     return findNode("a committer", () -> workload.getTable().describeTable().committer());
   }
 
-  private static int findNode(String description, Supplier<@Nullable String> getNodeId) throws Exception {
+  private static int findNode(String description, Supplier<@Nullable String> getNodeId)
+      throws Exception {
     AtomicReference<@Nullable String> nodeId = new AtomicReference<>();
     waitUntil(description, () -> nodeId.updateAndGet(_ -> getNodeId.get()) != null);
     return NodeProcesses.getNodeIndex(requireNonNull(nodeId.get()));
   }
 
-  private static void pauseDuringCommits(NodeProcesses nodes, Workload workload, int index) throws Exception {
+  private static void pauseDuringCommits(NodeProcesses nodes, Workload workload, int index)
+      throws Exception {
     nodes.sendSignal(index, "STOP");
     awaitCommits(workload);
     nodes.sendSignal(index, "CONT");
     awaitRecovery(nodes, workload);
   }
 
-  private static void restartAfterCommits(NodeProcesses nodes, Workload workload, int index) throws Exception {
+  private static void restartAfterCommits(NodeProcesses nodes, Workload workload, int index)
+      throws Exception {
     awaitCommits(workload);
     nodes.startNode(index);
     awaitRecovery(nodes, workload);
@@ -161,20 +186,28 @@ class ProcessFaultTest {
   private static void awaitRecovery(NodeProcesses nodes, Workload workload) throws Exception {
     List<Long> processIds = IntStream.range(0, NODE_COUNT).mapToObj(nodes::getProcessId).toList();
     FoldlakeClient client = workload.getClient();
-    waitUntil("every node", () -> client.describeNodes().stream().map(NodeStatistics::pid).toList().containsAll(processIds));
+    waitUntil(
+        "every node",
+        () ->
+            client.describeNodes().stream()
+                .map(NodeStatistics::pid)
+                .toList()
+                .containsAll(processIds));
     awaitCommits(workload);
     waitUntil("repair", () -> client.describeCluster().underReplicatedCount() == 0);
   }
 
   private static void awaitCommits(Workload workload) throws Exception {
     long snapshotId = workload.getAcknowledgedSnapshotId() + 10;
-    waitUntil("snapshot_id=" + snapshotId, () -> workload.getAcknowledgedSnapshotId() >= snapshotId);
+    waitUntil(
+        "snapshot_id=" + snapshotId, () -> workload.getAcknowledgedSnapshotId() >= snapshotId);
   }
 
   private static Map<Path, Integer> countCopies(NodeProcesses nodes) throws IOException {
     Map<Path, Integer> counts = new HashMap<>();
     for (int index = 0; index <= NODE_COUNT; index++) {
-      DiskFaults.listObjects(nodes.getDataDirectory(index)).forEach(file -> counts.merge(file.getFileName(), 1, Integer::sum));
+      DiskFaults.listObjects(nodes.getDataDirectory(index))
+          .forEach(file -> counts.merge(file.getFileName(), 1, Integer::sum));
     }
     assertThat(counts).isNotEmpty();
     return counts;
@@ -183,7 +216,9 @@ class ProcessFaultTest {
   private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
     long startNanos = System.nanoTime();
     while (!condition.call()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("time waited for %s", description).isLessThan(TIMEOUT);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time waited for %s", description)
+          .isLessThan(TIMEOUT);
       Thread.sleep(100);
     }
   }

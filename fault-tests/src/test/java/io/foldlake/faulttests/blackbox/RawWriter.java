@@ -1,7 +1,10 @@
 package io.foldlake.faulttests.blackbox;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -9,9 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.net.URI;
 import org.apache.arrow.flight.AsyncPutListener;
 import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightClient;
@@ -28,7 +28,8 @@ import org.apache.arrow.vector.VectorSchemaRoot;
  */
 final class RawWriter {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final Pattern REFUSAL = Pattern.compile("^(BACKPRESSURE|TEMPORARILY_REFUSED|INVALID_ARGUMENT): ");
+  private static final Pattern REFUSAL =
+      Pattern.compile("^(BACKPRESSURE|TEMPORARILY_REFUSED|INVALID_ARGUMENT): ");
   private static final long TIMEOUT_SECONDS = 30;
 
   private enum Mode {
@@ -53,8 +54,10 @@ final class RawWriter {
   void runWriter() {
     long sequence = 0;
     while (!context.isStopping()) {
-      String endpoint = context.options.endpoints.get(random.nextInt(context.options.endpoints.size()));
-      try (FlightClient client = FlightClient.builder(context.allocator, new Location(URI.create(endpoint))).build()) {
+      String endpoint =
+          context.options.endpoints.get(random.nextInt(context.options.endpoints.size()));
+      try (FlightClient client =
+          FlightClient.builder(context.allocator, new Location(URI.create(endpoint))).build()) {
         for (int count = 0; count < 20 && !context.isStopping(); count++) {
           pacer.awaitCommitTime();
           int draw = random.nextInt(30);
@@ -70,11 +73,17 @@ final class RawWriter {
   private void commitRows(FlightClient client, long commitId, Mode mode) {
     History history = context.history;
     long startMicros = history.getTimeMicros();
-    try (VectorSchemaRoot rows = ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
+    try (VectorSchemaRoot rows =
+        ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
       JsonNode reply = sendRows(client, rows, mode);
-      context.recordAcknowledgement(commitId, startMicros, reply.required("snapshot_id").asLong(), reply.required("commit_index").asInt());
+      context.recordAcknowledgement(
+          commitId,
+          startMicros,
+          reply.required("snapshot_id").asLong(),
+          reply.required("commit_index").asInt());
       if (mode != Mode.COMPLETE) {
-        history.recordEvent(new Event.Failed("raw writer", "a commit with mode=" + mode + " got reply=" + reply));
+        history.recordEvent(
+            new Event.Failed("raw writer", "a commit with mode=" + mode + " got reply=" + reply));
       }
     } catch (FlightRuntimeException e) {
       Matcher refusal = REFUSAL.matcher(String.valueOf(e.getMessage()));
@@ -82,7 +91,8 @@ final class RawWriter {
         String reason = mode == Mode.COMPLETE ? refusal.group(1) : mode.name();
         history.recordEvent(new Event.Refused(commitId, history.getTimeMicros(), reason));
         if (reason.equals("INVALID_ARGUMENT")) {
-          history.recordEvent(new Event.Failed("raw writer", "a valid commit got " + e.getMessage()));
+          history.recordEvent(
+              new Event.Failed("raw writer", "a valid commit got " + e.getMessage()));
         }
       } else {
         history.recordEvent(new Event.Unanswered(commitId, startMicros));
@@ -99,12 +109,22 @@ final class RawWriter {
         new AsyncPutListener() {
           @Override
           public void onNext(PutResult result) {
-            reply.complete(StandardCharsets.UTF_8.decode(result.getApplicationMetadata().nioBuffer()).toString());
+            reply.complete(
+                StandardCharsets.UTF_8
+                    .decode(result.getApplicationMetadata().nioBuffer())
+                    .toString());
           }
         };
-    byte[] command = "{\"op\": \"commit\", \"table\": \"%s\"}".formatted(context.table.getName()).getBytes(StandardCharsets.UTF_8);
+    byte[] command =
+        "{\"op\": \"commit\", \"table\": \"%s\"}"
+            .formatted(context.table.getName())
+            .getBytes(StandardCharsets.UTF_8);
     FlightClient.ClientStreamListener stream =
-        client.startPut(FlightDescriptor.command(command), rows, listener, CallOptions.timeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        client.startPut(
+            FlightDescriptor.command(command),
+            rows,
+            listener,
+            CallOptions.timeout(TIMEOUT_SECONDS, TimeUnit.SECONDS));
     stream.putNext();
     if (mode == Mode.CANCELLED) {
       ClientContext.sleepMillis(5);

@@ -1,15 +1,15 @@
 package io.foldlake.faulttests.blackbox;
 
 import io.foldlake.client.ClientOptions;
+import io.foldlake.client.CommitResult;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.TableWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
-import io.foldlake.client.CommitResult;
-import io.foldlake.client.TableWriter;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
@@ -42,7 +42,8 @@ final class RetryingWriter {
 
   /** Commits until the traffic stops and every commit that was sent is acknowledged. */
   void runWriter() {
-    while (!context.isStopping() || acknowledgedSequence.get() < sentSequence) {
+    while (!context.isAborted()
+        && (!context.isStopping() || acknowledgedSequence.get() < sentSequence)) {
       context.tryOperation(writerId, this::runSession);
     }
   }
@@ -57,10 +58,13 @@ final class RetryingWriter {
   }
 
   private void runSession() {
-    try (FoldlakeClient client = FoldlakeClient.connectTo(ClientOptions.forEndpoints(context.options.endpoints))) {
-      long sequence = Math.max(0, acknowledgedSequence.get() - random.nextInt(MAX_REPLAY_COUNT + 1));
+    try (FoldlakeClient client =
+        FoldlakeClient.connectTo(ClientOptions.forEndpoints(context.options.endpoints))) {
+      long sequence =
+          Math.max(0, acknowledgedSequence.get() - random.nextInt(MAX_REPLAY_COUNT + 1));
       long crashSequence = isCrashing ? sentSequence + 1 + random.nextInt(100) : Long.MAX_VALUE;
-      TableWriter writer = client.openTable(context.table.getName()).openWriter(writerId, sequence + 1);
+      TableWriter writer =
+          client.openTable(context.table.getName()).openWriter(writerId, sequence + 1);
       Deque<CompletableFuture<CommitResult>> inFlight = new ArrayDeque<>();
       while (!context.isStopping() || sequence < sentSequence) {
         if (sequence >= sentSequence) {
@@ -71,7 +75,8 @@ final class RetryingWriter {
           ClientContext.sleepMillis(random.nextInt(20));
           return;
         }
-        while (inFlight.size() >= MAX_IN_FLIGHT_COUNT || (!inFlight.isEmpty() && inFlight.element().isDone())) {
+        while (inFlight.size() >= MAX_IN_FLIGHT_COUNT
+            || (!inFlight.isEmpty() && inFlight.element().isDone())) {
           awaitResult(inFlight.remove());
         }
       }
@@ -82,22 +87,24 @@ final class RetryingWriter {
 
   private static void awaitResult(CompletableFuture<CommitResult> result) {
     try {
-      result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      result.get();
+    } catch (InterruptedException | ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     }
   }
 
   private CompletableFuture<CommitResult> submitCommit(TableWriter writer, long sequence) {
     long commitId = Traffic.createCommitId(writerIndex, sequence);
     sentSequence = Math.max(sentSequence, sequence);
-    try (VectorSchemaRoot rows = ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
+    try (VectorSchemaRoot rows =
+        ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
       long startMicros = context.history.getTimeMicros();
       return writer
           .commitRowsAsync(rows)
           .whenComplete((result, _) -> {
             if (result != null) {
-              context.recordAcknowledgement(commitId, startMicros, result.snapshotId(), result.commitIndex());
+              context.recordAcknowledgement(
+                  commitId, startMicros, result.snapshotId(), result.commitIndex());
               acknowledgedSequence.accumulateAndGet(sequence, Math::max);
             } else {
               context.history.recordEvent(new Event.Unanswered(commitId, startMicros));

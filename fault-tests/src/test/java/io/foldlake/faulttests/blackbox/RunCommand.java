@@ -7,7 +7,9 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine;
 
 /** Runs the workload against a given cluster, while faults come from outside. */
-@CommandLine.Command(name = "run", description = "Records a history; create OUTPUT.stop to end the traffic early")
+@CommandLine.Command(
+    name = "run",
+    description = "Records a history; create OUTPUT.stop to end the traffic early")
 final class RunCommand implements Callable<Integer> {
   @CommandLine.Mixin WorkloadOptions options = new WorkloadOptions();
 

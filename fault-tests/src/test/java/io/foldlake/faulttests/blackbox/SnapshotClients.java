@@ -1,18 +1,18 @@
 package io.foldlake.faulttests.blackbox;
 
+import io.foldlake.client.Filter;
+import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.ScanRequest;
+import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableScanner;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.foldlake.client.Filter;
-import io.foldlake.client.LookupResult;
-import io.foldlake.client.TableDescription;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
 
 /** Scans, lookups and descriptions of the latest and of earlier snapshots. Not thread-safe. */
 final class SnapshotClients {
@@ -27,7 +27,8 @@ final class SnapshotClients {
   }
 
   void runRandomScan() {
-    int amountBound = random.nextBoolean() ? Traffic.AMOUNT_BOUND : random.nextInt(Traffic.AMOUNT_BOUND);
+    int amountBound =
+        random.nextBoolean() ? Traffic.AMOUNT_BOUND : random.nextInt(Traffic.AMOUNT_BOUND);
     readRandomSnapshot(snapshotId -> scanRows(snapshotId, amountBound, random.nextInt(4) == 0));
   }
 
@@ -40,7 +41,10 @@ final class SnapshotClients {
         ScanRequest.ALL_ROWS
             .withSnapshotId(requestedSnapshotId)
             .withColumns(isProjected ? ArrowRows.PROJECTION : null)
-            .withFilters(amountBound < Traffic.AMOUNT_BOUND ? List.of(new Filter("amount", "<", amountBound)) : List.of());
+            .withFilters(
+                amountBound < Traffic.AMOUNT_BOUND
+                    ? List.of(new Filter("amount", "<", amountBound))
+                    : List.of());
     long startMicros = history.getTimeMicros();
     try (TableScanner scanner = context.table.openScanner(request)) {
       Digest digest = Digest.EMPTY;
@@ -51,7 +55,13 @@ final class SnapshotClients {
         }
       }
       history.recordEvent(
-          new Event.Scanned(startMicros, history.getTimeMicros(), requestedSnapshotId, scanner.getSnapshotId(), amountBound, digest));
+          new Event.Scanned(
+              startMicros,
+              history.getTimeMicros(),
+              requestedSnapshotId,
+              scanner.getSnapshotId(),
+              amountBound,
+              digest));
     }
   }
 
@@ -59,26 +69,44 @@ final class SnapshotClients {
     long startMicros = history.getTimeMicros();
     TableDescription description = context.table.describeTable();
     history.recordEvent(
-        new Event.Described(startMicros, history.getTimeMicros(), description.snapshotId(), description.maxSortedRunCount()));
+        new Event.Described(
+            startMicros,
+            history.getTimeMicros(),
+            description.snapshotId(),
+            description.maxSortedRunCount()));
     return description;
   }
 
   private void lookUpRows(@Nullable Long requestedSnapshotId) {
     try (LookupSession session =
-        requestedSnapshotId == null ? context.table.openLookupSession() : context.table.openLookupSession(requestedSnapshotId)) {
+        requestedSnapshotId == null
+            ? context.table.openLookupSession()
+            : context.table.openLookupSession(requestedSnapshotId)) {
       for (int count = 0; count < 10; count++) {
         ClientContext.sleepMillis(10);
         long lookupSeed = random.nextLong();
         long startMicros = history.getTimeMicros();
-        try (VectorSchemaRoot keys = ArrowRows.encodeKeys(context.traffic.generateLookupKeys(lookupSeed), context.allocator);
+        try (VectorSchemaRoot keys =
+                ArrowRows.encodeKeys(
+                    context.traffic.generateLookupKeys(lookupSeed), context.allocator);
             LookupResult result = session.lookUpRows(keys)) {
           ArrowRows rows = new ArrowRows(result.rows(), false);
           Digest digest = Digest.EMPTY;
           for (int row = 0; row < result.rows().getRowCount(); row++) {
-            digest = digest.addRow(rows.getInt("_request_index", row), rows.getLong("id", row), rows.getVersion(row));
+            digest =
+                digest.addRow(
+                    rows.getInt("_request_index", row),
+                    rows.getLong("id", row),
+                    rows.getVersion(row));
           }
           history.recordEvent(
-              new Event.LookedUp(startMicros, history.getTimeMicros(), requestedSnapshotId, result.snapshotId(), lookupSeed, digest));
+              new Event.LookedUp(
+                  startMicros,
+                  history.getTimeMicros(),
+                  requestedSnapshotId,
+                  result.snapshotId(),
+                  lookupSeed,
+                  digest));
         }
       }
     }
@@ -102,7 +130,9 @@ final class SnapshotClients {
       }
       // A read of the latest snapshot can outlast it, when it resumes after a long outage.
       long position = snapshotId == null ? description.snapshotId() : snapshotId;
-      history.recordEvent(new Event.Expired(Event.ExpiredRead.TIME_TRAVEL, position, describeTable().earliestSnapshotId()));
+      history.recordEvent(
+          new Event.Expired(
+              Event.ExpiredRead.TIME_TRAVEL, position, describeTable().earliestSnapshotId()));
     }
   }
 }

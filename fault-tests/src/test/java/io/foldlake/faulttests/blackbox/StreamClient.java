@@ -1,5 +1,9 @@
 package io.foldlake.faulttests.blackbox;
 
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -7,9 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import io.foldlake.client.ChangelogBatch;
-import io.foldlake.client.ChangelogReader;
 
 /** Reads the changelog, or the buckets of one split, and records each whole snapshot. */
 final class StreamClient {
@@ -35,7 +36,8 @@ final class StreamClient {
   private long position;
   private long savedPosition;
 
-  StreamClient(ClientContext context, Event.ReaderId readerId, Behavior behavior, boolean isProjected) {
+  StreamClient(
+      ClientContext context, Event.ReaderId readerId, Behavior behavior, boolean isProjected) {
     this.context = context;
     this.readerId = readerId;
     this.behavior = behavior;
@@ -58,17 +60,24 @@ final class StreamClient {
   }
 
   private boolean isFinished() {
-    return behavior == Behavior.UNREGISTERED ? context.isStopping() : position >= context.getFinalSnapshotId();
+    return behavior == Behavior.UNREGISTERED
+        ? context.isStopping()
+        : position >= context.getFinalSnapshotId();
   }
 
   private void runSession() {
     long floor = context.table.describeTable().earliestAfterSnapshotId();
     if (behavior == Behavior.UNREGISTERED) {
-      position = Math.clamp(floor + random.nextInt(-1, 2), 0, Math.max(floor, context.getAcknowledgedSnapshotId()));
+      position =
+          Math.clamp(
+              floor + random.nextInt(-1, 2),
+              0,
+              Math.max(floor, context.getAcknowledgedSnapshotId()));
     } else {
       long storedPosition = context.table.findConsumer(consumer).orElseThrow().snapshotId();
       if (storedPosition < savedPosition) {
-        throw new IllegalStateException("stored_position=" + storedPosition + " is before saved_position=" + savedPosition);
+        throw new IllegalStateException(
+            "stored_position=" + storedPosition + " is before saved_position=" + savedPosition);
       }
       position = storedPosition;
     }
@@ -108,7 +117,8 @@ final class StreamClient {
     ChangeDigester digester = new ChangeDigester();
     long saveMicros = context.history.getTimeMicros();
     while (!isFinished()) {
-      if (behavior == Behavior.LAGGING && !context.isStopping()
+      if (behavior == Behavior.LAGGING
+          && !context.isStopping()
           && context.getAgeMillis(position + 1) < context.options.consumerLagSeconds * 1000L) {
         ClientContext.sleepMillis(50);
         continue;
@@ -124,7 +134,9 @@ final class StreamClient {
       if (batch.isEndOfSnapshot()) {
         long nowMicros = context.history.getTimeMicros();
         position = batch.snapshotId();
-        context.history.recordEvent(new Event.Delivered(readerId, nowMicros, position, digester.getDigest(), digester.getCommitIds()));
+        context.history.recordEvent(
+            new Event.Delivered(
+                readerId, nowMicros, position, digester.getDigest(), digester.getCommitIds()));
         digester = new ChangeDigester();
         if (behavior == Behavior.UNREGISTERED) {
           if (position >= context.getAcknowledgedSnapshotId()) {
@@ -142,7 +154,8 @@ final class StreamClient {
   /** Stalls until expiry has passed the position by more than the stream is likely to buffer. */
   private void awaitExpiry() {
     long targetFloor = position + random.nextInt(400);
-    while (!isFinished() && context.table.describeTable().earliestAfterSnapshotId() <= targetFloor) {
+    while (!isFinished()
+        && context.table.describeTable().earliestAfterSnapshotId() <= targetFloor) {
       ClientContext.sleepMillis(500);
     }
   }

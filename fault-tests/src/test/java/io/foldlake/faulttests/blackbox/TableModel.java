@@ -3,6 +3,7 @@ package io.foldlake.faulttests.blackbox;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
+
 /** The state that a sequence of commits must produce, and the answers that it must give. */
 final class TableModel {
   private final Traffic traffic;
@@ -26,10 +27,12 @@ final class TableModel {
         long before = versionByKey[key];
         versionByKey[key] = after;
         if (before != Traffic.ABSENT) {
-          changes.addChange(after == Traffic.ABSENT ? "-D" : "-U", key, before, snapshotId, commitIndex);
+          changes.addChange(
+              after == Traffic.ABSENT ? "-D" : "-U", key, before, snapshotId, commitIndex);
         }
         if (after != Traffic.ABSENT) {
-          changes.addChange(before == Traffic.ABSENT ? "+I" : "+U", key, after, snapshotId, commitIndex);
+          changes.addChange(
+              before == Traffic.ABSENT ? "+I" : "+U", key, after, snapshotId, commitIndex);
         }
       });
     });
@@ -39,7 +42,8 @@ final class TableModel {
   Digest scanRows(int amountBound) {
     Digest digest = Digest.EMPTY;
     for (int key = 0; key < versionByKey.length; key++) {
-      if (versionByKey[key] != Traffic.ABSENT && Traffic.getAmount(versionByKey[key]) < amountBound) {
+      if (versionByKey[key] != Traffic.ABSENT
+          && Traffic.getAmount(versionByKey[key]) < amountBound) {
         digest = digest.addRow(key, versionByKey[key]);
       }
     }

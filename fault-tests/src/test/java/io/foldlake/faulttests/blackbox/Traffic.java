@@ -3,6 +3,7 @@ package io.foldlake.faulttests.blackbox;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Derives the rows of a commit from its id, so that the history needs only ids.
  *

@@ -9,7 +9,9 @@ record Violation(Kind kind, String description) {
     DUPLICATE_COMMIT,
     /** A refused or abandoned commit took effect. */
     REFUSED_COMMIT_APPLIED,
-    /** A writer's commits are out of sequence, or a commit precedes what was seen before it began. */
+    /**
+     * A writer's commits are out of sequence, or a commit precedes what was seen before it began.
+     */
     COMMIT_ORDER,
     /** A read of the latest snapshot missed what was acknowledged or seen before it began. */
     STALE_READ,

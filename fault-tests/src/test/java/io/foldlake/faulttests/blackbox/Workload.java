@@ -3,6 +3,8 @@ package io.foldlake.faulttests.blackbox;
 import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.faulttests.blackbox.StreamClient.Behavior;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,8 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import io.foldlake.client.Table;
-import io.foldlake.faulttests.blackbox.StreamClient.Behavior;
+import java.util.stream.Stream;
 
 /** Runs writers and readers on a new table through the public interface, and records a history. */
 final class Workload implements AutoCloseable {
@@ -42,14 +43,22 @@ final class Workload implements AutoCloseable {
             ArrowRows.TABLE_SCHEMA,
             List.of("id"),
             16,
-            Map.of("snapshot_retention", retention, "changelog_retention", retention, "max_sorted_runs", "" + options.maxSortedRuns));
+            Map.of(
+                "snapshot_retention",
+                retention,
+                "changelog_retention",
+                retention,
+                "max_sorted_runs",
+                "" + options.maxSortedRuns));
     context = new ClientContext(options, history, table);
-    history.recordEvent(new Event.Started(history.getTimeMicros(), context.traffic, options.maxSortedRuns));
+    history.recordEvent(
+        new Event.Started(history.getTimeMicros(), context.traffic, options.maxSortedRuns));
     startStreamClients(FOLLOWING_READER, 1, Behavior.FOLLOWING, false);
     startStreamClients("split", 3, Behavior.CRASHING, true);
     startStreamClients(LAGGING_READER, 1, Behavior.LAGGING, false);
     startStreamClients(UNREGISTERED_READER, 1, Behavior.UNREGISTERED, false);
-    new RetryingWriter(context, Traffic.PRELOAD_WRITER_INDEX, 1, false).preloadTable(context.traffic.getPreloadCommitCount());
+    new RetryingWriter(context, Traffic.PRELOAD_WRITER_INDEX, 1, false)
+        .preloadTable(context.traffic.getPreloadCommitCount());
     startTraffic();
   }
 
@@ -73,46 +82,73 @@ final class Workload implements AutoCloseable {
     context.stopTraffic();
     awaitThreads(trafficThreads);
     SnapshotClients reader = new SnapshotClients(context, "final");
-    awaitCondition("a scan of the last snapshot", () -> {
-      reader.scanRows(null, Traffic.AMOUNT_BOUND, false);
-      context.setFinalSnapshotId(reader.describeTable().snapshotId());
-      return true;
-    });
+    awaitCondition(
+        "a scan of the last snapshot",
+        () -> {
+          reader.scanRows(null, Traffic.AMOUNT_BOUND, false);
+          context.setFinalSnapshotId(reader.describeTable().snapshotId());
+          return true;
+        });
     awaitThreads(streamThreads);
-    awaitCondition("verify_table", () -> {
-      context.table.verifyTable(null, null).violations()
-          .forEach(violation -> history.recordEvent(new Event.Failed("verify_table", violation)));
-      return true;
-    });
-    awaitCondition("full replication", () -> {
-      ClusterDescription cluster = client.describeCluster();
-      return cluster.underReplicatedCount() == 0 && !cluster.isRebalancing();
-    });
+    awaitCondition(
+        "verify_table",
+        () -> {
+          context
+              .table
+              .verifyTable(null, null)
+              .violations()
+              .forEach(
+                  violation -> history.recordEvent(new Event.Failed("verify_table", violation)));
+          return true;
+        });
+    awaitCondition(
+        "full replication",
+        () -> {
+          ClusterDescription cluster = client.describeCluster();
+          return cluster.underReplicatedCount() == 0 && !cluster.isRebalancing();
+        });
   }
 
+  /** Ends the clients, without waiting for the answers to their commits. */
   @Override
   public void close() throws IOException {
-    context.stopTraffic();
-    context.setFinalSnapshotId(0);
+    context.abortClients();
     try (history) {
+      List<Thread> threads =
+          Stream.concat(trafficThreads.stream(), streamThreads.stream()).toList();
+      threads.forEach(Thread::interrupt);
+      awaitThreads(threads);
       client.close();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
     }
   }
 
-  private void startStreamClients(String name, int splitCount, Behavior behavior, boolean isProjected) {
+  private void startStreamClients(
+      String name, int splitCount, Behavior behavior, boolean isProjected) {
     for (int splitIndex = 0; splitIndex < splitCount; splitIndex++) {
-      StreamClient reader = new StreamClient(context, new Event.ReaderId(name, splitIndex, splitCount), behavior, isProjected);
+      StreamClient reader =
+          new StreamClient(
+              context, new Event.ReaderId(name, splitIndex, splitCount), behavior, isProjected);
       streamThreads.add(startThread(reader.getName(), reader::runReader));
     }
   }
 
   private void startTraffic() {
     for (int steadyIndex : STEADY_WRITER_INDEXES) {
-      trafficThreads.add(startThread("steady writer", new RetryingWriter(context, steadyIndex, 0.25, false)::runWriter));
+      trafficThreads.add(
+          startThread(
+              "steady writer", new RetryingWriter(context, steadyIndex, 0.25, false)::runWriter));
     }
-    trafficThreads.add(startThread("crashing writer", new RetryingWriter(context, CRASHING_WRITER_INDEX, 0.15, true)::runWriter));
+    trafficThreads.add(
+        startThread(
+            "crashing writer",
+            new RetryingWriter(context, CRASHING_WRITER_INDEX, 0.15, true)::runWriter));
     for (int count = 0; count < 4; count++) {
-      trafficThreads.add(startThread("raw writer", new RawWriter(context, Traffic.FIRST_RAW_WRITER_INDEX + count, 0.025)::runWriter));
+      trafficThreads.add(
+          startThread(
+              "raw writer",
+              new RawWriter(context, Traffic.FIRST_RAW_WRITER_INDEX + count, 0.025)::runWriter));
     }
     startLoop("scan", 300, new SnapshotClients(context, "scan")::runRandomScan);
     startLoop("lookup", 0, new SnapshotClients(context, "lookup")::runRandomLookups);
@@ -125,14 +161,18 @@ final class Workload implements AutoCloseable {
 
   private void startLoop(String name, long intervalMillis, Runnable operation) {
     trafficThreads.add(
-        startThread(name, () -> {
-          while (!context.isStopping()) {
-            context.tryOperation(name, operation);
-            for (long millis = intervalMillis; millis > 0 && !context.isStopping(); millis -= 100) {
-              ClientContext.sleepMillis(Math.min(millis, 100));
-            }
-          }
-        }));
+        startThread(
+            name,
+            () -> {
+              while (!context.isStopping()) {
+                context.tryOperation(name, operation);
+                for (long millis = intervalMillis;
+                    millis > 0 && !context.isStopping();
+                    millis -= 100) {
+                  ClientContext.sleepMillis(Math.min(millis, 100));
+                }
+              }
+            }));
   }
 
   private Thread startThread(String name, Runnable task) {
@@ -151,7 +191,8 @@ final class Workload implements AutoCloseable {
   private void awaitCondition(String description, BooleanSupplier condition) {
     long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     AtomicBoolean isMet = new AtomicBoolean();
-    while (!context.tryOperation(description, () -> isMet.set(condition.getAsBoolean())) || !isMet.get()) {
+    while (!context.tryOperation(description, () -> isMet.set(condition.getAsBoolean()))
+        || !isMet.get()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         recordTimeout(description);
         return;
@@ -161,6 +202,8 @@ final class Workload implements AutoCloseable {
   }
 
   private void recordTimeout(String description) {
-    history.recordEvent(new Event.Failed("recovery", "timeout=" + RECOVERY_TIMEOUT + " passed waiting for " + description));
+    history.recordEvent(
+        new Event.Failed(
+            "recovery", "timeout=" + RECOVERY_TIMEOUT + " passed waiting for " + description));
   }
 }

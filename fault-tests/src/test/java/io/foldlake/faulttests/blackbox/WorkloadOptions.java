@@ -5,7 +5,11 @@ import picocli.CommandLine.Option;
 
 /** The settings of a {@link Workload}. */
 final class WorkloadOptions {
-  @Option(names = "--endpoint", split = ",", required = true, description = "Gateways, separated by commas")
+  @Option(
+      names = "--endpoint",
+      split = ",",
+      required = true,
+      description = "Gateways, separated by commas")
   List<String> endpoints = List.of();
 
   @Option(names = "--seed")
@@ -14,7 +18,10 @@ final class WorkloadOptions {
   @Option(names = "--key-count")
   int keyCount = 100_000;
 
-  @Option(names = "--rate", split = ",", description = "Changes offered a second; several divide the run equally")
+  @Option(
+      names = "--rate",
+      split = ",",
+      description = "Changes offered a second; several divide the run equally")
   List<Integer> changeRates = List.of(20_000);
 
   @Option(names = "--duration", description = "Seconds of traffic")
@@ -29,7 +36,11 @@ final class WorkloadOptions {
   @Option(names = "--max-sorted-runs")
   int maxSortedRuns = 32;
 
-  @Option(names = "--maintenance", negatable = true, defaultValue = "true", fallbackValue = "true",
+  @Option(
+      names = "--maintenance",
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
       description = "Whether a client requests full compactions and expiry")
   boolean hasMaintenance = true;
 }
