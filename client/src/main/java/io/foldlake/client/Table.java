@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.memory.BufferAllocator;
@@ -29,6 +31,7 @@ public final class Table {
 
   private final FoldlakeClient client;
   private final TableDescription definition;
+  private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
   private volatile @Nullable Schema schema;
   private volatile List<String> bucketOwners;
   private volatile long describedNanos = System.nanoTime();
@@ -127,7 +130,7 @@ public final class Table {
 
   /** Stores the position of a consumer. The table keeps the changelog after it. */
   public void setConsumer(String consumer, long snapshotId) {
-    runAction("set_consumer", "consumer", consumer, "snapshot_id", snapshotId);
+    updateConsumer("set_consumer", consumer, snapshotId);
   }
 
   public Optional<ConsumerDescription> findConsumer(String consumer) {
@@ -142,7 +145,7 @@ public final class Table {
   }
 
   public void deleteConsumer(String consumer) {
-    runAction("delete_consumer", "consumer", consumer);
+    updateConsumer("delete_consumer", consumer, null);
   }
 
   /** Merges each bucket into one sorted run, and returns when that is done. */
@@ -195,6 +198,27 @@ public final class Table {
     List<@Nullable Object> fields = new ArrayList<>(Arrays.asList(namesAndValues));
     Collections.addAll(fields, "table", getName(), "table_id", getTableId());
     return Json.encodeObject(fields.toArray());
+  }
+
+  /**
+   * Updates a consumer on condition of its version. An abandoned attempt can still reach the
+   * coordinator, from a gateway that was paused or cut off, and must not undo a later update.
+   */
+  private void updateConsumer(String action, String consumer, @Nullable Long snapshotId) {
+    JsonNode reply;
+    do {
+      reply =
+          runAction(
+              action,
+              "consumer",
+              consumer,
+              "snapshot_id",
+              snapshotId,
+              "expected_version",
+              consumerVersions.getOrDefault(consumer, 0L));
+      long version = reply.required("version").asLong();
+      consumerVersions.compute(consumer, (name, previous) -> version == 0 ? null : version);
+    } while (!reply.required("applied").asBoolean());
   }
 
   private JsonNode runAction(String type, @Nullable Object... namesAndValues) {

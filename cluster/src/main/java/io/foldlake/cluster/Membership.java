@@ -15,6 +15,13 @@ public interface Membership {
    */
   ClusterView refreshView();
 
+  /**
+   * Returns the median of the running nodes' wall clocks, or this node's own until that is known.
+   * It can step back slightly. Retention uses it, so that one wrong clock expires nothing early or
+   * late.
+   */
+  long getClusterTimeMillis();
+
   /** Calls {@code listener}, which must not block, after each change of the view. */
   void addViewListener(Consumer<ClusterView> listener);
 

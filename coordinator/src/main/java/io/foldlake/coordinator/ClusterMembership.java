@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile long viewVersion = ViewDelta.NO_VERSION;
   private volatile @Nullable StorageStatus storageStatus;
   private volatile long answeredAtNanos;
+  private volatile @Nullable Long clockOffsetMillis;
   private volatile boolean isClosed;
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
@@ -93,6 +95,18 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   @Override
   public ClusterView refreshView() {
     return viewRead.getValue();
+  }
+
+  @Override
+  public long getClusterTimeMillis() {
+    Long offsetMillis = clockOffsetMillis;
+    return offsetMillis == null
+        ? client.getScheduler().getCurrentTimeMillis()
+        : getMonotonicMillis() + offsetMillis;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(client.getScheduler().getNanoTime());
   }
 
   @Override
@@ -150,7 +164,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           viewVersion,
           isSameTerm ? suspicionVersion : -1,
           isSameTerm ? List.of() : List.copyOf(view.suspectedNodeIds()),
-          storageStatus);
+          storageStatus,
+          client.getScheduler().getCurrentTimeMillis());
     } finally {
       lock.unlock();
     }
@@ -159,6 +174,9 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   /** Ignores the parts of {@code update} that a concurrent response has overtaken. */
   private void applyUpdate(ViewUpdate update) {
     client.getConnection().observeVersion(update.stateVersion());
+    if (update.clusterTimeMillis() != null) {
+      clockOffsetMillis = update.clusterTimeMillis() - getMonotonicMillis();
+    }
     lock.lock();
     try {
       ClusterView next = view;

@@ -21,6 +21,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +51,13 @@ final class ClusterMonitor {
   private static final class NodeState {
     long suspicionTick;
     boolean hasSentHeartbeat;
+    long clockOffsetMillis;
     @Nullable HeldHeartbeat heldHeartbeat;
     @Nullable StorageStatus storage;
   }
 
   private final ReplicatedLog.Leadership leadership;
+  private final LongSupplier nanoClock;
   private final PlacementMap initialPlacement;
   private final SortedMap<String, NodeState> nodes = new TreeMap<>();
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
@@ -63,9 +67,11 @@ final class ClusterMonitor {
   private long viewVersion = ViewDelta.NO_VERSION;
   private long suspicionVersion;
   private long tick;
+  private @Nullable Long medianClockOffsetMillis;
 
-  ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount) {
+  ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount, LongSupplier nanoClock) {
     this.leadership = leadership;
+    this.nanoClock = nanoClock;
     this.initialPlacement = PlacementMap.createEmpty(replicaCount);
     this.view = ClusterView.createEmpty();
     loadViewChanges();
@@ -93,6 +99,7 @@ final class ClusterMonitor {
       }
       node.suspicionTick = tick + SUSPICION_TICKS;
       node.hasSentHeartbeat = true;
+      node.clockOffsetMillis = heartbeat.wallClockMillis() - getMonotonicMillis();
       node.storage = heartbeat.storage();
       if (suspectedNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
@@ -138,6 +145,7 @@ final class ClusterMonitor {
     synchronized (this) {
       tick++;
       loadViewChanges();
+      updateClockOffset();
       released = new ArrayList<>(dueHeartbeats);
       dueHeartbeats.clear();
       for (Map.Entry<String, NodeState> entry : nodes.entrySet()) {
@@ -153,6 +161,31 @@ final class ClusterMonitor {
     }
     answerHeartbeats(released);
     return hasSilentNode;
+  }
+
+  /**
+   * Returns the median of the running nodes' wall clocks, or null until most of them have reported.
+   */
+  synchronized @Nullable Long findClusterTimeMillis() {
+    return medianClockOffsetMillis == null ? null : getMonotonicMillis() + medianClockOffsetMillis;
+  }
+
+  /** Of two middle values it takes the earlier, which can delay expiry but not hasten it. */
+  private void updateClockOffset() {
+    long[] offsets =
+        nodes.entrySet().stream()
+            .filter(entry ->
+                entry.getValue().hasSentHeartbeat && !suspectedNodeIds.contains(entry.getKey()))
+            .mapToLong(entry -> entry.getValue().clockOffsetMillis)
+            .sorted()
+            .toArray();
+    if (2 * offsets.length > nodes.size() - suspectedNodeIds.size()) {
+      medianClockOffsetMillis = offsets[(offsets.length - 1) / 2];
+    }
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
   }
 
   void suspectSilentNodes() {
@@ -225,7 +258,8 @@ final class ClusterMonitor {
         state.getVersion(),
         delta,
         suspicionVersion,
-        knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds));
+        knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds),
+        findClusterTimeMillis());
   }
 
   synchronized ClusterStatus getStatus(String leaderNodeId) {

@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The linearizable operations of the coordinator group. Methods block, follow leader changes for a
@@ -66,9 +67,19 @@ public interface Coordinator {
   TableState advanceCollectionEpoch(String tableId, long term, long orphanFloor);
 
   /** Throws SNAPSHOT_EXPIRED below the changelog floor and SNAPSHOT_NOT_FOUND after the head. */
-  void setConsumer(String tableId, String consumerName, long snapshotId);
+  default void setConsumer(String tableId, String consumerName, long snapshotId) {
+    var _ = updateConsumer(tableId, consumerName, snapshotId, null);
+  }
 
-  void deleteConsumer(String tableId, String consumerName);
+  /**
+   * Sets a consumer as {@link #setConsumer} does, or deletes it if {@code snapshotId} is null. With
+   * an {@code expectedVersion}, it does so only if the consumer has that version.
+   */
+  TableState.ConsumerUpdate updateConsumer(
+      String tableId,
+      String consumerName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion);
 
   /**
    * Creates, moves or renews a lease on a snapshot and all later ones. Throws SNAPSHOT_EXPIRED

@@ -133,13 +133,18 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public void setConsumer(String tableId, String consumerName, long snapshotId) {
-    submitCommand(new Command.SetConsumer(tableId, consumerName, snapshotId));
-  }
-
-  @Override
-  public void deleteConsumer(String tableId, String consumerName) {
-    submitCommand(new Command.DeleteConsumer(tableId, consumerName));
+  public TableState.ConsumerUpdate updateConsumer(
+      String tableId,
+      String consumerName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion) {
+    Outcome outcome =
+        submitCommand(
+            snapshotId == null
+                ? new Command.DeleteConsumer(tableId, consumerName, expectedVersion)
+                : new Command.SetConsumer(tableId, consumerName, snapshotId, expectedVersion));
+    return new TableState.ConsumerUpdate(
+        outcome.isApplied(), requireNonNull(outcome.table()).getConsumerVersion(consumerName));
   }
 
   @Override

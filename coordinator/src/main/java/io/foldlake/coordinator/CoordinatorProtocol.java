@@ -83,18 +83,20 @@ final class CoordinatorProtocol {
       long viewVersion,
       long suspicionVersion,
       List<String> suspectedNodeIds,
-      @Nullable StorageStatus storage) {}
+      @Nullable StorageStatus storage,
+      long wallClockMillis) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in
-   * each term.
+   * each term. {@code clusterTimeMillis} is null until most running nodes have sent a heartbeat.
    */
   record ViewUpdate(
       long term,
       long stateVersion,
       @Nullable ViewDelta delta,
       long suspicionVersion,
-      @Nullable List<String> suspectedNodeIds) {}
+      @Nullable List<String> suspectedNodeIds,
+      @Nullable Long clusterTimeMillis) {}
 
   private CoordinatorProtocol() {}
 

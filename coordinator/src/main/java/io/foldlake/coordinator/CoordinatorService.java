@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,10 @@ public final class CoordinatorService implements AutoCloseable {
       ClusterMonitor current, @Nullable RequestId requestId, Command command) {
     CoordinatorState state = current.getLeadership().state();
     long viewVersion = state.getViewVersion();
-    return log.appendEntry(new LogEntry(scheduler.getCurrentTimeMillis(), requestId, command))
+    long timeMillis =
+        Objects.requireNonNullElseGet(
+            current.findClusterTimeMillis(), scheduler::getCurrentTimeMillis);
+    return log.appendEntry(new LogEntry(timeMillis, requestId, command))
         .thenApply(outcome -> {
           if (state.getViewVersion() != viewVersion) {
             current.publishChanges();
@@ -225,7 +229,7 @@ public final class CoordinatorService implements AutoCloseable {
           || (previous != null && previous.getLeadership().equals(leadership))) {
         return;
       }
-      started = new ClusterMonitor(leadership, replicaCount);
+      started = new ClusterMonitor(leadership, replicaCount, scheduler::getNanoTime);
       monitor = started;
       probes = List.copyOf(heldProbes.values());
       heldProbes.clear();

@@ -31,7 +31,18 @@ public record TableState(
     SortedMap<String, Long> tags) {
   /**
    * A consumer has read up to {@code snapshotId}. It is expired when that is below the changelog
-   * floor.
+   * floor. Each update gives it a higher {@code version}.
    */
-  public record ConsumerPosition(long snapshotId, long updatedAtMillis) {}
+  public record ConsumerPosition(long snapshotId, long updatedAtMillis, long version) {}
+
+  /**
+   * The outcome of a conditional update, and the consumer's version after it, or 0 if it is absent.
+   */
+  public record ConsumerUpdate(boolean isApplied, long version) {}
+
+  /** Returns 0 for an absent consumer. */
+  public long getConsumerVersion(String consumerName) {
+    ConsumerPosition position = consumers.get(consumerName);
+    return position == null ? 0 : position.version();
+  }
 }

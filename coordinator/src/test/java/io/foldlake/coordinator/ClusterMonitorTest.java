@@ -9,6 +9,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterMonitorTest {
   private final CoordinatorState state = new CoordinatorState();
+  private long nanoTime;
 
   private ClusterMonitor createMonitor(int nodeCount, String previousLeaderAddress) {
     for (int index = 0; index < nodeCount; index++) {
@@ -26,7 +28,9 @@ class ClusterMonitorTest {
                   "n" + index, "host:" + index, null, List.of(NodeRole.WORKER), "host", false)));
     }
     return new ClusterMonitor(
-        new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress), 3);
+        new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress),
+        3,
+        () -> nanoTime);
   }
 
   private void applyCommand(Command command) {
@@ -36,7 +40,7 @@ class ClusterMonitorTest {
   private CompletableFuture<ViewUpdate> sendHeartbeat(
       ClusterMonitor monitor, String nodeId, String... suspectedNodeIds) {
     return monitor.receiveHeartbeat(
-        new Heartbeat(1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null));
+        new Heartbeat(1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, 0));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -66,6 +70,30 @@ class ClusterMonitorTest {
     var _ = sendHeartbeat(monitor, "n1");
     var _ = sendHeartbeat(monitor, "n0", "n0", "n1", "n2");
     assertThat(advanceTicks(monitor, 0)).containsExactly("n2");
+  }
+
+  @Test
+  void takesClusterTimeFromMedianOfMostNodes() {
+    ClusterMonitor monitor = createMonitor(5, null);
+    long[] wallClockMillis = {9_000_000, 5_002, 5_000, 0, 5_001};
+    List<Long> times = new ArrayList<>();
+    for (int index = 0; index < wallClockMillis.length; index++) {
+      var _ =
+          monitor.receiveHeartbeat(
+              new Heartbeat(
+                  1,
+                  "n" + index,
+                  state.getViewVersion(),
+                  0,
+                  List.of(),
+                  null,
+                  wallClockMillis[index]));
+      advanceTicks(monitor, 1);
+      times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
+    }
+    assertThat(times).containsExactly(null, null, 5_002L, 5_000L, 5_001L);
+    nanoTime += 7_000_000;
+    assertThat(monitor.findClusterTimeMillis()).isEqualTo(5_008);
   }
 
   @Test

@@ -69,6 +69,21 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void ignoresConsumerUpdatesThatArriveAfterLaterOnes() {
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    long first = client.updateConsumer(tableId, "billing", 0L, 0L).version();
+    long second = client.updateConsumer(tableId, "billing", 0L, first).version();
+    assertThat(second).isGreaterThan(first);
+    var refusal = new TableState.ConsumerUpdate(false, second);
+    assertThat(client.updateConsumer(tableId, "billing", 0L, 0L)).isEqualTo(refusal);
+    assertThat(client.updateConsumer(tableId, "billing", 0L, first)).isEqualTo(refusal);
+    assertThat(client.updateConsumer(tableId, "billing", null, first)).isEqualTo(refusal);
+    assertThat(client.updateConsumer(tableId, "billing", null, second))
+        .isEqualTo(new TableState.ConsumerUpdate(true, 0));
+    assertThat(client.getTable(tableId).consumers()).isEmpty();
+  }
+
+  @Test
   void createsReadsAndDropsTables() {
     TableState created = client.createTable("orders", new byte[] {1, 2});
     assertThat(created.tableId()).matches("[0-9a-f]{16}");

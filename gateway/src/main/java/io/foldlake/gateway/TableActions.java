@@ -127,10 +127,18 @@ final class TableActions {
   }
 
   private Object setConsumer(JsonRequest request) {
-    String consumer = request.allowFields("consumer", "snapshot_id").getName("consumer");
-    long snapshotId = request.getSnapshotId("snapshot_id");
-    getCoordinator().setConsumer(context.openTable(request).getTableId(), consumer, snapshotId);
-    return Map.of();
+    request.allowFields("consumer", "snapshot_id", "expected_version");
+    return updateConsumer(request, request.getSnapshotId("snapshot_id"));
+  }
+
+  private Object updateConsumer(JsonRequest request, @Nullable Long snapshotId) {
+    String consumer = request.getName("consumer");
+    Long expectedVersion = request.findLong("expected_version", 0, Long.MAX_VALUE);
+    TableState.ConsumerUpdate update =
+        getCoordinator()
+            .updateConsumer(
+                context.openTable(request).getTableId(), consumer, snapshotId, expectedVersion);
+    return buildObject("applied", update.isApplied(), "version", update.version());
   }
 
   private Object listConsumers(JsonRequest request) {
@@ -183,9 +191,7 @@ final class TableActions {
   }
 
   private Object deleteConsumer(JsonRequest request) {
-    String consumer = request.allowFields("consumer").getName("consumer");
-    getCoordinator().deleteConsumer(context.openTable(request).getTableId(), consumer);
-    return Map.of();
+    return updateConsumer(request.allowFields("consumer", "expected_version"), null);
   }
 
   private Object runMaintenance(JsonRequest request) {

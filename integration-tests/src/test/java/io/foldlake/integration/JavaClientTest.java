@@ -172,6 +172,29 @@ class JavaClientTest extends RunningClusterTest {
   }
 
   @Test
+  void movesConsumerThroughSeveralInstancesButNotThroughLateRequest() throws IOException {
+    Table first = CounterTable.createTable(client, "late_consumer", Map.of());
+    Table second = client.openTable("late_consumer");
+    long snapshotId = commitRows(first, List.of(1, 1)).snapshotId();
+    first.setConsumer("billing", snapshotId);
+    second.setConsumer("billing", 0);
+    first.setConsumer("billing", snapshotId);
+    try (StockFlightClient late = new StockFlightClient(cluster.getEndpoint(1))) {
+      String request = "{'table':'late_consumer','consumer':'billing','expected_version':0";
+      assertThat(
+              late.runAction("set_consumer", request + ",'snapshot_id':0}")
+                  .get("applied")
+                  .asBoolean())
+          .isFalse();
+      assertThat(late.runAction("delete_consumer", request + "}").get("applied").asBoolean())
+          .isFalse();
+    }
+    assertThat(second.findConsumer("billing").orElseThrow().snapshotId()).isEqualTo(snapshotId);
+    second.deleteConsumer("billing");
+    assertThat(first.listConsumers()).isEmpty();
+  }
+
+  @Test
   void reportsTypedErrors() {
     Table table = CounterTable.createTable(client, "errors", Map.of());
     assertErrorCode(

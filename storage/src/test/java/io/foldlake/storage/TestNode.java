@@ -81,6 +81,11 @@ final class TestNode implements Membership, AutoCloseable {
   }
 
   @Override
+  public long getClusterTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void setStorageStatus(StorageStatus status) {
     cluster.statuses.put(nodeId, status);
   }

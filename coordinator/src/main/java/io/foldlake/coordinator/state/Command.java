@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the coordinator state. Type and component names are part of the stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
@@ -56,10 +57,12 @@ public sealed interface Command {
   record AdvanceCollectionEpoch(String tableId, long term, long orphanFloor)
       implements TableCommand {}
 
-  record SetConsumer(String tableId, String consumerName, long snapshotId)
+  record SetConsumer(
+      String tableId, String consumerName, long snapshotId, @Nullable Long expectedVersion)
       implements TableCommand {}
 
-  record DeleteConsumer(String tableId, String consumerName) implements TableCommand {}
+  record DeleteConsumer(String tableId, String consumerName, @Nullable Long expectedVersion)
+      implements TableCommand {}
 
   record SetPin(String tableId, String pinId, long snapshotId, long leaseMillis)
       implements TableCommand {}

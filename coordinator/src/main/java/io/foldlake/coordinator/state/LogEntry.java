@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One entry of the replicated log.
  *
- * @param timeMillis the leader's wall-clock time, the only time that the state machine uses
+ * @param timeMillis the cluster time, the only time that the state machine uses
  * @param requestId null for a conditional command that the leader issues itself
  */
 public record LogEntry(long timeMillis, @Nullable RequestId requestId, Command command) {

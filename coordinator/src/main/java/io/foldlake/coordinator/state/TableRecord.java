@@ -127,21 +127,9 @@ final class TableRecord {
           case Command.UpdateHead update -> createOutcome(updateHead(update));
           case Command.RaiseFloors raise -> createOutcome(raiseFloors(raise, timeMillis));
           case Command.AdvanceCollectionEpoch advance -> createOutcome(advanceEpoch(advance));
-          case Command.SetConsumer set -> {
-            checkSnapshot(set.snapshotId(), "changelogFloor", changelogFloor);
-            checkCapacity(
-                "consumerCount", consumers, set.consumerName(), Limits.MAX_CONSUMER_COUNT);
-            consumers =
-                replaceEntry(
-                    consumers,
-                    set.consumerName(),
-                    new ConsumerPosition(set.snapshotId(), timeMillis));
-            yield Outcome.APPLIED;
-          }
-          case Command.DeleteConsumer delete -> {
-            consumers = replaceEntry(consumers, delete.consumerName(), null);
-            yield Outcome.APPLIED;
-          }
+          case Command.SetConsumer set -> createOutcome(setConsumer(set, timeMillis, version));
+          case Command.DeleteConsumer delete ->
+              createOutcome(replaceConsumer(delete.consumerName(), delete.expectedVersion(), null));
           case Command.SetPin set -> setPin(set, timeMillis);
           case Command.DeletePin delete -> {
             pins.remove(delete.pinId());
@@ -210,6 +198,24 @@ final class TableRecord {
     }
     orphanFloor = Math.max(orphanFloor, Math.min(command.orphanFloor(), collectionEpoch));
     collectionEpoch++;
+    return true;
+  }
+
+  private boolean setConsumer(Command.SetConsumer command, long timeMillis, long version) {
+    checkSnapshot(command.snapshotId(), "changelogFloor", changelogFloor);
+    checkCapacity("consumerCount", consumers, command.consumerName(), Limits.MAX_CONSUMER_COUNT);
+    return replaceConsumer(
+        command.consumerName(),
+        command.expectedVersion(),
+        new ConsumerPosition(command.snapshotId(), timeMillis, version));
+  }
+
+  private boolean replaceConsumer(
+      String name, @Nullable Long expectedVersion, @Nullable ConsumerPosition position) {
+    if (expectedVersion != null && expectedVersion != getState().getConsumerVersion(name)) {
+      return false;
+    }
+    consumers = replaceEntry(consumers, name, position);
     return true;
   }
 

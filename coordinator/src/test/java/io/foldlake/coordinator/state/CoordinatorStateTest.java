@@ -80,14 +80,14 @@ class CoordinatorStateTest {
   @Test
   void limitsFloorsByHeadPinsAndConsumers() {
     applyCommand(new Command.SetPin(TABLE_ID, "scan", 6, 1_000));
-    applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 2));
-    applyCommand(new Command.SetConsumer(TABLE_ID, "fast", 8));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 2, null));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "fast", 8, null));
     assertThat(raiseFloors(99, 99, 0)).containsExactly(6L, 2L);
     assertThat(raiseFloors(0, 0, 0)).containsExactly(6L, 2L);
     assertThat(raiseFloors(99, 99, 3)).containsExactly(6L, 6L);
     timeMillis += 1_001;
     assertThat(raiseFloors(99, 99, 0)).containsExactly(10L, 8L);
-    applyCommand(new Command.DeleteConsumer(TABLE_ID, "fast"));
+    applyCommand(new Command.DeleteConsumer(TABLE_ID, "fast", null));
     assertThat(raiseFloors(99, 99, 0)).containsExactly(10L, 10L);
   }
 
@@ -97,9 +97,9 @@ class CoordinatorStateTest {
     raiseFloors(6, 4, 0);
     Map<Command, ErrorCode> expectedCodes =
         Map.of(
-            new Command.SetConsumer(TABLE_ID, "c", 3), ErrorCode.SNAPSHOT_EXPIRED,
-            new Command.SetConsumer(TABLE_ID, "c", 11), ErrorCode.SNAPSHOT_NOT_FOUND,
-            new Command.SetConsumer(TABLE_ID, "c", -1), ErrorCode.INVALID_ARGUMENT,
+            new Command.SetConsumer(TABLE_ID, "c", 3, null), ErrorCode.SNAPSHOT_EXPIRED,
+            new Command.SetConsumer(TABLE_ID, "c", 11, null), ErrorCode.SNAPSHOT_NOT_FOUND,
+            new Command.SetConsumer(TABLE_ID, "c", -1, null), ErrorCode.INVALID_ARGUMENT,
             new Command.SetPin(TABLE_ID, "p", 5, 10), ErrorCode.SNAPSHOT_EXPIRED,
             new Command.SetPin(TABLE_ID, "p", 6, 0), ErrorCode.INVALID_ARGUMENT,
             new Command.CreateTag(TABLE_ID, "t", 5), ErrorCode.SNAPSHOT_EXPIRED,
@@ -112,17 +112,17 @@ class CoordinatorStateTest {
         assertThat(applyCommand(command).errorCode()).as("%s", command).isEqualTo(code));
     assertThat(state.listTables()).isEqualTo(tables);
     assertThat(applyCommand(new Command.CreateTag(TABLE_ID, "audit", 1)).isApplied()).isTrue();
-    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c", 4)).isApplied()).isTrue();
+    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c", 4, null)).isApplied()).isTrue();
   }
 
   @Test
   void boundsConsumerCount() {
     for (int index = 0; index < Limits.MAX_CONSUMER_COUNT; index++) {
-      applyCommand(new Command.SetConsumer(TABLE_ID, "c" + index, 1)).requireSuccess();
+      applyCommand(new Command.SetConsumer(TABLE_ID, "c" + index, 1, null)).requireSuccess();
     }
-    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "extra", 1)).errorCode())
+    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "extra", 1, null)).errorCode())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
-    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c0", 2)).isApplied()).isTrue();
+    assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c0", 2, null)).isApplied()).isTrue();
   }
 
   @Test
@@ -138,12 +138,13 @@ class CoordinatorStateTest {
 
   @Test
   void refusesDelayedRequestWhoseOutcomeWasDiscarded() {
-    Command delayed = new Command.SetConsumer(TABLE_ID, "c", 1);
+    Command delayed = new Command.SetConsumer(TABLE_ID, "c", 1, null);
     Command filler = new Command.DeletePin(TABLE_ID, "p");
     RequestId acknowledged = new RequestId(-1, 0, 0, state.getVersion());
     applyRequest(acknowledged, delayed);
     applyRequest(
-        new RequestId(-1, 1, 1, state.getVersion()), new Command.SetConsumer(TABLE_ID, "c", 9));
+        new RequestId(-1, 1, 1, state.getVersion()),
+        new Command.SetConsumer(TABLE_ID, "c", 9, null));
     assertThat(applyRequest(acknowledged, delayed).errorCode()).isEqualTo(ErrorCode.COMMIT_UNKNOWN);
     for (int clientId = 0; clientId < RequestHistory.MAX_CLIENT_COUNT; clientId++) {
       applyRequest(new RequestId(clientId, 0, 0, state.getVersion()), filler).requireSuccess();
@@ -205,8 +206,8 @@ class CoordinatorStateTest {
       case 4 -> new Command.UpdateHead(tableId, random.nextInt(4), number, name, number);
       case 5 -> new Command.RaiseFloors(tableId, random.nextInt(4), number, number, 0);
       case 6 -> new Command.AdvanceCollectionEpoch(tableId, random.nextInt(4), number);
-      case 7 -> new Command.SetConsumer(tableId, name, number);
-      case 8 -> new Command.DeleteConsumer(tableId, name);
+      case 7 -> new Command.SetConsumer(tableId, name, number, null);
+      case 8 -> new Command.DeleteConsumer(tableId, name, null);
       case 9 -> new Command.SetPin(tableId, name, number, 100);
       case 10 -> new Command.DeletePin(tableId, name);
       case 11 -> new Command.CreateTag(tableId, name, number);

@@ -54,7 +54,7 @@ class RetentionScenarioTest {
                     long floor = scenario.readState().changelogFloor();
                     scenario.callCoordinator((coordinator, tableId) -> {
                       coordinator.setConsumer(tableId, "reader", floor);
-                      coordinator.deleteConsumer(tableId, "reader");
+                      var _ = coordinator.updateConsumer(tableId, "reader", null, null);
                     });
                   })
                   .join();

@@ -425,7 +425,7 @@ final class Committer {
     }
     SnapshotDelta delta =
         new SnapshotDelta(
-            Math.max(scheduler.getCurrentTimeMillis(), head.getTimestampMillis()),
+            Math.max(context.membership().getClusterTimeMillis(), head.getTimestampMillis()),
             result.buckets(),
             result.changelogFiles(),
             writerCommits);

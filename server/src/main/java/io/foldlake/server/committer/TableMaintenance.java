@@ -104,7 +104,7 @@ final class TableMaintenance implements AutoCloseable {
     GarbageCollector.Retention retention =
         loadRetention(context.coordinator().getTable(table.tableId()));
     GarbageCollector.FloorTargets targets =
-        collector.computeFloorTargets(retention, context.scheduler().getCurrentTimeMillis());
+        collector.computeFloorTargets(retention, context.membership().getClusterTimeMillis());
     long maxFloor = Math.max(retention.snapshotFloor(), minimumRunningSnapshotId.getAsLong());
     long snapshotFloor = Math.min(targets.snapshotFloor(), maxFloor);
     long changelogFloor = Math.min(targets.changelogFloor(), maxFloor);
