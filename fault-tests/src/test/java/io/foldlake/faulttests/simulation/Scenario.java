@@ -44,7 +44,7 @@ final class Scenario {
   static final Map<String, String> SHORT_RETENTION =
       Map.of("snapshot_retention", "1s", "changelog_retention", "1s");
 
-  private static final int NODE_COUNT = 4;
+  private static final int MACHINE_COUNT = 4;
   private static final long MEMORY_BYTES = 640 << 10;
   private static final List<String> KIND_NAMES = createKindNames();
 
@@ -85,7 +85,7 @@ final class Scenario {
             SizeLimits.DEFAULT,
             Duration.ofHours(1),
             compactionDelay);
-    Scenario scenario = new Scenario(new SimulatedCluster(loop, NODE_COUNT, settings));
+    Scenario scenario = new Scenario(new SimulatedCluster(loop, MACHINE_COUNT, settings));
     loop.runUntil(
         scenario.cluster.startTask(() -> {
           scenario.cluster.awaitStart();

@@ -1,5 +1,9 @@
 package io.foldlake.faulttests.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 /**
  * Runs a range of seeds. Arguments: first seed, seed count. For more cores, start more processes:
  * simulations in one JVM would contend for the monitors of class loading and library caches, which
@@ -8,11 +12,20 @@ package io.foldlake.faulttests.simulation;
 public final class SimulationRunner {
   private static final int PROGRESS_INTERVAL = 100;
 
-  private SimulationRunner() {}
-
   public static void main(String[] arguments) {
-    long firstSeed = Long.parseLong(arguments[0]);
-    long seedCount = Long.parseLong(arguments[1]);
+    System.exit(runSeeds(Long.parseLong(arguments[0]), Long.parseLong(arguments[1])) == 0 ? 0 : 1);
+  }
+
+  /** Runs only with {@code -Dtest=SimulationRunner}, since the class name is not that of a test. */
+  @Test
+  void passesRequestedSeeds() {
+    assertThat(runSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 1)))
+        .as("the number of failed seeds")
+        .isZero();
+  }
+
+  /** Returns the number of failed seeds. */
+  private static long runSeeds(long firstSeed, long seedCount) {
     long failureCount = 0;
     long snapshotCount = 0;
     long faultCount = 0;
@@ -35,6 +48,6 @@ public final class SimulationRunner {
     System.out.printf(
         "firstSeed=%d seedCount=%d failureCount=%d snapshotCount=%d faultCount=%d%n",
         firstSeed, seedCount, failureCount, snapshotCount, faultCount);
-    System.exit(failureCount == 0 ? 0 : 1);
+    return failureCount;
   }
 }

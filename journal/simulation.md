@@ -1,0 +1,54 @@
+# What the simulation checks, and what it found
+
+The first simulation passed 600 seeds, but a review showed that it could not see several kinds of failure.
+
+| Blind spot | Change |
+|---|---|
+| The committer, compaction and periodic tasks log unexpected exceptions and continue | A line at level ERROR fails the run |
+| Replica counts came from the nodes' own reports | The checker compares the synced bytes on the simulated disks |
+| The set of nodes was fixed | Nodes are added, drained and destroyed |
+| One table id, one integer key | A second table is dropped and created again; keys are also long strings or composite |
+| Writers sent only correct sequences | They also repeat, reuse and skip sequences, with a pipelined successor |
+| Progress had 90 s | A new commit must be acknowledged 20 s after the faults. The bound is a guess with slack, not the failover target, which needs real processes |
+
+## Defects in the product
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Review | `ContentHasher` started a delete's hash at 1 and combined the key by XOR, so `delete(2)` had the hash of `put(3, "")`. A reused sequence was acknowledged as a duplicate | A 64-bit marker. `tellsDeleteFromUpsertOfNeighbouringKey` |
+| Review | After an `Error` in the head update, such as exhausted direct memory, the `finally` block refused commits that were published | They get `COMMIT_UNKNOWN`. `reportsLostReplyOfHeadUpdateAsUnknownAndAppliesRetryOnce` |
+| Run 1, seeds 19376 and 65270 | A power loss brought back trimmed copies on a drained node that had left the map. If one was damaged and its object deleted, it could be neither offered nor collected, and the node reported it for good | Listings and deletions include drained nodes. `collectsDamagedOrphanThatReappearsOnDrainedNode` |
+| Seeds 16 and 22, minutes after the change | Load-bounded placement divided by zero on a restarted node that got a put before its first view | The divisor is at least 1 |
+
+Suspects that were not defects: a duplicated or late poll cannot remove outcomes, because it names the count that the
+gateway has; and a stage that is released during a fetch is reported as lost, which discards the whole attempt.
+
+## Known limits
+
+- Retention runs on the committer's wall clock, and snapshot timestamps never decrease. A forward jump longer than
+  `writer_retention` forgets all writers: they get `SEQUENCE_GAP`, and a retry of sequence 1 is applied again. A jump
+  longer than `consumer_max_lag` expires consumers, with an explicit error. After the clock returns, later snapshots do
+  not expire until it catches up. `forgetsWriterOnlyWhenClockPassesWriterRetention` pins the writer behaviour. Bounding
+  the timestamp by the coordinator's clock would require two wrong clocks; it is not built.
+- If `writer_retention` becomes alterable, raising it can revive the history of a writer id's earlier use.
+- Scenarios that wait for their features: an older version wins (a version column); a key appears twice after a change of
+  options; a column is added between two batches of one commit; a filter after a decimal is widened; columns matched by
+  name after a rename. The memory scenario replaces whole rows, at 1/100 of the reported size, until partial updates exist.
+
+## Runs
+
+Both ran one JVM per core on 14 virtual machines of 8 cores.
+
+**Run 1**, commit 47937db: 100,800 seeds, 24 failures, none a wrong answer or a loss. 14 were replayed.
+
+| Replayed | Cause | Fix |
+|---|---|---|
+| 2 | The damaged orphan above | Product |
+| 5 | The simulated disk kept a directory's removal through a power loss but undid that of its files, which no node could then list | A restored file restores its directory |
+| 4 | The simulated operator's drain request timed out, and took effect after its cancellation, or the reverse | The operator repeats its last request |
+| 2 | Objects of a dropped table stayed after a drain and a power loss. This matches the two disk causes, and was not diagnosed further | As above |
+| 1 | Did not repeat. A task had blocked on a monitor, presumably held by one of the JVM's own threads, and a thread outside the loop resumed it | The loop waits for it in real time |
+
+The other 10 were timeouts of the same disk checks in runs with a drain. A code change alters what a seed does, so the
+fixes are shown by the directed test and by a second full run, not by the same seeds.
+
