@@ -14,6 +14,7 @@ import io.grpc.Drainable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.CompositeByteBuf;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -95,6 +96,11 @@ final class BatchSender {
   /** Encodes and sends {@code rows} in one batch. */
   void sendUnsplitRows(RowBatch rows, byte @Nullable [] metadata) {
     int sizeBytes = ColumnEncoder.getEncodedBytes(columns, rows);
+    if (sizeBytes <= MAX_COPIED_BYTES) {
+      sendCopiedBatch(
+          ColumnEncoder.encodeBatch(columns, rows, ByteBuffer.allocate(sizeBytes)), metadata);
+      return;
+    }
     ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
     try {
       sendBatch(ColumnEncoder.encodeBatch(columns, rows, memory.nioBuffer()), memory, metadata);
@@ -108,39 +114,50 @@ final class BatchSender {
    * written.
    */
   void sendBatch(EncodedBatch batch, ByteBuf memory, byte @Nullable [] metadata) {
-    ByteBuffer header = batch.encodeHeader();
-    int bodyBytes = batch.getBodyBytes();
-    boolean isCopied = bodyBytes <= MAX_COPIED_BYTES;
-    ByteBuf message =
-        pool.allocateBuffer(
-            3 * MAX_FIELD_PREFIX_BYTES
-                + header.remaining()
-                + (metadata == null ? 0 : metadata.length)
-                + (isCopied ? bodyBytes : 0));
+    if (batch.getBodyBytes() <= MAX_COPIED_BYTES) {
+      sendCopiedBatch(batch, metadata);
+      return;
+    }
+    CompositeByteBuf message = pool.getAllocator().compositeDirectBuffer(Integer.MAX_VALUE);
     try {
-      writeFieldPrefix(message, Flight.FlightData.DATA_HEADER_FIELD_NUMBER, header.remaining());
-      message.writeBytes(header);
-      if (metadata != null) {
-        writeFieldPrefix(message, Flight.FlightData.APP_METADATA_FIELD_NUMBER, metadata.length);
-        message.writeBytes(metadata);
-      }
-      writeFieldPrefix(message, Flight.FlightData.DATA_BODY_FIELD_NUMBER, bodyBytes);
-      if (isCopied) {
-        for (EncodedColumn column : batch.columns()) {
-          message.writeBytes(column.bytes().duplicate());
-        }
-      } else {
-        CompositeByteBuf composite =
-            pool.getAllocator()
-                .compositeDirectBuffer(Integer.MAX_VALUE)
-                .addComponent(true, message);
-        message = composite;
-        addBodySlices(composite, batch, memory);
-      }
+      ByteBuffer prefix = encodePrefix(batch, metadata, 0).flip();
+      message.addComponent(true, pool.allocateBuffer(prefix.remaining()).writeBytes(prefix));
+      addBodySlices(message, batch, memory);
       call.sendMessage(new ZeroCopyMessage(message), message.readableBytes());
     } finally {
       message.release();
     }
+  }
+
+  /** A message of known length shares one buffer and one frame with gRPC's own prefix. */
+  @SuppressWarnings("ByteBufferBackingArray") // encodePrefix allocates the buffer.
+  private void sendCopiedBatch(EncodedBatch batch, byte @Nullable [] metadata) {
+    ByteBuffer message = encodePrefix(batch, metadata, batch.getBodyBytes());
+    for (EncodedColumn column : batch.columns()) {
+      message.put(column.bytes().duplicate());
+    }
+    call.sendMessage(
+        new ByteArrayInputStream(message.array(), 0, message.position()), message.position());
+  }
+
+  /** Returns a message up to its body, in a heap buffer with {@code extraBytes} remaining. */
+  private static ByteBuffer encodePrefix(
+      EncodedBatch batch, byte @Nullable [] metadata, int extraBytes) {
+    ByteBuffer header = batch.encodeHeader();
+    ByteBuffer message =
+        ByteBuffer.allocate(
+            3 * MAX_FIELD_PREFIX_BYTES
+                + header.remaining()
+                + (metadata == null ? 0 : metadata.length)
+                + extraBytes);
+    writeFieldPrefix(message, Flight.FlightData.DATA_HEADER_FIELD_NUMBER, header.remaining());
+    message.put(header);
+    if (metadata != null) {
+      writeFieldPrefix(message, Flight.FlightData.APP_METADATA_FIELD_NUMBER, metadata.length);
+      message.put(metadata);
+    }
+    writeFieldPrefix(message, Flight.FlightData.DATA_BODY_FIELD_NUMBER, batch.getBodyBytes());
+    return message;
   }
 
   /** Adds one slice of {@code memory} for each run of adjacent columns. */
@@ -161,7 +178,7 @@ final class BatchSender {
     message.addComponent(true, memory.retainedSlice(start, end - start));
   }
 
-  private static void writeFieldPrefix(ByteBuf output, int fieldNumber, int length) {
+  private static void writeFieldPrefix(ByteBuffer output, int fieldNumber, int length) {
     byte[] prefix = new byte[MAX_FIELD_PREFIX_BYTES];
     CodedOutputStream encoder = CodedOutputStream.newInstance(prefix);
     try {
@@ -170,7 +187,7 @@ final class BatchSender {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    output.writeBytes(prefix, 0, encoder.getTotalBytesWritten());
+    output.put(prefix, 0, encoder.getTotalBytesWritten());
   }
 
   /** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */

@@ -4,6 +4,7 @@ import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.common.FoldlakeException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
@@ -52,7 +53,10 @@ sealed interface IpcMessage {
       }
       if (fields != null && message.headerType() == MessageHeader.RecordBatch) {
         RecordBatch header = (RecordBatch) message.header(new RecordBatch());
-        List<ArrowType> types = fields.stream().map(ArrowField::getStorageType).toList();
+        List<ArrowType> types = new ArrayList<>(fields.size());
+        for (ArrowField field : fields) {
+          types.add(field.getStorageType());
+        }
         return new Rows(
             (int) header.length(), ArrowArray.readArrays(header, data.body(), types, reserveBytes));
       }

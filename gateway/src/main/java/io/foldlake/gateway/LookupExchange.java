@@ -218,7 +218,10 @@ final class LookupExchange implements CallListener, MessageSource {
       Arrays.setAll(
           requestIndexes,
           row -> part.firstIndex() + (long) response.result().requestIndexes()[row]);
-      List<Column> columns = new ArrayList<>(rows.selectColumns(columnIndexes).columns());
+      List<Column> columns = new ArrayList<>(columnIndexes.size() + 1);
+      for (int columnIndex : columnIndexes) {
+        columns.add(rows.columns().get(columnIndex));
+      }
       columns.add(new LongColumn(rows.rowCount(), requestIndexes, null));
       sender.sendRows(new RowBatch(rows.rowCount(), columns), metadata);
     } else if (metadata != null) {

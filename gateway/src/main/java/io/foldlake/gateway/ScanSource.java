@@ -8,6 +8,7 @@ import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ScanSource implements MessageSource {
   private final List<Integer> columnIndexes;
   private final List<ColumnFilter> filters;
   private final Iterator<Integer> unstartedBuckets;
+  private final BitSet matchingBuckets;
   private final boolean isOrdered;
   private final SnapshotReader snapshot;
   private final BatchSender sender;
@@ -56,6 +58,7 @@ final class ScanSource implements MessageSource {
         FilterParser.parseFilters(
             schema, Objects.requireNonNullElse(request.findArray("filter"), List.of()));
     this.unstartedBuckets = request.getBuckets(table.getDefinition().bucketCount()).iterator();
+    this.matchingBuckets = KeyFilters.findBuckets(table.getDefinition(), filters);
     this.isOrdered = request.getFlag("ordered");
     this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
@@ -82,7 +85,10 @@ final class ScanSource implements MessageSource {
     while (pending.size() < PARALLEL_BUCKET_COUNT && unstartedBuckets.hasNext()) {
       int bucket = unstartedBuckets.next();
       pending.addLast(
-          startChunk(bucket, () -> snapshot.scanBucket(bucket, columnIndexes, filters)));
+          matchingBuckets.get(bucket)
+              ? startChunk(bucket, () -> snapshot.scanBucket(bucket, columnIndexes, filters))
+              : new PendingChunk(
+                  bucket, CompletableFuture.completedFuture(new Chunk(List.of(), null))));
     }
     if (pending.isEmpty()) {
       return null;

@@ -85,6 +85,20 @@ class BenchCommandTest {
   }
 
   @Test
+  void verifiesEveryPhaseOfTheReadsProfile() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      cluster.startNodes(2);
+      CommandResult result =
+          startBench(cluster, "--profile reads --duration 1 --lookup-rate 500 --readers 2").get();
+      assertThat(result.exitCode()).as("%s", result).isZero();
+      JsonNode report = ProcessCluster.parseJson(result.output());
+      assertThat(
+              List.of("checked_lookup_count", "checked_digest_count", "catch_up_rows_per_second"))
+          .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
+    }
+  }
+
+  @Test
   void demoSurvivesTheLossOfItsCommitter() throws IOException {
     try (ProcessCluster ports = new ProcessCluster(directory)) {
       assertThat(ports.runCommand("demo")).contains("Killed node", "Verified:");

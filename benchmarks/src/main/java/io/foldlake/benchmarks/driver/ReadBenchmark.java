@@ -40,6 +40,7 @@ import java.util.stream.LongStream;
 public final class ReadBenchmark {
   private static final int BATCHED_SESSION_COUNT = 4;
   private static final int SCAN_PARALLELISM = 4;
+  private static final int SETTLING_SECONDS = 1;
   private static final String CONSUMER = "verification";
 
   /** The writers are stopped earlier; this only sizes their statistics . */
@@ -162,7 +163,7 @@ public final class ReadBenchmark {
           });
     }
     listener.reportStep("Phase ingest");
-    ReadMeter.Usage after = meter.measureInterval(changeCounter);
+    ReadMeter.Usage after = meter.measureInterval(SETTLING_SECONDS, changeCounter);
     // The lower baseline is the one with less compilation, and charges the reads more.
     ReadMeter.Usage baseline =
         before.serverCpuSeconds() < after.serverCpuSeconds() ? before : after;

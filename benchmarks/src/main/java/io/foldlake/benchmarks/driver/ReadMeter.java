@@ -40,7 +40,11 @@ final class ReadMeter {
 
   /** Waits for the warm-up and the measurement of work that other threads do from now on. */
   Usage measureInterval(LongSupplier itemCounter) throws InterruptedException {
-    Thread.sleep(Duration.ofSeconds(schedule.warmupSeconds()));
+    return measureInterval(schedule.warmupSeconds(), itemCounter);
+  }
+
+  Usage measureInterval(int warmupSeconds, LongSupplier itemCounter) throws InterruptedException {
+    Thread.sleep(Duration.ofSeconds(warmupSeconds));
     Usage start = sampleUsage(itemCounter.getAsLong());
     Thread.sleep(Duration.ofSeconds(schedule.durationSeconds()));
     return sampleUsage(itemCounter.getAsLong()).subtractUsage(start);

@@ -26,12 +26,16 @@ final class LookupBatcher {
   private static final int SMALL_BATCH_KEY_COUNT = 256;
   private static final int MAX_CONCURRENCY = 16;
   private static final long MIN_PAUSE_NANOS = 250_000;
-  private static final long MAX_PAUSE_NANOS = 3_000_000;
+
+  /** A pause can be this long, or on a slow network as long as a batch takes. */
+  private static final long PAUSE_LIMIT_NANOS = 3_000_000;
+
+  private static final long MAX_TYPICAL_BATCH_NANOS = 10_000_000;
 
   /** This many requests end a pause. */
   private static final int SUFFICIENT_REQUEST_COUNT = 32;
 
-  /** Small requests wait this long for a slow batch before another task serves them. */
+  /** Small requests wait this long, or three typical batches, before another task serves them. */
   private static final long SLOW_BATCH_NANOS = 5_000_000;
 
   private final Scheduler scheduler;
@@ -43,6 +47,7 @@ final class LookupBatcher {
   private long lastArrivalNanos;
   private long lastBatchNanos;
   private long pauseNanos;
+  private long typicalBatchNanos = MIN_PAUSE_NANOS;
 
   /** Ends the current pause early; null while no task pauses. */
   private @Nullable CompletableFuture<Void> pauseSignal;
@@ -73,7 +78,8 @@ final class LookupBatcher {
       } else if (runningCount == 0
           || (runningCount < MAX_CONCURRENCY
               && (queuedKeyCount >= SMALL_BATCH_KEY_COUNT
-                  || nowNanos - lastBatchNanos > SLOW_BATCH_NANOS))) {
+                  || nowNanos - lastBatchNanos
+                      > Math.max(SLOW_BATCH_NANOS, 3 * typicalBatchNanos)))) {
         runningCount++;
         lastBatchNanos = nowNanos;
         startsTask = true;
@@ -123,7 +129,7 @@ final class LookupBatcher {
       synchronized (this) {
         pauseSignal = null;
         if (lastArrivalNanos - startNanos > durationNanos / 2) {
-          pauseNanos = Math.min(2 * durationNanos, MAX_PAUSE_NANOS);
+          pauseNanos = Math.min(2 * durationNanos, Math.max(PAUSE_LIMIT_NANOS, typicalBatchNanos));
         } else {
           pauseNanos = durationNanos / 2 < MIN_PAUSE_NANOS ? 0 : durationNanos / 2;
         }
@@ -159,19 +165,13 @@ final class LookupBatcher {
     List<RowBatch> keyBatches = new ArrayList<>(batch.size());
     batch.forEach(request -> keyBatches.add(request.keyRows()));
     RowBatch keyRows = RowBatch.concatenateBatches(keyBatches);
+    long startNanos = scheduler.getNanoTime();
     LookupRouter.FoundRows found =
         snapshotId == null
             ? resolver.retryLatest(() -> findRows(null, keyRows))
             : findRows(snapshotId, keyRows);
-    synchronized (this) {
-      // Only requests that arrived before any reply show that callers are concurrent.
-      if (requests.isEmpty()) {
-        pauseNanos = batch.size() == 1 ? 0 : pauseNanos;
-      } else if (!Objects.equals(requests.getFirst().snapshotId(), snapshotId)) {
-        pauseNanos = 0;
-      } else {
-        pauseNanos = Math.max(pauseNanos, MIN_PAUSE_NANOS);
-      }
+    if (keyRows.rowCount() < SMALL_BATCH_KEY_COUNT) {
+      adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
     int firstKey = 0;
     for (Request request : batch) {
@@ -183,6 +183,24 @@ final class LookupBatcher {
       firstKey += request.keyRows().rowCount();
     }
     return firstKey;
+  }
+
+  /** Called before the replies, because only requests that arrive until then show concurrency. */
+  private synchronized void adaptPause(List<Request> batch, long durationNanos) {
+    // The bound keeps one stall from distorting the average.
+    long sampleNanos =
+        Math.clamp(
+            durationNanos,
+            MIN_PAUSE_NANOS,
+            Math.min(2 * typicalBatchNanos, MAX_TYPICAL_BATCH_NANOS));
+    typicalBatchNanos += (sampleNanos - typicalBatchNanos) / 8;
+    if (requests.isEmpty()) {
+      pauseNanos = batch.size() == 1 ? 0 : pauseNanos;
+    } else if (!Objects.equals(requests.getFirst().snapshotId(), batch.getFirst().snapshotId())) {
+      pauseNanos = 0;
+    } else {
+      pauseNanos = Math.max(pauseNanos, Math.max(MIN_PAUSE_NANOS, typicalBatchNanos / 2));
+    }
   }
 
   /**

@@ -36,6 +36,10 @@ final class SnapshotResolver {
   TableHandle.TableHead readHead() {
     return retryLatest(() -> {
       TableState state = readState();
+      Snapshot loaded = loadedHead;
+      if (loaded != null && loaded.getSnapshotId() == state.headSnapshotId()) {
+        return new TableHandle.TableHead(state, loaded);
+      }
       Snapshot head =
           readSnapshotFiles(
               state.headSnapshotId(), () -> table.snapshotLog().loadSnapshot(state.headManifest()));
