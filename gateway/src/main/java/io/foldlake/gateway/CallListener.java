@@ -14,6 +14,11 @@ interface CallListener {
    */
   default void onMessage(ByteRange message) {}
 
+  /** Returns whether {@code message} can be handled on the event loop. Must not throw. */
+  default boolean canHandleInline(ByteRange message) {
+    return true;
+  }
+
   /** Handles the end of the client's messages. */
   default void onHalfClose() {}
 

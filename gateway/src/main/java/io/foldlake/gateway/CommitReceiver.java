@@ -9,6 +9,7 @@ import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -24,12 +25,18 @@ import org.jspecify.annotations.Nullable;
 final class CommitReceiver implements CallListener {
   private static final int MAX_IN_FLIGHT_COUNT = 64;
 
+  /** Staging a larger message would delay the other calls of its event loop noticeably. */
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+
+  private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
+
   private final FlightCall call;
   private final boolean isStream;
   private final RowDecoder decoder;
   private CommitBuilder builder;
   private boolean isSubmitted;
   private boolean hasRecordBatch;
+  private byte[] lastCommitMetadata = new byte[0];
 
   // Guarded by this.
   private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
@@ -50,6 +57,23 @@ final class CommitReceiver implements CallListener {
     this.isStream = isStream;
     this.decoder = new RowDecoder(table.getDefinition().schema(), true, call::reserveBytes);
     this.builder = table.beginCommit(writerId, nextReplySequence);
+    if (isStream) {
+      call.allowInlineEvents(MAX_INLINE_BYTES);
+    }
+  }
+
+  @Override
+  public boolean canHandleInline(ByteRange message) {
+    if (message.getLength() > MAX_INLINE_BYTES || findBlockingCommit() != null) {
+      return false;
+    }
+    try {
+      long maxDecodedBytes = decoder.getMaxDecodedBytes(FlightData.parseMessage(message));
+      return maxDecodedBytes <= MAX_INLINE_DECODED_BYTES
+          && builder.canAppendWithoutBlocking(maxDecodedBytes);
+    } catch (RuntimeException _) {
+      return false; // The message is parsed again, and refused with the cause.
+    }
   }
 
   @Override
@@ -62,9 +86,7 @@ final class CommitReceiver implements CallListener {
       hasRecordBatch |=
           decoder.decodeMessage(data, changes -> getOpenBuilder().appendChanges(changes));
       if (data.metadata().getLength() > 0
-          && JsonRequest.parseRequest(FlightData.copyControlBytes(data.metadata()))
-              .allowFields("commit")
-              .getFlag("commit")) {
+          && requestsCommit(FlightData.copyControlBytes(data.metadata()))) {
         submitCommit(getOpenBuilder());
       }
     } catch (RuntimeException e) {
@@ -124,11 +146,23 @@ final class CommitReceiver implements CallListener {
     return builder;
   }
 
-  private void awaitFreeSlot() {
-    CompletableFuture<CommitResult> oldest;
-    synchronized (this) {
-      oldest = unanswered.size() >= MAX_IN_FLIGHT_COUNT ? unanswered.peekFirst() : null;
+  private boolean requestsCommit(byte[] metadata) {
+    if (!Arrays.equals(metadata, lastCommitMetadata)) {
+      if (!JsonRequest.parseRequest(metadata).allowFields("commit").getFlag("commit")) {
+        return false;
+      }
+      lastCommitMetadata = metadata;
     }
+    return true;
+  }
+
+  /** Returns the commit whose answer must precede the next commit, if any. */
+  private synchronized @Nullable CompletableFuture<CommitResult> findBlockingCommit() {
+    return unanswered.size() >= MAX_IN_FLIGHT_COUNT ? unanswered.peekFirst() : null;
+  }
+
+  private void awaitFreeSlot() {
+    CompletableFuture<CommitResult> oldest = findBlockingCommit();
     if (oldest != null) {
       Futures.join(oldest);
       sendReplies();

@@ -9,6 +9,7 @@ import io.foldlake.common.FoldlakeException;
 import io.grpc.HasByteBuffer;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   private final ServerCall<InputStream, InputStream> call;
   private final GatewayCounters counters;
+  private final Executor blockingExecutor;
   private final ErrorCode defaultErrorCode;
   private final BiFunction<FlightCall, ByteRange, CallListener> starter;
   private final InboundMemory.CallAccount memory = InboundMemory.getCurrentAccount();
@@ -41,13 +45,17 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private int requestedCount;
   private int prefetchCount = 1;
 
+  /** The events that were moved from the event loop to a task, which later events must follow. */
+  private CompletableFuture<Void> deferredEvents = CompletableFuture.completedFuture(null);
+
   private FlightCall(
       ServerCall<InputStream, InputStream> call,
-      GatewayCounters counters,
+      GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
     this.call = call;
-    this.counters = counters;
+    this.counters = context.counters();
+    this.blockingExecutor = context.scheduler()::execute;
     this.defaultErrorCode = defaultErrorCode;
     this.starter = starter;
   }
@@ -63,7 +71,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
-    FlightCall started = new FlightCall(call, context.counters(), defaultErrorCode, starter);
+    FlightCall started = new FlightCall(call, context, defaultErrorCode, starter);
     context.counters().openCalls.increment();
     call.setOnReadyThreshold(SEND_BUFFER_BYTES);
     started.memory.setOverflowHandler(started::abortCall);
@@ -80,11 +88,12 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   }
 
   /**
-   * Declares that the listener no longer blocks, so that small messages are handled on the event
-   * loop, without a thread switch.
+   * Declares that the listener blocks only in messages that {@link CallListener#canHandleInline}
+   * declines, so that up to {@code maxBytes} are handled on the event loop, without a thread
+   * switch.
    */
-  void allowInlineEvents() {
-    memory.allowInlineEvents();
+  void allowInlineEvents(int maxBytes) {
+    memory.allowInlineEvents(maxBytes);
   }
 
   /** Accounts for memory until the current message is processed. Throws at a limit. */
@@ -142,20 +151,55 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   @Override
   public void onMessage(InputStream input) {
-    int sizeBytes = 0;
+    ByteRange message;
     try {
-      sizeBytes = input.available();
-      counters.receivedBytes.add(sizeBytes);
-      if (!isClosed) {
-        ByteRange message = wrapMessage(input);
-        if (listener == null) {
-          listener = starter.apply(this, message);
-        }
-        if (!isClosed) {
-          getListener().onMessage(message);
-        }
-      }
+      message = wrapMessage(input);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      abortCall(e);
+      return;
+    }
+    counters.receivedBytes.add(message.getLength());
+    if (isOnEventLoop() && !(deferredEvents.isDone() && getListener().canHandleInline(message))) {
+      ByteRange copy = ByteRange.wrapBuffer(ByteBuffer.wrap(message.copyToArray()));
+      deferEvent(() -> handleMessage(copy));
+    } else {
+      deferredEvents.join();
+      handleMessage(message);
+    }
+  }
+
+  private static boolean isOnEventLoop() {
+    return Thread.currentThread() instanceof FastThreadLocalThread;
+  }
+
+  private void deferEvent(Runnable event) {
+    deferredEvents =
+        deferredEvents
+            .thenRunAsync(event, blockingExecutor)
+            .exceptionally(failure -> {
+              abortCall(failure);
+              return null;
+            });
+  }
+
+  private void runAfterDeferredEvents(Runnable event) {
+    if (deferredEvents.isDone()) {
+      event.run();
+    } else {
+      deferEvent(event);
+    }
+  }
+
+  private void handleMessage(ByteRange message) {
+    long sizeBytes = message.getLength();
+    try {
+      if (!isClosed && listener == null) {
+        listener = starter.apply(this, message);
+      }
+      if (!isClosed) {
+        getListener().onMessage(message);
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
       abortCall(e);
     }
     memory.releaseMessage(sizeBytes);
@@ -174,7 +218,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     if (listener == null) {
       failCall(FoldlakeException.invalidArgument("the call ended without a request"));
     }
-    notifyListener(CallListener::onHalfClose);
+    runAfterDeferredEvents(() -> notifyListener(CallListener::onHalfClose));
   }
 
   @Override
@@ -192,7 +236,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   public void onComplete() {
     isClosed = true;
     counters.openCalls.decrement();
-    getListener().onClose();
+    runAfterDeferredEvents(() -> getListener().onClose());
   }
 
   private void notifyListener(Consumer<CallListener> event) {

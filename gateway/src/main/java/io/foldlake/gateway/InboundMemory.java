@@ -22,9 +22,6 @@ final class InboundMemory extends ServerStreamTracer.Factory {
   /** A call that holds at most this much is never refused because of other calls. */
   private static final long GUARANTEED_BYTES = 1 << 20;
 
-  /** The most input that is decoded on an event loop. */
-  private static final long MAX_INLINE_BYTES = 64 << 10;
-
   private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
 
   private final DirectMemory pool;
@@ -58,19 +55,19 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     private long arrivingBytes;
     private long reservedBytes;
     private boolean isClosed;
-    private boolean allowsInlineEvents;
+    private long maxInlineBytes = -1;
 
     void setOverflowHandler(Consumer<FoldlakeException> handler) {
       overflowHandler = handler;
     }
 
-    synchronized void allowInlineEvents() {
-      allowsInlineEvents = true;
+    synchronized void allowInlineEvents(long maxHeldBytes) {
+      maxInlineBytes = maxHeldBytes;
     }
 
     /** Returns whether the call's next events can be handled on its event loop. */
     synchronized boolean canRunInline() {
-      return allowsInlineEvents && heldBytes <= MAX_INLINE_BYTES;
+      return heldBytes <= maxInlineBytes;
     }
 
     /** Adds memory that the current message needs for decompression. Throws at a limit. */

@@ -30,6 +30,17 @@ sealed interface IpcMessage {
   /** A record batch, with one array for each field. */
   record Rows(int rowCount, List<ArrowArray> arrays) implements IpcMessage {}
 
+  /** Returns the row count of an uncompressed record batch, and -1 for any other message. */
+  static int findUncompressedRowCount(FlightData data) {
+    Message message =
+        Message.getRootAsMessage(ByteBuffer.wrap(FlightData.copyControlBytes(data.header())));
+    if (message.headerType() != MessageHeader.RecordBatch) {
+      return -1;
+    }
+    RecordBatch header = (RecordBatch) message.header(new RecordBatch());
+    return header.compression() == null ? Math.clamp(header.length(), -1, Integer.MAX_VALUE) : -1;
+  }
+
   /**
    * Parses an untrusted message. Throws INVALID_ARGUMENT.
    *

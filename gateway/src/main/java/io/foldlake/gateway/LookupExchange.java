@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * received ahead of the replies, so that a client can write many batches before it reads.
  */
 final class LookupExchange implements CallListener, MessageSource {
+  /** The most input that is decoded on an event loop. */
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+
   private static final int MAX_REQUEST_BYTES = 64 << 20;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int PART_OVERHEAD_BYTES = 512;
@@ -90,7 +93,7 @@ final class LookupExchange implements CallListener, MessageSource {
     this.sender = new BatchSender(call, context.memory(), columns, Map.of());
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
     this.pump = new StreamPump(call, this, Runnable::run);
-    call.allowInlineEvents();
+    call.allowInlineEvents(MAX_INLINE_BYTES);
   }
 
   @Override

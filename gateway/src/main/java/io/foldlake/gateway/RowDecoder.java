@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,10 @@ final class RowDecoder {
   private final @Nullable Binding[] bindings;
 
   private @Nullable List<ArrowField> fields;
+  private int stringFieldCount;
+
+  /** Whether a few bytes of a record batch can stand for a long value. */
+  private boolean hasIndirectValues;
 
   RowDecoder(TableSchema schema, boolean acceptsOperations, LongConsumer reserveBytes) {
     this.schema = schema;
@@ -72,6 +77,21 @@ final class RowDecoder {
     return message instanceof IpcMessage.Rows;
   }
 
+  /**
+   * Returns a bound of the size of a message's decoded rows, or {@code Long.MAX_VALUE} if its
+   * header gives none.
+   */
+  long getMaxDecodedBytes(FlightData data) {
+    if (data.header().getLength() == 0) {
+      return 0;
+    }
+    int rowCount = IpcMessage.findUncompressedRowCount(data);
+    // The buffers of different columns can overlap.
+    return rowCount < 0 || hasIndirectValues
+        ? Long.MAX_VALUE
+        : stringFieldCount * data.body().getLength() + 3L * Long.BYTES * bindings.length * rowCount;
+  }
+
   private void bindFields(List<ArrowField> received) {
     for (int fieldIndex = 0; fieldIndex < received.size(); fieldIndex++) {
       ArrowField field = received.get(fieldIndex);
@@ -85,6 +105,11 @@ final class RowDecoder {
         column = new ColumnDefinition(column.fieldId(), column.name(), column.type(), false);
       }
       bindings[index] = new Binding(fieldIndex, field, new ColumnDecoder(field, column));
+      stringFieldCount += column.type().isStoredAsLong() ? 0 : 1;
+      hasIndirectValues |=
+          field.indexType() != null
+              || field.type() instanceof ArrowType.Utf8View
+              || field.type() instanceof ArrowType.BinaryView;
     }
     fields = received;
   }

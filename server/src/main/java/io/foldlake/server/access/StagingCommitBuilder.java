@@ -53,6 +53,11 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   @Override
+  public boolean canAppendWithoutBlocking(long sizeBytes) {
+    return staged.canAppendWithoutBlocking(sizeBytes);
+  }
+
+  @Override
   public CompletableFuture<CommitResult> submitCommit() {
     checkNotFinished();
     isFinished = true;

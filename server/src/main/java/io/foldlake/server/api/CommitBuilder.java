@@ -14,6 +14,12 @@ public interface CommitBuilder extends AutoCloseable {
   void appendChanges(ChangeBatch changes);
 
   /**
+   * Returns whether this commit, or the next one, can take {@code sizeBytes} without spilling or
+   * waiting, unless other commits take half of the staging memory first.
+   */
+  boolean canAppendWithoutBlocking(long sizeBytes);
+
+  /**
    * Submits the commit without blocking. The future fails with a {@code FoldlakeException}; its
    * stages must not block.
    */

@@ -79,6 +79,11 @@ public final class StagedCommit {
     }
   }
 
+  public boolean canAppendWithoutBlocking(long batchBytes) {
+    return reservedBytes + batchBytes < area.getSettings().spillThresholdBytes()
+        && area.isAtMostHalfFull();
+  }
+
   private void spillBlocks() {
     if (blocks.isEmpty()) {
       return;

@@ -98,6 +98,10 @@ public final class StagingArea {
     }
   }
 
+  synchronized boolean isAtMostHalfFull() {
+    return usedBytes <= settings.stagingBytes() / 2;
+  }
+
   synchronized boolean tryReserveMemory(long sizeBytes) {
     if (usedBytes > 0 && usedBytes + sizeBytes > settings.stagingBytes()) {
       return false;
