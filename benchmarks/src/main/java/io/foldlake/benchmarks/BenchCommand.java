@@ -114,6 +114,11 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private boolean keepTable;
 
   @Option(
+      names = "--preload-by-bucket",
+      description = "Preload with commits that each have one bucket's keys, which are never rewritten.")
+  private boolean preloadByBucket;
+
+  @Option(
       names = "--compare",
       description = "Alternate runs of Foldlake, Paimon and Fluss with the peer profile.")
   private boolean compare;
@@ -270,7 +275,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       @Nullable Path runDirectory,
       @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
-    Driver.Options options = new Driver.Options(keepTable, runDirectory);
+    Driver.Options options = new Driver.Options(keepTable, preloadByBucket, runDirectory);
     try (Connections connections = new Connections(gateways, pinEndpoints)) {
       if (workloadOptions.getProfile() == Profile.SHAPES) {
         return new ShapeBenchmark(connections, workload, nodeControl, this)

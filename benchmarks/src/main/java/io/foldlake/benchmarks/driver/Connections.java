@@ -46,6 +46,12 @@ public final class Connections implements AutoCloseable {
     return openClient(ClientOptions.forEndpoints(selected).withDiscovery(false));
   }
 
+  /** Returns a client of one of {@code gateways} alone, which the caller closes. */
+  FoldlakeClient connectToGateway(List<String> gateways, int index) {
+    return FoldlakeClient.connectTo(
+        ClientOptions.forEndpoints(List.of(gateways.get(index % gateways.size()))).withDiscovery(false));
+  }
+
   private FoldlakeClient openClient(ClientOptions options) {
     FoldlakeClient client = FoldlakeClient.connectTo(options);
     clients.add(client);

@@ -35,11 +35,12 @@ public final class Driver {
    * The options of driver 0 that are not part of the workload.
    *
    * @param keepTable whether the table stays, for a later run with the same seed
+   * @param preloadByBucket whether each commit of the preload has the keys of one bucket
    * @param outputDirectory where the time series is written, or null
    */
-  public record Options(boolean keepTable, @Nullable Path outputDirectory) {}
+  public record Options(boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
 
-  private record Setup(Workload workload, boolean tableExisted, boolean isPreloadIncomplete) {}
+  private record Setup(Workload workload, boolean tableExisted, boolean isPreloadIncomplete, boolean isPreloadByBucket) {}
 
   private final Connections connections;
   private final FoldlakeClient client;
@@ -97,7 +98,7 @@ public final class Driver {
         exists,
         exists
             && client.openTable(workload.getTableName()).describeTable().rowCount()
-                < workload.traffic().rowCount());
+                < workload.traffic().rowCount(), options.preloadByBucket());
   }
 
   private void dropTable(Table table) {
@@ -111,11 +112,11 @@ public final class Driver {
 
   private Report measureTable(Table table, Setup setup) throws IOException, InterruptedException {
     Workload workload = setup.workload();
-    TableLoader loader = new TableLoader(table, client, workload, driverId);
+    TableLoader loader = new TableLoader(table, connections, workload, driverId);
     exchange.awaitBarrier("created");
     if (setup.isPreloadIncomplete()) {
       listener.reportStep("Resuming the preload of table " + table.getName());
-      loader.resumePreload(listener::reportStep);
+      loader.resumePreload(setup.isPreloadByBucket(), listener::reportStep);
       exchange.awaitBarrier("resumed");
     }
     listener.reportStep(
@@ -131,7 +132,7 @@ public final class Driver {
         "base",
         setup.tableExisted()
             ? loader.scanRows(violations, listener::reportStep)
-            : loader.preloadRows(listener::reportStep));
+            : loader.preloadRows(setup.isPreloadByBucket(), listener::reportStep));
     RowSummary base = RowSummary.mergeSummaries(exchange.awaitValues("base", RowSummary.class));
     double preloadSeconds =
         setup.tableExisted()

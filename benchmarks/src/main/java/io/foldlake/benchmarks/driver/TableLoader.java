@@ -20,6 +20,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.foldlake.benchmarks.workload.PreloadPart;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
@@ -35,74 +40,97 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 
 /** Writes or reads one driver's share of a whole table in parallel, and summarizes the rows. */
 final class TableLoader {
-  private static final int COMMIT_ROW_COUNT = 65_536;
-  private static final int MAX_IN_FLIGHT_COMMIT_COUNT = 2;
   private static final int MAX_THREAD_COUNT = 32;
   private static final int RESUME_BATCH_KEY_COUNT = 1024;
 
   private final Table table;
+  private final Connections connections;
   private final BufferAllocator allocator;
   private final Workload workload;
   private final DriverId driverId;
+  private final List<String> gateways;
   private final int threadCount;
   private final LongAdder rowCount = new LongAdder();
 
-  TableLoader(Table table, FoldlakeClient client, Workload workload, DriverId driverId) {
+  TableLoader(Table table, Connections connections, Workload workload, DriverId driverId) {
     this.table = table;
-    allocator = client.getAllocator();
+    this.connections = connections;
     this.workload = workload;
     this.driverId = driverId;
-    // A thread waits for one node at a time, so a large cluster needs one for each of its nodes.
+    FoldlakeClient client = connections.openClient();
+    allocator = client.getAllocator();
+    gateways = Driver.listGateways(client.describeCluster());
+    // A thread waits for one gateway at a time, so a large cluster needs one for each of them.
     threadCount =
         Math.clamp(
             Math.max(
                 Math.min(Runtime.getRuntime().availableProcessors(), 16),
-                Math.ceilDiv(client.describeCluster().nodes().size(), driverId.count())),
+                Math.ceilDiv(gateways.size(), driverId.count())),
             2,
             MAX_THREAD_COUNT);
   }
 
   /**
    * Commits the initial rows. The summary is of the generated rows, not of what the table returns.
+   *
+   * @param isByBucket whether each commit has the keys of one bucket
    */
-  RowSummary preloadRows(Consumer<String> log) throws InterruptedException {
-    Queue<Long> firstKeys = new ConcurrentLinkedQueue<>(listFirstKeys());
-    return runThreads("preload", log, summary -> writeCommits(firstKeys, summary));
+  RowSummary preloadRows(boolean isByBucket, Consumer<String> log) throws InterruptedException {
+    return writeParts(listParts(isByBucket), isByBucket, log);
   }
 
   /** Commits what an interrupted preload left out. A commit is atomic, so one key stands for it. */
-  void resumePreload(Consumer<String> log) throws InterruptedException {
-    Queue<Long> missingKeys = new ConcurrentLinkedQueue<>();
+  void resumePreload(boolean isByBucket, Consumer<String> log) throws InterruptedException {
+    List<PreloadPart> parts = listParts(isByBucket);
+    List<PreloadPart> missingParts = new ArrayList<>();
     try (LookupSession session = table.openLookupSession();
         VectorSchemaRoot keys = VectorSchemaRoot.create(ShipmentSchema.KEYS, allocator)) {
-      List<Long> firstKeys = listFirstKeys();
-      for (int from = 0; from < firstKeys.size(); from += RESUME_BATCH_KEY_COUNT) {
-        List<Long> batch =
-            firstKeys.subList(from, Math.min(from + RESUME_BATCH_KEY_COUNT, firstKeys.size()));
-        for (int row = 0; row < batch.size(); row++) {
-          ((BigIntVector) keys.getVector(0)).setSafe(row, batch.get(row));
+      for (int from = 0; from < parts.size(); from += RESUME_BATCH_KEY_COUNT) {
+        Map<Long, PreloadPart> partsByKey = new LinkedHashMap<>();
+        for (PreloadPart part : parts.subList(from, Math.min(from + RESUME_BATCH_KEY_COUNT, parts.size()))) {
+          long key = part.findNextKey(part.fromKey());
+          ((BigIntVector) keys.getVector(0)).setSafe(partsByKey.size(), key);
+          partsByKey.put(key, part);
         }
-        keys.setRowCount(batch.size());
-        Set<Long> absentKeys = new TreeSet<>(batch);
+        keys.setRowCount(partsByKey.size());
         try (LookupResult result = session.lookUpRows(keys)) {
           for (int row = 0; row < result.rows().getRowCount(); row++) {
-            absentKeys.remove(
-                ((BigIntVector) result.rows().getVector(ShipmentSchema.KEY)).get(row));
+            partsByKey.remove(((BigIntVector) result.rows().getVector(ShipmentSchema.KEY)).get(row));
           }
         }
-        missingKeys.addAll(absentKeys);
+        missingParts.addAll(partsByKey.values());
       }
     }
-    var _ = runThreads("preload", log, summary -> writeCommits(missingKeys, summary));
+    var _ = writeParts(missingParts, isByBucket, log);
   }
 
-  /** Returns the first key of each of this driver's commits. */
-  private List<Long> listFirstKeys() {
-    return driverId
-        .selectIndexes((int) Math.ceilDiv(workload.traffic().rowCount(), COMMIT_ROW_COUNT))
-        .stream()
-        .map(index -> (long) index * COMMIT_ROW_COUNT)
+  private List<PreloadPart> listParts(boolean isByBucket) {
+    List<PreloadPart> parts =
+        PreloadPart.listParts(workload.traffic().rowCount(), isByBucket ? table.getBucketCount() : 1);
+    return driverId.selectIndexes(parts.size()).stream()
+        .map(parts::get)
+        .filter(part -> part.findNextKey(part.fromKey()) < part.toKey())
         .toList();
+  }
+
+  private RowSummary writeParts(List<PreloadPart> parts, boolean isByBucket, Consumer<String> log)
+      throws InterruptedException {
+    Queue<PreloadPart> queue = new ConcurrentLinkedQueue<>(parts);
+    AtomicInteger nextWriterIndex = new AtomicInteger(driverId.index() * threadCount);
+    // By bucket, a snapshot keeps all owners busy only if it has a commit for most buckets.
+    int maxInFlightCount =
+        isByBucket
+            ? Math.clamp(Math.ceilDiv(2 * table.getBucketCount(), threadCount * driverId.count()), 2, 8)
+            : 2;
+    return runThreads(
+        "preload",
+        log,
+        summary -> {
+          try (FoldlakeClient client = connections.connectToGateway(gateways, nextWriterIndex.getAndIncrement());
+              TableWriter writer = client.openTable(table.getName()).openWriter()) {
+            writeCommits(writer, queue, maxInFlightCount, summary);
+          }
+        });
   }
 
   /**
@@ -145,27 +173,26 @@ final class TableLoader {
     }
   }
 
-  private void writeCommits(Queue<Long> firstKeys, RowSummary.Builder summary) {
-    Traffic traffic = workload.traffic();
+  private void writeCommits(
+      TableWriter writer, Queue<PreloadPart> parts, int maxInFlightCount, RowSummary.Builder summary) {
+    long seed = workload.traffic().seed();
     Deque<CompletableFuture<CommitResult>> inFlight = new ArrayDeque<>();
-    try (TableWriter writer = table.openWriter()) {
-      for (Long firstKey = firstKeys.poll(); firstKey != null; firstKey = firstKeys.poll()) {
-        long endKey = Math.min(firstKey + COMMIT_ROW_COUNT, traffic.rowCount());
-        ShipmentBatchBuilder builder =
-            new ShipmentBatchBuilder(allocator, traffic.seed(), (int) (endKey - firstKey));
-        for (long key = firstKey; key < endKey; key++) {
-          builder.appendChange(key, Shipment.getPreloadVersion(traffic.seed(), key), false);
-        }
-        try (VectorSchemaRoot batch = builder.buildBatch()) {
-          summary.addBatch(batch);
-          if (inFlight.size() == MAX_IN_FLIGHT_COMMIT_COUNT) {
-            inFlight.removeFirst().join();
-          }
-          inFlight.addLast(writer.commitRowsAsync(batch));
-        }
-        rowCount.add(endKey - firstKey);
+    for (PreloadPart part = parts.poll(); part != null; part = parts.poll()) {
+      long[] keys = part.listKeys();
+      ShipmentBatchBuilder builder = new ShipmentBatchBuilder(allocator, seed, keys.length);
+      for (long key : keys) {
+        builder.appendChange(key, Shipment.getPreloadVersion(seed, key), false);
       }
+      try (VectorSchemaRoot batch = builder.buildBatch()) {
+        summary.addBatch(batch);
+        if (inFlight.size() == maxInFlightCount) {
+          inFlight.removeFirst().join();
+        }
+        inFlight.addLast(writer.commitRowsAsync(batch));
+      }
+      rowCount.add(keys.length);
     }
+    inFlight.forEach(CompletableFuture::join);
   }
 
   /**

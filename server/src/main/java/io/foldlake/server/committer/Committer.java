@@ -315,6 +315,8 @@ final class Committer {
     refuseCommits(
         commit -> context.isSuspected(commit.getGatewayNodeId()),
         "its gateway is suspected to have failed");
+    assignment.addOwnersForBacklog(
+        head, pendingCommits.stream().mapToLong(commit -> commit.getDescriptor().sizeBytes()).sum());
     CommitGroup.Limits limits =
         new CommitGroup.Limits(
             admission.findDelayedBuckets(head, closeNanos),

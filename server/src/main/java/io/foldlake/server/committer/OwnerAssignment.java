@@ -30,6 +30,9 @@ final class OwnerAssignment {
   private static final long EXCLUSION_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long SLOW_PREPARE_NANOS = 2 * CommitQueue.GROUP_INTERVAL_NANOS;
+  /** A byte of waiting commits justifies as many owners as this many bytes of the table. */
+  private static final int BACKLOG_WEIGHT = 4;
+
   private static final int SLOW_PREPARE_LIMIT = 5;
   private static final int FETCH_FAILURE_LIMIT = 3;
   private static final long SIZE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -89,6 +92,12 @@ final class OwnerAssignment {
       inputs = newInputs;
       setBucketOwners(computeOwners(view));
     }
+  }
+
+  /** Adds the owners that share a backlog of commits, and so spares one owner a long prepare. */
+  void addOwnersForBacklog(Snapshot head, long backlogBytes) {
+    addOwners(backlogBytes * BACKLOG_WEIGHT);
+    updateAssignment(head);
   }
 
   private void addOwners(long sizeBytes) {

@@ -201,7 +201,7 @@ final class Preparer {
     return results.stream().map(Futures::join).toList();
   }
 
-  private static List<Chunk> planChunks(
+  private List<Chunk> planChunks(
       OwnerProtocol.PrepareRequest request, BitSet buckets, long maxChunkBytes) {
     if (request.stageGroups().isEmpty() || buckets.isEmpty()) {
       return List.of();
@@ -216,10 +216,20 @@ final class Preparer {
     List<Chunk> chunks = new ArrayList<>();
     KeyPosition from = KeyPosition.atBucketStart(0);
     long sizeBytes = 0;
+    // Compaction can keep a large slice for ever, so it gets a file on its bucket's replicas.
+    long[] bucketBytes = new long[buckets.length()];
+    samples.forEach(sample -> bucketBytes[sample.position().bucket()] += sample.sizeBytes());
+    int previousBucket = -1;
     for (SizeSample sample : samples) {
-      if (chunkCount > 1
+      int bucket = sample.position().bucket();
+      boolean bordersLargeSlice =
+          sizeBytes > 0
+              && bucket != previousBucket
+              && Math.max(bucketBytes[bucket], bucketBytes[previousBucket])
+                  >= settings.sizeLimits().getReusableSliceBytes();
+      previousBucket = bucket;
+      if ((bordersLargeSlice || (chunkCount > 1 && sizeBytes + sample.sizeBytes() / 2 > targetBytes))
           && sizeBytes > 0
-          && sizeBytes + sample.sizeBytes() / 2 > targetBytes
           && KeyPosition.ORDER.compare(from, sample.position()) < 0) {
         chunks.add(new Chunk(from, sample.position(), sizeBytes));
         from = sample.position();
