@@ -115,7 +115,8 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
 
   @Option(
       names = "--preload-by-bucket",
-      description = "Preload with commits that each have one bucket's keys, which are never rewritten.")
+      description =
+          "Preload with commits that each have one bucket's keys, which are never rewritten.")
   private boolean preloadByBucket;
 
   @Option(

@@ -49,7 +49,8 @@ public final class Connections implements AutoCloseable {
   /** Returns a client of one of {@code gateways} alone, which the caller closes. */
   FoldlakeClient connectToGateway(List<String> gateways, int index) {
     return FoldlakeClient.connectTo(
-        ClientOptions.forEndpoints(List.of(gateways.get(index % gateways.size()))).withDiscovery(false));
+        ClientOptions.forEndpoints(List.of(gateways.get(index % gateways.size())))
+            .withDiscovery(false));
   }
 
   private FoldlakeClient openClient(ClientOptions options) {

@@ -38,9 +38,14 @@ public final class Driver {
    * @param preloadByBucket whether each commit of the preload has the keys of one bucket
    * @param outputDirectory where the time series is written, or null
    */
-  public record Options(boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
+  public record Options(
+      boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
 
-  private record Setup(Workload workload, boolean tableExisted, boolean isPreloadIncomplete, boolean isPreloadByBucket) {}
+  private record Setup(
+      Workload workload,
+      boolean tableExisted,
+      boolean isPreloadIncomplete,
+      boolean isPreloadByBucket) {}
 
   private final Connections connections;
   private final FoldlakeClient client;
@@ -98,7 +103,8 @@ public final class Driver {
         exists,
         exists
             && client.openTable(workload.getTableName()).describeTable().rowCount()
-                < workload.traffic().rowCount(), options.preloadByBucket());
+                < workload.traffic().rowCount(),
+        options.preloadByBucket());
   }
 
   private void dropTable(Table table) {

@@ -95,7 +95,8 @@ public final class ReadBenchmark {
     int maxIngestSeconds = MAX_INGEST_PHASE_COUNT * Math.max(10, phaseSeconds);
     listener.reportStep("Loading table " + table.getName());
     RowSummary base =
-        new TableLoader(table, connections, workload, DriverId.ONLY).preloadRows(false, listener::reportStep);
+        new TableLoader(table, connections, workload, DriverId.ONLY)
+            .preloadRows(false, listener::reportStep);
     TrafficContext context =
         new TrafficContext(workload, table.describeTable().snapshotId(), base, violations);
     table.setConsumer(CONSUMER, context.baseSnapshotId());

@@ -3,10 +3,10 @@ package io.foldlake.benchmarks.driver;
 import io.foldlake.benchmarks.verification.RowChecker;
 import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
+import io.foldlake.benchmarks.workload.PreloadPart;
 import io.foldlake.benchmarks.workload.Shipment;
 import io.foldlake.benchmarks.workload.ShipmentBatchBuilder;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
-import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.FoldlakeClient;
@@ -18,19 +18,16 @@ import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Map;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.foldlake.benchmarks.workload.PreloadPart;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -87,7 +84,8 @@ final class TableLoader {
         VectorSchemaRoot keys = VectorSchemaRoot.create(ShipmentSchema.KEYS, allocator)) {
       for (int from = 0; from < parts.size(); from += RESUME_BATCH_KEY_COUNT) {
         Map<Long, PreloadPart> partsByKey = new LinkedHashMap<>();
-        for (PreloadPart part : parts.subList(from, Math.min(from + RESUME_BATCH_KEY_COUNT, parts.size()))) {
+        for (PreloadPart part :
+            parts.subList(from, Math.min(from + RESUME_BATCH_KEY_COUNT, parts.size()))) {
           long key = part.findNextKey(part.fromKey());
           ((BigIntVector) keys.getVector(0)).setSafe(partsByKey.size(), key);
           partsByKey.put(key, part);
@@ -95,7 +93,8 @@ final class TableLoader {
         keys.setRowCount(partsByKey.size());
         try (LookupResult result = session.lookUpRows(keys)) {
           for (int row = 0; row < result.rows().getRowCount(); row++) {
-            partsByKey.remove(((BigIntVector) result.rows().getVector(ShipmentSchema.KEY)).get(row));
+            partsByKey.remove(
+                ((BigIntVector) result.rows().getVector(ShipmentSchema.KEY)).get(row));
           }
         }
         missingParts.addAll(partsByKey.values());
@@ -106,7 +105,8 @@ final class TableLoader {
 
   private List<PreloadPart> listParts(boolean isByBucket) {
     List<PreloadPart> parts =
-        PreloadPart.listParts(workload.traffic().rowCount(), isByBucket ? table.getBucketCount() : 1);
+        PreloadPart.listParts(
+            workload.traffic().rowCount(), isByBucket ? table.getBucketCount() : 1);
     return driverId.selectIndexes(parts.size()).stream()
         .map(parts::get)
         .filter(part -> part.findNextKey(part.fromKey()) < part.toKey())
@@ -120,13 +120,15 @@ final class TableLoader {
     // By bucket, a snapshot keeps all owners busy only if it has a commit for most buckets.
     int maxInFlightCount =
         isByBucket
-            ? Math.clamp(Math.ceilDiv(2 * table.getBucketCount(), threadCount * driverId.count()), 2, 8)
+            ? Math.clamp(
+                Math.ceilDiv(2 * table.getBucketCount(), threadCount * driverId.count()), 2, 8)
             : 2;
     return runThreads(
         "preload",
         log,
         summary -> {
-          try (FoldlakeClient client = connections.connectToGateway(gateways, nextWriterIndex.getAndIncrement());
+          try (FoldlakeClient client =
+                  connections.connectToGateway(gateways, nextWriterIndex.getAndIncrement());
               TableWriter writer = client.openTable(table.getName()).openWriter()) {
             writeCommits(writer, queue, maxInFlightCount, summary);
           }
@@ -174,7 +176,10 @@ final class TableLoader {
   }
 
   private void writeCommits(
-      TableWriter writer, Queue<PreloadPart> parts, int maxInFlightCount, RowSummary.Builder summary) {
+      TableWriter writer,
+      Queue<PreloadPart> parts,
+      int maxInFlightCount,
+      RowSummary.Builder summary) {
     long seed = workload.traffic().seed();
     Deque<CompletableFuture<CommitResult>> inFlight = new ArrayDeque<>();
     for (PreloadPart part = parts.poll(); part != null; part = parts.poll()) {

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /**
- * The keys of one commit of the preload: those from {@code fromKey} to below {@code toKey} that fall
- * into {@code bucket} of {@code bucketCount}. A count of 1 selects the whole range.
+ * The keys of one commit of the preload: those from {@code fromKey} to below {@code toKey} that
+ * fall into {@code bucket} of {@code bucketCount}. A count of 1 selects the whole range.
  */
 public record PreloadPart(long fromKey, long toKey, int bucket, int bucketCount) {
   private static final int MEAN_ROW_COUNT = 65_536;
@@ -17,7 +17,8 @@ public record PreloadPart(long fromKey, long toKey, int bucket, int bucketCount)
     long rangeSize = (long) MEAN_ROW_COUNT * bucketCount;
     for (long fromKey = 0; fromKey < rowCount; fromKey += rangeSize) {
       for (int bucket = 0; bucket < bucketCount; bucket++) {
-        parts.add(new PreloadPart(fromKey, Math.min(fromKey + rangeSize, rowCount), bucket, bucketCount));
+        parts.add(
+            new PreloadPart(fromKey, Math.min(fromKey + rangeSize, rowCount), bucket, bucketCount));
       }
     }
     return parts;
@@ -33,7 +34,8 @@ public record PreloadPart(long fromKey, long toKey, int bucket, int bucketCount)
   }
 
   public long[] listKeys() {
-    return LongStream.iterate(findNextKey(fromKey), key -> key < toKey, key -> findNextKey(key + 1)).toArray();
+    return LongStream.iterate(findNextKey(fromKey), key -> key < toKey, key -> findNextKey(key + 1))
+        .toArray();
   }
 
   /** The table's bucket function (docs/formats/data-file.md): XXH64 of eight bytes. */

@@ -316,7 +316,8 @@ final class Committer {
         commit -> context.isSuspected(commit.getGatewayNodeId()),
         "its gateway is suspected to have failed");
     assignment.addOwnersForBacklog(
-        head, pendingCommits.stream().mapToLong(commit -> commit.getDescriptor().sizeBytes()).sum());
+        head,
+        pendingCommits.stream().mapToLong(commit -> commit.getDescriptor().sizeBytes()).sum());
     CommitGroup.Limits limits =
         new CommitGroup.Limits(
             admission.findDelayedBuckets(head, closeNanos),

@@ -30,6 +30,7 @@ final class OwnerAssignment {
   private static final long EXCLUSION_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final long SLOW_PREPARE_NANOS = 2 * CommitQueue.GROUP_INTERVAL_NANOS;
+
   /** A byte of waiting commits justifies as many owners as this many bytes of the table. */
   private static final int BACKLOG_WEIGHT = 4;
 

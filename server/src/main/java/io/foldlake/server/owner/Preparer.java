@@ -228,7 +228,8 @@ final class Preparer {
               && Math.max(bucketBytes[bucket], bucketBytes[previousBucket])
                   >= settings.sizeLimits().getReusableSliceBytes();
       previousBucket = bucket;
-      if ((bordersLargeSlice || (chunkCount > 1 && sizeBytes + sample.sizeBytes() / 2 > targetBytes))
+      if ((bordersLargeSlice
+              || (chunkCount > 1 && sizeBytes + sample.sizeBytes() / 2 > targetBytes))
           && sizeBytes > 0
           && KeyPosition.ORDER.compare(from, sample.position()) < 0) {
         chunks.add(new Chunk(from, sample.position(), sizeBytes));
