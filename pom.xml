@@ -28,6 +28,7 @@
     <module>gateway</module>
     <module>node</module>
     <module>client</module>
+    <module>transfer</module>
     <module>benchmarks</module>
     <module>cli</module>
     <module>fault-tests</module>

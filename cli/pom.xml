@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-transfer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foldlake</groupId>
       <artifactId>foldlake-node</artifactId>
       <version>${project.version}</version>
     </dependency>

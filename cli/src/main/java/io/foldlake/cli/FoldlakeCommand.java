@@ -50,6 +50,10 @@ public final class FoldlakeCommand {
             ScanCommand.class,
             ChangesCommand.class,
             ConsumerCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            TagCommand.class,
+            RestoreCommand.class,
             VerifyCommand.class,
             BenchCommand.class);
     // Inspecting a command by reflection is slow, so only the one that runs is added.

@@ -8,7 +8,7 @@ import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code foldlake get}. */
@@ -21,14 +21,11 @@ final class GetCommand extends SingleTableCommand {
       description = "One value for each key column, in key order.")
   List<String> keyValues = new ArrayList<>();
 
-  @Option(
-      names = "--snapshot-id",
-      paramLabel = "ID",
-      description = "The snapshot to read. Default: the latest.")
-  @Nullable Long snapshotId;
+  @Mixin SnapshotSelection snapshot = new SnapshotSelection();
 
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
+    Long snapshotId = snapshot.findSnapshotId(table);
     try (LookupSession session =
         snapshotId == null ? table.openLookupSession() : table.openLookupSession(snapshotId)) {
       var row = session.lookUpRow(keyValues.toArray());

@@ -9,10 +9,8 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,7 +89,7 @@ final class Printer {
    * terminal.
    */
   static String formatText(@Nullable Object value) {
-    Object scalar = convertToJson(value);
+    Object scalar = ArrowValues.convertToJson(value);
     String text =
         scalar instanceof List<?> list
             ? list.stream().map(String::valueOf).collect(Collectors.joining(","))
@@ -117,18 +115,6 @@ final class Printer {
             "%.1f %ciB",
             byteCount / Math.pow(1024, exponent),
             "KMGTPE".charAt(exponent - 1));
-  }
-
-  private static @Nullable Object convertToJson(@Nullable Object value) {
-    return switch (value) {
-      case null -> null;
-      case BigDecimal decimal -> decimal.toPlainString();
-      case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
-      case java.time.LocalDateTime timestamp ->
-          java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(timestamp);
-      case java.time.temporal.Temporal temporal -> temporal.toString();
-      default -> value;
-    };
   }
 
   /**
@@ -176,7 +162,7 @@ final class Printer {
       } else {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         for (int index = 0; index < columns.size(); index++) {
-          fields.put(columns.get(index), convertToJson(values.get(index)));
+          fields.put(columns.get(index), ArrowValues.convertToJson(values.get(index)));
         }
         if (format == Format.JSON) {
           output.append(rowCount == 0 ? "[" : ",\n");

@@ -110,6 +110,23 @@ public final class ArrowValues {
     return vector.getObject(rowIndex);
   }
 
+  /**
+   * Returns a value that was read as it appears in JSON: decimals, dates, timestamps and binary
+   * values become strings.
+   */
+  public static @Nullable Object convertToJson(@Nullable Object value) {
+    if (value instanceof BigDecimal decimal) {
+      return decimal.toPlainString();
+    }
+    if (value instanceof byte[] bytes) {
+      return Base64.getEncoder().encodeToString(bytes);
+    }
+    if (value instanceof LocalDateTime timestamp) {
+      return java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(timestamp);
+    }
+    return value instanceof java.time.temporal.Temporal ? value.toString() : value;
+  }
+
   public static void writeValue(FieldVector vector, int rowIndex, @Nullable Object value) {
     try {
       if (value == null) {

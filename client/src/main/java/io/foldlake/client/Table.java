@@ -2,6 +2,7 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -146,6 +147,45 @@ public final class Table {
 
   public void deleteConsumer(String consumer) {
     updateConsumer("delete_consumer", consumer, null);
+  }
+
+  /** Keeps a retained snapshot readable until the tag is deleted. A tag cannot be moved. */
+  public void createTag(String tag, long snapshotId) {
+    runAction("create_tag", "tag", tag, "snapshot_id", snapshotId);
+  }
+
+  public List<TagDescription> listTags() {
+    return Json.convertList(runAction("list_tags").required("tags"), TagDescription.class);
+  }
+
+  /** Throws SNAPSHOT_NOT_FOUND if the table has no such tag. */
+  public long getTaggedSnapshotId(String tag) {
+    return listTags().stream()
+        .filter(description -> description.tag().equals(tag))
+        .findFirst()
+        .orElseThrow(() ->
+            new FoldlakeException(
+                ErrorCode.SNAPSHOT_NOT_FOUND, "table=" + getName() + " has no tag=" + tag))
+        .snapshotId();
+  }
+
+  public void deleteTag(String tag) {
+    runAction("delete_tag", "tag", tag);
+  }
+
+  /**
+   * Commits the difference between the latest snapshot and a retained or tagged one, and returns
+   * when it is published.
+   */
+  public RestoreResult restoreTable(long snapshotId) {
+    // An attempt without a reply can have been published, so a later error is COMMIT_UNKNOWN.
+    byte[] reply =
+        UnaryCall.executeCall(
+            getPool(),
+            FlightMethod.DO_ACTION,
+            Gateway.encodeAction("restore_table", encodeRequest("snapshot_id", snapshotId)),
+            ErrorCode.SNAPSHOT_EXPIRED);
+    return Json.convertValue(Gateway.parseActionResult(reply), RestoreResult.class);
   }
 
   /** Merges each bucket into one sorted run, and returns when that is done. */

@@ -45,6 +45,7 @@ final class FlightRouter {
   FlightRouter(GatewayContext context) {
     this.context = context;
     new TableActions(context).registerActions(actions);
+    new TagActions(context).registerActions(actions);
     new ClusterActions(context).registerActions(actions);
     addMethod(FlightServiceGrpc.getDoPutMethod(), ErrorCode.COMMIT_UNKNOWN, this::startPut);
     addMethod(FlightServiceGrpc.getDoActionMethod(), ErrorCode.COMMIT_UNKNOWN, this::runAction);

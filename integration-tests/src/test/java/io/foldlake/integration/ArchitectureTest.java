@@ -58,7 +58,8 @@ class ArchitectureTest {
                   "gateway")),
           entry("client", Set.of()),
           entry("benchmarks", Set.of("client")),
-          entry("cli", Set.of("client", "benchmarks", "node")));
+          entry("transfer", Set.of("client")),
+          entry("cli", Set.of("transfer", "client", "benchmarks", "node")));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

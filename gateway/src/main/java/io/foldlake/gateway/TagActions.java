@@ -1,0 +1,64 @@
+package io.foldlake.gateway;
+
+import static io.foldlake.gateway.JsonRequest.buildObject;
+
+import io.foldlake.server.api.TableRestore;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Function;
+
+/** The actions on tags, and restore. Each returns a value that serializes to JSON. */
+final class TagActions {
+  private final GatewayContext context;
+
+  TagActions(GatewayContext context) {
+    this.context = context;
+  }
+
+  void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
+    actions.put("create_tag", this::createTag);
+    actions.put("list_tags", this::listTags);
+    actions.put("delete_tag", this::deleteTag);
+    actions.put("restore_table", this::restoreTable);
+  }
+
+  private Object createTag(JsonRequest request) {
+    String tag = request.allowFields("tag", "snapshot_id").getName("tag");
+    long snapshotId = request.getSnapshotId("snapshot_id");
+    context
+        .tables()
+        .getCoordinator()
+        .createTag(context.openTable(request).getTableId(), tag, snapshotId);
+    return Map.of();
+  }
+
+  private Object listTags(JsonRequest request) {
+    SortedMap<String, Long> tags =
+        context.openTable(request.allowFields()).readHead().state().tags();
+    return buildObject(
+        "tags",
+        tags.entrySet().stream()
+            .map(tag -> buildObject("tag", tag.getKey(), "snapshot_id", tag.getValue()))
+            .toList());
+  }
+
+  private Object deleteTag(JsonRequest request) {
+    String tag = request.allowFields("tag").getName("tag");
+    context.tables().getCoordinator().deleteTag(context.openTable(request).getTableId(), tag);
+    return Map.of();
+  }
+
+  private Object restoreTable(JsonRequest request) {
+    long snapshotId = request.allowFields("snapshot_id").getSnapshotId("snapshot_id");
+    TableRestore.Result result = TableRestore.restoreTable(context.openTable(request), snapshotId);
+    return buildObject(
+        "snapshot_id",
+        result.snapshotId(),
+        "base_snapshot_id",
+        result.baseSnapshotId(),
+        "upsert_count",
+        result.upsertCount(),
+        "delete_count",
+        result.deleteCount());
+  }
+}

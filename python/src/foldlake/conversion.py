@@ -1,0 +1,92 @@
+"""Converts the tabular values that callers pass to Arrow tables."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeAlias
+
+import pyarrow as pa
+
+from foldlake.errors import InvalidArgumentError
+
+Rows: TypeAlias = Any
+"""A pandas or Polars DataFrame, an Arrow table, batch or stream, a list of dicts, or a dict of columns."""
+
+_BATCH_BYTES = 2 << 20
+
+
+def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
+    """Return `rows` as an Arrow table. `schema` is used only for an empty list."""
+    pandas = sys.modules.get("pandas")
+    try:
+        if pandas is not None and isinstance(rows, pandas.DataFrame):
+            # A named index holds data, such as the key. An unnamed one only numbers the rows.
+            return pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
+        if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
+            names = list(dict.fromkeys(name for row in rows for name in row))
+            if not rows and schema is not None:
+                return schema.empty_table()
+            return pa.table({name: [row.get(name) for row in rows] for name in names})
+        return pa.table(rows)
+    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+        raise InvalidArgumentError(
+            f"cannot convert rows of type={type(rows).__name__} to Arrow: {error}"
+        ) from error
+
+
+def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
+    """Return the key columns of `keys`, which can also be a sequence of values or of tuples of values."""
+    if hasattr(keys, "tolist"):
+        keys = keys.tolist()
+    if isinstance(keys, str | bytes):
+        raise InvalidArgumentError(f"keys={keys!r} must be a sequence of keys, not one key")
+    if isinstance(keys, Sequence | set) and not any(isinstance(key, Mapping) for key in keys):
+        tuples = [key if isinstance(key, tuple) else (key,) for key in keys]
+        for key in tuples:
+            if len(key) != len(key_schema):
+                raise InvalidArgumentError(f"key={key} does not match primary_key={key_schema.names}")
+        keys = [dict(zip(key_schema.names, key, strict=True)) for key in tuples]
+    table = convert_rows(keys, key_schema)
+    if not set(key_schema.names) <= set(table.column_names):
+        raise InvalidArgumentError(
+            f"columns={table.column_names} do not include primary_key={key_schema.names}"
+        )
+    return table.select(key_schema.names)
+
+
+def split_batches(rows: pa.Table) -> list[pa.RecordBatch]:
+    """Return batches of a few megabytes, which a gateway of any size accepts."""
+    return [part for batch in rows.to_batches() for part in _split_batch(batch)]
+
+
+def _split_batch(batch: pa.RecordBatch) -> list[pa.RecordBatch]:
+    if len(batch) <= 1 or batch.nbytes <= _BATCH_BYTES:
+        return [batch]
+    middle = len(batch) // 2
+    return _split_batch(batch.slice(0, middle)) + _split_batch(batch.slice(middle))
+
+
+def flatten_encodings(rows: pa.Table) -> pa.Table:
+    """Decode views and dictionaries, whose slices would each carry all of their shared buffers."""
+    fields = [field.with_type(_get_plain_type(field.type)) for field in rows.schema]
+    columns = [
+        _flatten_column(column, field.type) for column, field in zip(rows.columns, fields, strict=True)
+    ]
+    return pa.Table.from_arrays(columns, schema=pa.schema(fields))
+
+
+def _flatten_column(column: pa.ChunkedArray, plain_type: pa.DataType) -> pa.ChunkedArray:
+    if pa.types.is_dictionary(column.type):
+        return pa.chunked_array(
+            [chunk.dictionary.cast(plain_type).take(chunk.indices) for chunk in column.chunks], plain_type
+        )
+    return column.cast(plain_type)
+
+
+def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
+    if pa.types.is_dictionary(data_type):
+        return _get_plain_type(data_type.value_type)
+    if pa.types.is_string_view(data_type):
+        return pa.large_string()
+    return pa.large_binary() if pa.types.is_binary_view(data_type) else data_type

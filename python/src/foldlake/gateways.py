@@ -1,0 +1,145 @@
+"""Connections to the gateways of a cluster, and retries through them."""
+
+from __future__ import annotations
+
+import base64
+import datetime
+import decimal
+import json
+import math
+import random
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
+
+import pyarrow as pa
+from pyarrow import flight
+
+from foldlake.errors import CommitUnknownError, InvalidArgumentError, TemporarilyRefusedError, parse_error
+
+Result = TypeVar("Result")
+
+# Pings end the calls of a paused or unreachable gateway, however long a healthy one takes to answer them.
+_CHANNEL_OPTIONS = [
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 2000),
+    ("grpc.http2.ping_timeout_ms", 2000),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.min_reconnect_backoff_ms", 2000),
+    ("grpc.max_reconnect_backoff_ms", 2000),
+]
+_FIRST_RETRY_DELAY_SECONDS = 0.02
+_MAX_RETRY_DELAY_SECONDS = 0.5
+
+
+def encode_request(fields: dict[str, Any]) -> bytes:
+    return json.dumps(_convert_to_json(fields)).encode()
+
+
+def _convert_to_json(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {name: _convert_to_json(item) for name, item in value.items() if item is not None}
+    if isinstance(value, list | tuple | set | frozenset | range):
+        return [_convert_to_json(item) for item in value]
+    if isinstance(value, datetime.date):
+        return value.isoformat()
+    if isinstance(value, bytes):
+        return base64.b64encode(value).decode()
+    if isinstance(value, decimal.Decimal):
+        return str(value)
+    if isinstance(value, float) and not math.isfinite(value):
+        return json.dumps(value)
+    if value is None or isinstance(value, str | int | float):
+        return value
+    if hasattr(value, "tolist"):
+        return _convert_to_json(value.tolist())
+    raise InvalidArgumentError(f"value={value!r} of type={type(value).__name__} cannot be sent in a request")
+
+
+class GatewayPool:
+    """The gateways of one cluster. Requests go to one of them until it fails. Thread-safe."""
+
+    def __init__(self, endpoints: Sequence[str], retry_timeout_seconds: float) -> None:
+        self.retry_timeout_seconds = retry_timeout_seconds
+        self._lock = threading.Lock()
+        self._endpoints = list(endpoints)
+        self._connections: dict[str, flight.FlightClient] = {}
+        self._index = 0
+
+    def add_endpoints(self, endpoints: Sequence[str]) -> None:
+        with self._lock:
+            new_endpoints = sorted(set(endpoints) - set(self._endpoints))
+            self._endpoints += random.sample(new_endpoints, len(new_endpoints))
+
+    def get_connection(self) -> tuple[str, flight.FlightClient]:
+        with self._lock:
+            endpoint = self._endpoints[self._index]
+            if endpoint not in self._connections:
+                try:
+                    self._connections[endpoint] = flight.connect(endpoint, generic_options=_CHANNEL_OPTIONS)
+                except pa.ArrowException as error:
+                    raise InvalidArgumentError(f"endpoint={endpoint} is not like grpc://host:port") from error
+            return endpoint, self._connections[endpoint]
+
+    def leave_endpoint(self, endpoint: str) -> None:
+        with self._lock:
+            if self._endpoints[self._index] == endpoint:
+                self._index = (self._index + 1) % len(self._endpoints)
+
+    def run_request(
+        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
+    ) -> Result:
+        """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
+        retry = RetryPolicy(self, has_effect=has_effect)
+        while True:
+            endpoint, connection = self.get_connection()
+            try:
+                return request(connection)
+            except pa.ArrowException as error:
+                retry.wait_for_retry(endpoint, error)
+
+    def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
+        action = flight.Action(name, encode_request(fields))
+        results = self.run_request(
+            lambda connection: list(connection.do_action(action)), has_effect=has_effect
+        )
+        reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
+        return reply
+
+    def close(self) -> None:
+        with self._lock:
+            for connection in self._connections.values():
+                connection.close()
+            self._connections.clear()
+
+
+class RetryPolicy:
+    """Decides whether and when one request is repeated. An unknown outcome is never reported as a refusal."""
+
+    def __init__(self, pool: GatewayPool, *, has_effect: bool = False) -> None:
+        self._pool = pool
+        self._has_effect = has_effect
+        self._is_outcome_unknown = False
+        self._deadline: float | None = None
+        self._delay_seconds = _FIRST_RETRY_DELAY_SECONDS
+
+    def wait_for_retry(self, endpoint: str, cause: Exception) -> None:
+        """Return when the request should be repeated, or raise its typed error."""
+        error = parse_error(str(cause))
+        if self._has_effect and (error is None or isinstance(error, CommitUnknownError)):
+            self._is_outcome_unknown = True
+        if error is None:
+            error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")
+        if self._deadline is None:
+            self._deadline = time.monotonic() + self._pool.retry_timeout_seconds
+        if not error.is_retryable or time.monotonic() >= self._deadline:
+            if self._is_outcome_unknown:
+                raise CommitUnknownError(
+                    f"an attempt may have taken effect; last failure: {error}"
+                ) from cause
+            raise error from None
+        self._pool.leave_endpoint(endpoint)
+        time.sleep(self._delay_seconds * random.uniform(0.5, 1))
+        self._delay_seconds = min(2 * self._delay_seconds, _MAX_RETRY_DELAY_SECONDS)

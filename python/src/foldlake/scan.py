@@ -1,0 +1,85 @@
+"""Scans of one snapshot."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+import pyarrow as pa
+from pyarrow import flight
+
+from foldlake.streams import read_sections
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+    from foldlake.table import Table
+
+Condition: TypeAlias = tuple[str, str, Any] | tuple[str, str]
+"""A column, an operator and a value, such as `("status", "in", ["lost"])` or `("eta", "is_null")`."""
+
+_PARALLEL_SPLIT_COUNT = 4
+
+
+class Scan:
+    """The selected rows of one snapshot, in no particular order. Each conversion reads them again.
+
+    It implements the Arrow stream protocol, so DuckDB and Polars can query it directly.
+    """
+
+    def __init__(
+        self,
+        table: Table,
+        snapshot_id: int | None,
+        columns: Sequence[str] | None,
+        filters: Sequence[Condition],
+    ) -> None:
+        self._table = table
+        self._fields = {"op": "scan", "columns": columns, "filter": filters}
+        # A scan of no buckets validates the request, and names the snapshot and the schema.
+        ticket = flight.Ticket(table.encode_request(**self._fields, snapshot_id=snapshot_id, buckets=[]))
+        schema = table.pool.run_request(lambda connection: connection.do_get(ticket).read_all()).schema
+        self.snapshot_id = int(schema.metadata[b"snapshot_id"])
+        self.schema: pa.Schema = schema.remove_metadata()
+
+    def read_batches(self) -> Iterator[pa.RecordBatch]:
+        """Yield the rows with bounded memory."""
+        return self._read_buckets(range(self._table.bucket_count))
+
+    def to_arrow(self) -> pa.Table:
+        buckets = range(self._table.bucket_count)
+        splits = [buckets[index::_PARALLEL_SPLIT_COUNT] for index in buckets[:_PARALLEL_SPLIT_COUNT]]
+        with ThreadPoolExecutor(len(splits)) as executor:
+            parts = list(executor.map(lambda split: list(self._read_buckets(split)), splits))
+        return pa.Table.from_batches([batch for part in parts for batch in part], self.schema)
+
+    def to_pandas(self) -> pandas.DataFrame:
+        """Return a DataFrame with Arrow-backed columns, which keep 64-bit integers with nulls exact."""
+        import pandas
+
+        return self.to_arrow().to_pandas(types_mapper=pandas.ArrowDtype)
+
+    def to_polars(self) -> polars.DataFrame:
+        import polars
+
+        return polars.DataFrame(self.to_arrow())
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        reader = pa.RecordBatchReader.from_batches(self.schema, self.read_batches())
+        return reader.__arrow_c_stream__(requested_schema)
+
+    def _read_buckets(self, buckets: Sequence[int]) -> Iterator[pa.RecordBatch]:
+        remaining_buckets = list(buckets)
+
+        def encode_ticket() -> bytes:
+            return self._table.encode_request(
+                **self._fields, snapshot_id=self.snapshot_id, buckets=remaining_buckets, ordered=True
+            )
+
+        for batch, metadata in read_sections(self._table.pool, encode_ticket):
+            if metadata:
+                remaining_buckets.remove(metadata["end_of_bucket"])
+            if len(batch):
+                yield batch.replace_schema_metadata()

@@ -1,0 +1,167 @@
+"""The operations on one table."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import Any
+
+import pyarrow as pa
+from pyarrow import flight
+
+from foldlake.changes import ChangeStream
+from foldlake.conversion import Rows, convert_keys, flatten_encodings, split_batches
+from foldlake.errors import InvalidArgumentError, SnapshotNotFoundError
+from foldlake.gateways import GatewayPool, encode_request
+from foldlake.scan import Condition, Scan
+from foldlake.writer import CommitResult, Writer
+
+
+class Table:
+    """One table, bound to its id, so it never reaches a later table of the same name. Thread-safe."""
+
+    def __init__(self, pool: GatewayPool, name: str) -> None:
+        description = pool.run_action("describe_table", {"table": name})
+        self.pool = pool
+        self.name = name
+        self.table_id: str = description["table_id"]
+        self.bucket_count: int = description["bucket_count"]
+        descriptor = flight.FlightDescriptor.for_command(self.encode_request())
+        self.schema: pa.Schema = pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
+        self.key_schema: pa.Schema = pa.schema(map(self.schema.field, description["primary_key"]))
+        self._idle_writers: list[Writer] = []
+
+    def upsert_rows(self, rows: Rows) -> CommitResult:
+        """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes."""
+        writer = self._take_writer()
+        return self._return_writer(writer, writer.upsert_rows(rows))
+
+    def delete_rows(self, keys: Rows) -> CommitResult:
+        """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
+        writer = self._take_writer()
+        return self._return_writer(writer, writer.delete_rows(keys))
+
+    def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
+        """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
+        if next_sequence is None:
+            next_sequence = self._run_action("describe_writer", writer_id=writer_id)["sequence"] + 1
+        return Writer(self, writer_id, next_sequence)
+
+    def scan_rows(
+        self,
+        columns: Sequence[str] | None = None,
+        filters: Sequence[Condition] = (),
+        *,
+        snapshot_id: int | None = None,
+        tag: str | None = None,
+    ) -> Scan:
+        """Select the rows that match all `filters`, from the latest snapshot by default."""
+        return Scan(self, self._resolve_snapshot(snapshot_id, tag), columns, filters)
+
+    def get_row(
+        self, *key: Any, snapshot_id: int | None = None, tag: str | None = None
+    ) -> dict[str, Any] | None:
+        """Return the row whose key columns have the given values, or None."""
+        return next(iter(self.get_rows([key], snapshot_id=snapshot_id, tag=tag).to_pylist()), None)
+
+    def get_rows(self, keys: Rows, *, snapshot_id: int | None = None, tag: str | None = None) -> pa.Table:
+        """Return the rows of the keys that exist, from one snapshot and in the order of `keys`."""
+        key_rows = flatten_encodings(convert_keys(keys, self.key_schema)).combine_chunks()
+        batches = split_batches(key_rows)
+        snapshot_id = self._resolve_snapshot(snapshot_id, tag)
+        if snapshot_id is None and len(batches) > 1:
+            snapshot_id = self.describe_table()["snapshot_id"]
+        parts = [self._look_up_batch(batch, snapshot_id) for batch in batches]
+        return pa.concat_tables(parts) if parts else self.schema.empty_table()
+
+    def read_changes(
+        self,
+        after_snapshot_id: int,
+        end_snapshot_id: int | None = None,
+        columns: Sequence[str] | None = None,
+        buckets: Sequence[int] | None = None,
+    ) -> ChangeStream:
+        """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits."""
+        return ChangeStream(self, after_snapshot_id, end_snapshot_id, columns, buckets)
+
+    def set_consumer(self, consumer: str, snapshot_id: int) -> None:
+        """Store a position. The table keeps the changelog after it."""
+        self._run_action("set_consumer", has_effect=True, consumer=consumer, snapshot_id=snapshot_id)
+
+    def list_consumers(self) -> dict[str, int]:
+        """Return the position of each consumer."""
+        return {
+            item["consumer"]: item["snapshot_id"] for item in self._run_action("list_consumers")["consumers"]
+        }
+
+    def delete_consumer(self, consumer: str) -> None:
+        self._run_action("delete_consumer", has_effect=True, consumer=consumer)
+
+    def create_tag(self, tag: str, snapshot_id: int | None = None) -> int:
+        """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
+        tagged_id: int = self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
+        self._run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
+        return tagged_id
+
+    def list_tags(self) -> dict[str, int]:
+        """Return the snapshot id of each tag."""
+        return {item["tag"]: item["snapshot_id"] for item in self._run_action("list_tags")["tags"]}
+
+    def delete_tag(self, tag: str) -> None:
+        self._run_action("delete_tag", has_effect=True, tag=tag)
+
+    def restore_table(self, *, snapshot_id: int | None = None, tag: str | None = None) -> int:
+        """Commit the difference to an earlier snapshot, and return the id of the new snapshot."""
+        restored_id = self._resolve_snapshot(snapshot_id, tag)
+        return int(self._run_action("restore_table", has_effect=True, snapshot_id=restored_id)["snapshot_id"])
+
+    def describe_table(self) -> dict[str, Any]:
+        """Return the reply of the action `describe_table`."""
+        return self._run_action("describe_table")
+
+    def drop_table(self) -> None:
+        self._run_action("drop_table", has_effect=True)
+
+    def encode_request(self, **fields: Any) -> bytes:
+        """Return a request of the Flight protocol on this table."""
+        return encode_request({"table": self.name, "table_id": self.table_id, **fields})
+
+    def _run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
+        request = {"table": self.name, "table_id": self.table_id, **fields}
+        return self.pool.run_action(name, request, has_effect=has_effect)
+
+    def _take_writer(self) -> Writer:
+        try:
+            return self._idle_writers.pop()
+        except IndexError:
+            return Writer(self)
+
+    def _return_writer(self, writer: Writer, result: CommitResult) -> CommitResult:
+        """Keep a writer after a success only: after an error its sequence may or may not be used."""
+        self._idle_writers.append(writer)
+        return result
+
+    def _resolve_snapshot(self, snapshot_id: int | None, tag: str | None) -> int | None:
+        if tag is None:
+            return snapshot_id
+        if snapshot_id is not None:
+            raise InvalidArgumentError(f"give tag={tag} or snapshot_id={snapshot_id}, not both")
+        tags = self.list_tags()
+        if tag not in tags:
+            raise SnapshotNotFoundError(f"table={self.name} has no tag={tag}")
+        return tags[tag]
+
+    def _look_up_batch(self, keys: pa.RecordBatch, snapshot_id: int | None) -> pa.Table:
+        descriptor = flight.FlightDescriptor.for_command(
+            self.encode_request(op="lookup", snapshot_id=snapshot_id)
+        )
+
+        def exchange_keys(connection: flight.FlightClient) -> pa.Table:
+            writer, reader = connection.do_exchange(descriptor)
+            with writer:
+                writer.begin(keys.schema)
+                writer.write_batch(keys)
+                writer.done_writing()
+                return reader.read_all()
+
+        rows = self.pool.run_request(exchange_keys).sort_by("_request_index")
+        return rows.drop_columns("_request_index").replace_schema_metadata()

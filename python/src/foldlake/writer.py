@@ -1,0 +1,72 @@
+"""Commits with a writer id and sequence, which makes their retries safe."""
+
+from __future__ import annotations
+
+import json
+import threading
+import uuid
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+from pyarrow import flight
+
+from foldlake.conversion import Rows, convert_keys, convert_rows, flatten_encodings, split_batches
+
+if TYPE_CHECKING:
+    from foldlake.table import Table
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    """The position of a published commit. `is_duplicate` means that an earlier attempt had published it."""
+
+    snapshot_id: int
+    commit_index: int
+    is_duplicate: bool
+
+
+class Writer:
+    """Commits in order, each commit once. Thread-safe.
+
+    After an error the sequence is unchanged. After `CommitUnknownError`, repeat the same rows to learn the
+    outcome; other rows get `SequenceError` if the first ones were published.
+    """
+
+    def __init__(self, table: Table, writer_id: str | None = None, next_sequence: int = 1) -> None:
+        self.writer_id = writer_id or str(uuid.uuid4())
+        self.next_sequence = next_sequence
+        self._table = table
+        self._lock = threading.Lock()
+
+    def upsert_rows(self, rows: Rows) -> CommitResult:
+        """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
+        return self._commit_rows(convert_rows(rows, self._table.schema))
+
+    def delete_rows(self, keys: Rows) -> CommitResult:
+        """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
+        key_rows = convert_keys(keys, self._table.key_schema)
+        return self._commit_rows(key_rows.append_column("_op", pa.repeat("D", len(key_rows))))
+
+    def _commit_rows(self, rows: pa.Table) -> CommitResult:
+        rows = flatten_encodings(rows)
+        batches = split_batches(rows)
+
+        def send_commit(connection: flight.FlightClient) -> CommitResult:
+            command = self._table.encode_request(
+                op="commit", writer_id=self.writer_id, sequence=self.next_sequence
+            )
+            writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
+            with writer:
+                for batch in batches:
+                    writer.write_batch(batch)
+                writer.write_metadata(pa.py_buffer(b'{"commit": true}'))
+                writer.done_writing()
+                reply = replies.read()
+            fields = json.loads(reply.to_pybytes())
+            return CommitResult(fields["snapshot_id"], fields["commit_index"], fields["duplicate"])
+
+        with self._lock:
+            result = self._table.pool.run_request(send_commit, has_effect=True)
+            self.next_sequence += 1
+            return result

@@ -1,0 +1,73 @@
+"""A cluster of three node processes that all tests share."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import uuid
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+import foldlake
+
+PROJECT_ROOT = Path(__file__).resolve().parents[2]
+PORT_COUNT = 30
+
+
+def find_base_port():
+    """Return free ports below the ephemeral range, so that no outgoing connection takes one of them."""
+    for base_port in range(18000, 19000, PORT_COUNT):
+        with ExitStack() as stack:
+            try:
+                for port in range(base_port, base_port + PORT_COUNT):
+                    stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return base_port
+    raise RuntimeError("no free ports from 18000 to 19000")
+
+
+class Cluster:
+    def __init__(self, directory):
+        self.directory = directory
+        self.base_port = find_base_port()
+
+    def run_command(self, *arguments):
+        command = [PROJECT_ROOT / "bin/foldlake", "cluster", *arguments, "--data-dir", self.directory]
+        subprocess.run(command, check=True)
+
+    def start_nodes(self):
+        self.run_command("start", "--base-port", str(self.base_port), "--memory", "1g")
+
+    def get_node(self, index):
+        return json.loads((self.directory / "cluster.json").read_text())["nodes"][index]
+
+    def send_signal(self, index, number):
+        os.kill(self.get_node(index)["pid"], number)
+
+    def kill_node(self, index):
+        self.send_signal(index, signal.SIGKILL)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+    try:
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.run_command("stop")
+
+
+@pytest.fixture
+def client(cluster):
+    with foldlake.connect(cluster.get_node(0)["endpoint"]) as client:
+        yield client
+
+
+@pytest.fixture
+def table(client):
+    return client.create_table(f"test_{uuid.uuid4().hex}", {"id": [0], "value": [""]}, "id", bucket_count=4)

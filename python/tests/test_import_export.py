@@ -1,0 +1,102 @@
+"""`foldlake import` and `export`, checked against files and tables that pyarrow writes and reads."""
+
+import datetime
+import subprocess
+from decimal import Decimal
+
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+from conftest import PROJECT_ROOT
+
+
+@pytest.fixture
+def run_command(cluster, tmp_path):
+    def run(*arguments):
+        command = [PROJECT_ROOT / "bin/foldlake", *arguments, "--endpoint", cluster.get_node(0)["endpoint"]]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+
+    return run
+
+
+def read_rows(table):
+    return table.scan_rows().to_arrow().sort_by("id")
+
+
+def build_rows_of_every_type():
+    texts = ["", None, "=1+1", "'@x", 'a,"b"\r\nc;', " NULL ", "é😀"]
+    count = len(texts)
+
+    def repeat_values(values, data_type):
+        return pa.array((values * count)[:count], data_type)
+
+    return pa.table(
+        {
+            "id": range(count),
+            "text": texts,
+            "flag": repeat_values([True, False, None], pa.bool_()),
+            "tiny": repeat_values([-128, 127, None], pa.int8()),
+            "large": repeat_values([-(2**63), 2**63 - 1], pa.int64()),
+            "single": repeat_values([0.1, float("-inf")], pa.float32()),
+            "double": repeat_values([1.234, 5e-324, 1e300, None], pa.float64()),
+            "wide": repeat_values([Decimal("-12345678901234567890.123"), None], pa.decimal128(30, 3)),
+            "bytes": repeat_values([b"", b"\xfb\xff", None], pa.binary()),
+            "day": repeat_values([datetime.date(1, 1, 1), datetime.date(2027, 2, 1)], pa.date32()),
+            "local": repeat_values([0, -1, None], pa.timestamp("s")),
+            "zoned": repeat_values([1, 1_800_000_000_123_456], pa.timestamp("us", "Europe/Dublin")),
+            "precise": repeat_values([-1, 1_800_000_000_123_456_789], pa.timestamp("ns", "UTC")),
+        }
+    )
+
+
+@pytest.mark.parametrize("extension", ["csv", "jsonl", "parquet"])
+def test_restores_every_value_from_an_export(client, run_command, extension):
+    rows = build_rows_of_every_type()
+    client.create_table(f"source_{extension}", rows, "id").upsert_rows(rows)
+    target = client.create_table(f"target_{extension}", rows, "id")
+    file_name = f"it's [all]*.{extension}"
+
+    assert run_command("export", f"source_{extension}", file_name).stderr == ""
+    assert run_command("import", target.name, file_name).stderr == ""
+
+    assert read_rows(target).cast(rows.schema).equals(rows)
+
+
+def test_creates_a_table_from_parquet_and_keeps_an_existing_file(client, run_command, tmp_path):
+    rows = pa.table({"ID": range(40_000), "charge": [Decimal("1.50")] * 40_000})
+    pyarrow.parquet.write_table(rows, tmp_path / "rows.parquet")
+
+    assert run_command("import", "created", "rows.parquet", "--primary-key", "id").returncode == 0
+    assert "--overwrite" in run_command("export", "created", "rows.parquet").stderr
+    assert (
+        run_command("export", "created", "rows.parquet", "--overwrite", "--filter", "id < 3").returncode == 0
+    )
+
+    assert len(read_rows(client.open_table("created"))) == 40_000
+    assert pyarrow.parquet.read_table(tmp_path / "rows.parquet").sort_by("id").to_pylist() == [
+        {"id": key, "charge": Decimal("1.50")} for key in range(3)
+    ]
+
+
+def test_says_which_lines_are_committed_after_a_bad_value(run_command, table, tmp_path):
+    (tmp_path / "rows.csv").write_text(
+        "id,value\n" + "".join(f"{key},a\n" for key in range(90_000)) + "x,a\n"
+    )
+
+    result = run_command("import", table.name, "rows.csv")
+
+    assert result.returncode == 1
+    assert "line=90002 column=id value='x'" in result.stderr
+    assert "The first 65536 rows, through line 65537, are committed. No later row is." in result.stderr
+    assert read_rows(table)["id"].to_pylist() == list(range(65_536))
+
+
+def test_applies_deletes_and_refuses_a_missing_column(run_command, table, tmp_path):
+    (tmp_path / "changes.jsonl").write_text('{"id": 1, "value": "a"}\n{"id": 2}\n{"id": 1, "_op": "D"}\n')
+    (tmp_path / "keys.csv").write_text("id\n2\n")
+
+    assert run_command("import", table.name, "changes.jsonl").returncode == 0
+    result = run_command("import", table.name, "keys.csv")
+
+    assert "value" in result.stderr and "No row was committed." in result.stderr
+    assert read_rows(table).to_pylist() == [{"id": 2, "value": None}]

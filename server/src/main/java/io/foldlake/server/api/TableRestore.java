@@ -1,0 +1,139 @@
+package io.foldlake.server.api;
+
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.Column;
+import io.foldlake.format.Columns;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
+import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.BucketState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Returns a table to an earlier snapshot by committing the difference. It is an ordinary commit, so
+ * its changelog is exact and consumers stay right. Buckets are compared a batch at a time, by
+ * scanning one snapshot and looking up the keys in the other.
+ */
+public final class TableRestore {
+  private final TableHandle table;
+  private final TableSchema schema;
+  private final CommitBuilder commit;
+  private long upsertCount;
+  private long deleteCount;
+
+  /** The commit in {@code snapshotId} undid the changes up to {@code baseSnapshotId}. */
+  public record Result(long snapshotId, long baseSnapshotId, long upsertCount, long deleteCount) {}
+
+  private TableRestore(TableHandle table, CommitBuilder commit) {
+    this.table = table;
+    this.commit = commit;
+    schema = table.getDefinition().schema();
+  }
+
+  /**
+   * Blocks until the commit is published. Throws LIMIT_EXCEEDED if the difference is too large for
+   * one commit.
+   */
+  public static Result restoreTable(TableHandle table, long snapshotId) {
+    try (SnapshotReader target = table.openSnapshot(snapshotId);
+        SnapshotReader base = table.openSnapshot(null);
+        CommitBuilder commit = table.beginCommit(null, 0)) {
+      TableRestore restore = new TableRestore(table, commit);
+      for (BucketState bucket : base.getSnapshot().getBuckets()) {
+        if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
+          restore.restoreBucket(bucket.bucket(), target, base);
+        }
+      }
+      return new Result(
+          Futures.join(commit.submitCommit()).snapshotId(),
+          base.getSnapshot().getSnapshotId(),
+          restore.upsertCount,
+          restore.deleteCount);
+    }
+  }
+
+  private void restoreBucket(int bucket, SnapshotReader target, SnapshotReader base) {
+    List<Integer> columnIndexes = IntStream.range(0, schema.columns().size()).boxed().toList();
+    target
+        .scanBucket(bucket, columnIndexes, List.of())
+        .forEachRemaining(rows -> appendUpserts(rows, base));
+    base.scanBucket(bucket, schema.keyIndexes(), List.of())
+        .forEachRemaining(keyRows -> appendDeletes(keyRows, target));
+  }
+
+  private void appendUpserts(RowBatch rows, SnapshotReader base) {
+    TableEngine.LookupResult current = lookUpRows(base, rows.selectColumns(schema.keyIndexes()));
+    BitSet equalRows = new BitSet();
+    for (int index = 0; index < current.rows().rowCount(); index++) {
+      equalRows.set(
+          current.requestIndexes()[index],
+          isSameRow(rows, current.requestIndexes()[index], current.rows(), index));
+    }
+    RowBatch upserts = removeRows(rows, equalRows);
+    commit.appendChanges(new ChangeBatch(upserts, new BitSet()));
+    upsertCount += upserts.rowCount();
+  }
+
+  private void appendDeletes(RowBatch keyRows, SnapshotReader target) {
+    BitSet keptKeys = new BitSet();
+    Arrays.stream(lookUpRows(target, keyRows).requestIndexes()).forEach(keptKeys::set);
+    RowBatch keys = removeRows(keyRows, keptKeys);
+    List<Column> columns = new ArrayList<>();
+    for (int index = 0; index < schema.columns().size(); index++) {
+      int keyIndex = schema.keyIndexes().indexOf(index);
+      columns.add(
+          keyIndex >= 0
+              ? keys.columns().get(keyIndex)
+              : Columns.createNulls(schema.columns().get(index).type(), keys.rowCount()));
+    }
+    BitSet deletes = new BitSet();
+    deletes.set(0, keys.rowCount());
+    commit.appendChanges(new ChangeBatch(new RowBatch(keys.rowCount(), columns), deletes));
+    deleteCount += keys.rowCount();
+  }
+
+  private TableEngine.LookupResult lookUpRows(SnapshotReader snapshot, RowBatch keyRows) {
+    return Futures.join(table.lookUpRows(snapshot.getSnapshot().getSnapshotId(), keyRows)).result();
+  }
+
+  private static RowBatch removeRows(RowBatch rows, BitSet removedRows) {
+    int[] rowIndexes =
+        IntStream.range(0, rows.rowCount()).filter(row -> !removedRows.get(row)).toArray();
+    return rows.selectRows(rowIndexes, 0, rowIndexes.length);
+  }
+
+  private static boolean isSameRow(RowBatch first, int firstRow, RowBatch second, int secondRow) {
+    for (int index = 0; index < first.columns().size(); index++) {
+      if (!isSameValue(
+          first.columns().get(index), firstRow, second.columns().get(index), secondRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isSameValue(Column first, int firstRow, Column second, int secondRow) {
+    return first.isNull(firstRow) == second.isNull(secondRow)
+        && switch (first) {
+          case LongColumn longs ->
+              longs.values()[firstRow] == ((LongColumn) second).values()[secondRow];
+          case BytesColumn bytes -> {
+            BytesColumn other = (BytesColumn) second;
+            yield Arrays.equals(
+                bytes.data(),
+                bytes.offsets()[firstRow],
+                bytes.offsets()[firstRow + 1],
+                other.data(),
+                other.offsets()[secondRow],
+                other.offsets()[secondRow + 1]);
+          }
+        };
+  }
+}

@@ -1,0 +1,144 @@
+package io.foldlake.transfer;
+
+import io.foldlake.transfer.ImportOptions.DateOrder;
+import io.foldlake.transfer.ImportOptions.DecimalMark;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all values of one column allow: a type that holds them exactly, and the date orders and
+ * decimal marks.
+ */
+final class ColumnSurvey {
+  /** A double prints with at most this many digits, so a longer number would be changed. */
+  private static final int MAX_DOUBLE_DIGIT_COUNT = 17;
+
+  private static final int MAX_NUMBER_LENGTH = 400;
+  private static final long MAX_EXACT_DOUBLE_INTEGER = 1L << 53;
+
+  private final Set<DecimalMark> possibleMarks = EnumSet.allOf(DecimalMark.class);
+  private final Set<DecimalMark> integerMarks = EnumSet.allOf(DecimalMark.class);
+  private final Set<DateOrder> possibleOrders = EnumSet.allOf(DateOrder.class);
+  private final Set<DecimalMark> evidentMarks = EnumSet.noneOf(DecimalMark.class);
+  private final Set<DateOrder> evidentOrders = EnumSet.noneOf(DateOrder.class);
+  private boolean hasValues;
+  private boolean canBeBoolean = true;
+  private boolean canBeInteger = true;
+  private boolean canBeDouble = true;
+  private boolean hasTime;
+  private boolean hasNanoseconds;
+  private boolean hasOffset;
+  private boolean lacksOffset;
+
+  void addValue(@Nullable String value) {
+    if (value == null || ValueParser.isNullText(value.strip())) {
+      return;
+    }
+    String text = value.strip();
+    hasValues = true;
+    canBeBoolean &= text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
+    if (!possibleMarks.isEmpty()) {
+      addNumber(text);
+    }
+    if (!possibleOrders.isEmpty()) {
+      addTemporal(text);
+    }
+  }
+
+  private void addNumber(String text) {
+    String number = null;
+    for (DecimalMark mark : DecimalMark.values()) {
+      String reading =
+          possibleMarks.contains(mark) && text.length() < MAX_NUMBER_LENGTH
+              ? NumberText.normalizeNumber(text, mark)
+              : null;
+      if (reading == null) {
+        possibleMarks.remove(mark);
+      } else if (!NumberText.isPlainNumber(reading, false)) {
+        integerMarks.remove(mark);
+        number = reading;
+      } else if (number == null) {
+        number = reading;
+      }
+    }
+    if (possibleMarks.size() == 1) {
+      evidentMarks.addAll(possibleMarks);
+    }
+    // A leading zero or plus marks a code, such as a postal code or a telephone number.
+    if (number == null
+        || text.startsWith("+")
+        || (text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1)))) {
+      canBeInteger = false;
+      canBeDouble = false;
+    } else if (NumberText.isPlainNumber(number, false)) {
+      BigInteger integer = new BigInteger(number);
+      canBeInteger &= integer.bitLength() < Long.SIZE;
+      canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
+    } else {
+      canBeDouble &=
+          number.endsWith("NaN")
+              || number.endsWith("Infinity")
+              || (new BigDecimal(number).stripTrailingZeros().precision() <= MAX_DOUBLE_DIGIT_COUNT
+                  && Double.isFinite(Double.parseDouble(number)));
+    }
+  }
+
+  private void addTemporal(String text) {
+    for (DateOrder order : DateOrder.values()) {
+      TemporalText temporal =
+          possibleOrders.contains(order) ? TemporalText.parseText(text, order) : null;
+      if (temporal == null) {
+        possibleOrders.remove(order);
+        continue;
+      }
+      hasTime |= temporal.time() != null;
+      hasNanoseconds |= temporal.getDateTime().getNano() % 1000 != 0;
+      hasOffset |= temporal.offset() != null;
+      lacksOffset |= temporal.offset() == null;
+      if (TemporalText.startsWithYear(text)) {
+        break;
+      }
+    }
+    if (possibleOrders.size() == 1) {
+      evidentOrders.addAll(possibleOrders);
+    }
+  }
+
+  /** Returns the only mark that some value allows, unless another value excludes it. */
+  Optional<DecimalMark> findDecimalMark() {
+    return evidentMarks.stream().filter(possibleMarks::contains).findFirst();
+  }
+
+  Optional<DateOrder> findDateOrder() {
+    return evidentOrders.stream().filter(possibleOrders::contains).findFirst();
+  }
+
+  ArrowType inferType(boolean hasStringValues, boolean isKey) {
+    if (hasValues && !hasStringValues) {
+      if (canBeBoolean) {
+        return ArrowType.Bool.INSTANCE;
+      }
+      if (canBeInteger && integerMarks.containsAll(possibleMarks)) {
+        return new ArrowType.Int(Long.SIZE, true);
+      }
+      if (canBeDouble && !possibleMarks.isEmpty() && !isKey) {
+        return new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
+      }
+    }
+    if (!hasValues || possibleOrders.isEmpty() || (hasOffset && lacksOffset)) {
+      return ArrowType.Utf8.INSTANCE;
+    }
+    return hasTime
+        ? new ArrowType.Timestamp(
+            hasNanoseconds ? TimeUnit.NANOSECOND : TimeUnit.MICROSECOND, hasOffset ? "UTC" : null)
+        : new ArrowType.Date(DateUnit.DAY);
+  }
+}

@@ -1,0 +1,34 @@
+package io.foldlake.transfer;
+
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a file is read.
+ *
+ * @param primaryKey the key of the table to create if it does not exist; else empty or the table's
+ *     key
+ * @param dateOrder how to read {@code 01/02/2027}; null to take it from other values of the column
+ * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
+ */
+public record ImportOptions(
+    Path file,
+    FileFormat format,
+    Charset charset,
+    List<String> primaryKey,
+    @Nullable DateOrder dateOrder,
+    @Nullable DecimalMark decimalMark) {
+  /** The order of the fields of a date whose year comes last. */
+  public enum DateOrder {
+    DMY,
+    MDY
+  }
+
+  /** The character before a fraction. The other one can group digits. */
+  public enum DecimalMark {
+    DOT,
+    COMMA
+  }
+}

@@ -1,0 +1,132 @@
+package io.foldlake.transfer;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a sequence or an array of JSON objects. A missing field is null, and a nested value is its
+ * JSON text.
+ */
+final class JsonLinesSource implements TextSource {
+  private static final int MAX_COLUMN_COUNT = 1025;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
+
+  static {
+    MAPPER
+        .getFactory()
+        .setStreamReadConstraints(
+            StreamReadConstraints.builder().maxStringLength(48 << 20).build());
+  }
+
+  private final TextFile file;
+  private final JsonParser parser;
+  private final List<String> columnNames = new ArrayList<>();
+  private final Map<String, Integer> indexesByField = new HashMap<>();
+  private final java.nio.charset.CharsetEncoder utf8 = StandardCharsets.UTF_8.newEncoder();
+  private final BitSet stringColumns = new BitSet();
+
+  JsonLinesSource(ImportOptions options) throws IOException {
+    file = new TextFile(options);
+    parser = MAPPER.createParser(file.getReader());
+  }
+
+  @Override
+  public @Nullable TextRecord readRecord() throws IOException {
+    try {
+      JsonToken token = parser.nextToken();
+      while (token == JsonToken.END_ARRAY
+          || (token == JsonToken.START_ARRAY && parser.getParsingContext().getParent().inRoot())) {
+        token = parser.nextToken();
+      }
+      if (token != null && token != JsonToken.START_OBJECT) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d is not a JSON object", parser.currentTokenLocation().getLineNr());
+      }
+      return token == null ? null : readObject();
+    } catch (JsonProcessingException e) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d is not valid JSON: %s",
+          parser.currentLocation().getLineNr(), e.getOriginalMessage());
+    } catch (CharacterCodingException e) {
+      throw file.createEncodingError(parser.currentLocation().getLineNr());
+    }
+  }
+
+  private TextRecord readObject() throws IOException {
+    long lineNumber = parser.currentTokenLocation().getLineNr();
+    @Nullable String[] values = new String[columnNames.size()];
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      int index = indexesByField.computeIfAbsent(name, this::addColumn);
+      if (index >= MAX_COLUMN_COUNT) {
+        throw FoldlakeException.limitExceeded(
+            "line=%d brings the file to more than %d columns", lineNumber, MAX_COLUMN_COUNT);
+      }
+      values = index < values.length ? values : Arrays.copyOf(values, index + 1);
+      JsonToken token = parser.nextToken();
+      values[index] =
+          token.isStructStart()
+              ? parser.readValueAsTree().toString()
+              : token == JsonToken.VALUE_NULL ? null : parser.getText();
+      if (token == JsonToken.VALUE_STRING) {
+        stringColumns.set(index);
+        if (!utf8.canEncode(parser.getText())) {
+          throw FoldlakeException.invalidArgument(
+              "line=%d column=%s has an unpaired surrogate", lineNumber, name);
+        }
+      }
+    }
+    return new TextRecord(lineNumber, values);
+  }
+
+  private int addColumn(String name) {
+    columnNames.add(name);
+    return columnNames.size() - 1;
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return List.copyOf(columnNames);
+  }
+
+  @Override
+  public double getFraction() {
+    return file.getFraction();
+  }
+
+  @Override
+  public boolean hasStringValues(int columnIndex) {
+    return stringColumns.get(columnIndex);
+  }
+
+  @Override
+  public boolean canGroupDigitsByDot() {
+    return false;
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+}

@@ -1,0 +1,136 @@
+package io.foldlake.transfer;
+
+import io.foldlake.client.Table;
+import io.foldlake.common.FoldlakeException;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Converts text records to Arrow batches of one table. Thread-safe. */
+final class TextConverter {
+  private static final int MAX_QUOTED_LENGTH = 60;
+  private static final Set<String> DELETE_OPERATIONS = Set.of("D", "-D", "-U");
+  private static final Set<String> UPSERT_OPERATIONS = Set.of("U", "+I", "+U");
+
+  private final Table table;
+  private final ImportOptions options;
+  private final boolean canGroupDigitsByDot;
+  private final Supplier<FileSurvey> survey;
+  private final BufferAllocator allocator;
+
+  TextConverter(
+      Table table,
+      ImportOptions options,
+      boolean canGroupDigitsByDot,
+      Supplier<FileSurvey> survey,
+      BufferAllocator allocator) {
+    this.table = table;
+    this.options = options;
+    this.canGroupDigitsByDot = canGroupDigitsByDot;
+    this.survey = survey;
+    this.allocator = allocator;
+  }
+
+  /** Returns a batch that the caller closes. Throws INVALID_ARGUMENT for the first bad value. */
+  VectorSchemaRoot convertRecords(List<String> fileColumnNames, List<TextRecord> records) {
+    List<Field> tableFields = table.getSchema().getFields();
+    List<String> names =
+        ColumnNames.matchNames(fileColumnNames, tableFields.stream().map(Field::getName).toList());
+    int operationIndex = names.indexOf(ColumnNames.OPERATION_COLUMN);
+    // A JSON object can omit its null fields. A CSV file without a column would erase it unnoticed,
+    // so the server refuses that.
+    List<Field> fields =
+        new ArrayList<>(
+            tableFields.stream()
+                .filter(field ->
+                    options.format() == FileFormat.JSONL || names.contains(field.getName()))
+                .toList());
+    int valueCount = fields.size();
+    if (operationIndex >= 0) {
+      fields.add(Field.notNullable(ColumnNames.OPERATION_COLUMN, ArrowType.Utf8.INSTANCE));
+    }
+    int[] sourceIndexes =
+        fields.stream().mapToInt(field -> names.indexOf(field.getName())).toArray();
+    ValueParser[] parsers =
+        Arrays.stream(sourceIndexes)
+            .mapToObj(index ->
+                new ValueParser(
+                    options, canGroupDigitsByDot, () -> survey.get().columns().get(index)))
+            .toArray(ValueParser[]::new);
+    VectorSchemaRoot batch = VectorSchemaRoot.create(new Schema(fields), allocator);
+    try {
+      FieldVector[] vectors = batch.getFieldVectors().toArray(FieldVector[]::new);
+      Arrays.stream(vectors).forEach(vector -> vector.setInitialCapacity(records.size()));
+      for (int row = 0; row < records.size(); row++) {
+        TextRecord record = records.get(row);
+        boolean isDelete =
+            operationIndex >= 0
+                && writeOperation((VarCharVector) vectors[valueCount], row, record, operationIndex);
+        for (int column = 0; column < valueCount; column++) {
+          if (!isDelete || table.getPrimaryKey().contains(vectors[column].getName())) {
+            writeValue(
+                parsers[column],
+                vectors[column],
+                row,
+                record.lineNumber(),
+                sourceIndexes[column] < 0 ? null : record.getValue(sourceIndexes[column]));
+          }
+        }
+      }
+      batch.setRowCount(records.size());
+      return batch;
+    } catch (RuntimeException e) {
+      batch.close();
+      throw e;
+    }
+  }
+
+  /** Returns whether only the key of the row is read. */
+  private static boolean writeOperation(
+      VarCharVector operations, int row, TextRecord record, int operationIndex) {
+    String operation = Objects.requireNonNullElse(record.getValue(operationIndex), "U").strip();
+    if (!DELETE_OPERATIONS.contains(operation) && !UPSERT_OPERATIONS.contains(operation)) {
+      throw createValueError(record.lineNumber(), operations, operation, "it is not U or D");
+    }
+    operations.setSafe(row, operation.getBytes(StandardCharsets.UTF_8));
+    return DELETE_OPERATIONS.contains(operation);
+  }
+
+  private static void writeValue(
+      ValueParser parser, FieldVector vector, int row, long lineNumber, @Nullable String value) {
+    try {
+      if (!parser.writeValue(vector, row, value) && !vector.getField().isNullable()) {
+        throw new IllegalArgumentException("the column cannot be null");
+      }
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw createValueError(
+          lineNumber, vector, Objects.requireNonNullElse(value, ""), e.getMessage());
+    }
+  }
+
+  private static FoldlakeException createValueError(
+      long lineNumber, FieldVector vector, String value, @Nullable String reason) {
+    String quoted =
+        value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value;
+    return FoldlakeException.invalidArgument(
+        "line=%d column=%s value='%s' is not a valid %s: %s",
+        lineNumber,
+        vector.getName(),
+        quoted.replaceAll("\\p{Cc}", "?"),
+        vector.getField().getType(),
+        reason);
+  }
+}

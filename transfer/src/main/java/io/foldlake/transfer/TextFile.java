@@ -1,0 +1,47 @@
+package io.foldlake.transfer;
+
+import io.foldlake.common.FoldlakeException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/**
+ * An open text file. A byte-order mark overrides the given charset, and invalid bytes are an error.
+ */
+final class TextFile {
+  private final BoundedInputStream countedInput;
+  private final long sizeBytes;
+  private final Charset charset;
+  private final BufferedReader reader;
+
+  TextFile(ImportOptions options) throws IOException {
+    sizeBytes = Files.size(options.file());
+    countedInput = BoundedInputStream.builder().setPath(options.file()).get();
+    BOMInputStream input =
+        BOMInputStream.builder()
+            .setInputStream(countedInput)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.charset();
+    reader = new BufferedReader(new InputStreamReader(input, charset.newDecoder()));
+  }
+
+  BufferedReader getReader() {
+    return reader;
+  }
+
+  double getFraction() {
+    return (double) countedInput.getCount() / Math.max(1, sizeBytes);
+  }
+
+  FoldlakeException createEncodingError(long lineNumber) {
+    return FoldlakeException.invalidArgument(
+        "line=%d or one soon after it is not valid %s; give the file's --encoding, such as windows-1252",
+        lineNumber, charset);
+  }
+}

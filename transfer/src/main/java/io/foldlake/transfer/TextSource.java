@@ -1,0 +1,27 @@
+package io.foldlake.transfer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a text file. Malformed content is INVALID_ARGUMENT and names its line. */
+interface TextSource extends Closeable {
+  /** Returns the columns seen so far. Later rows can add some. */
+  List<String> getColumnNames();
+
+  /** Returns null at the end. */
+  @Nullable TextRecord readRecord() throws IOException;
+
+  /** Returns the part of the file that has been read. */
+  double getFraction();
+
+  /**
+   * Returns whether the file marks a value of this column as a string, so that it is not a number
+   * or a boolean.
+   */
+  boolean hasStringValues(int columnIndex);
+
+  /** Returns whether {@code 1.234} can mean 1234 in this file. */
+  boolean canGroupDigitsByDot();
+}

@@ -1,0 +1,236 @@
+package io.foldlake.transfer;
+
+import io.foldlake.transfer.ImportOptions.DateOrder;
+import io.foldlake.transfer.ImportOptions.DecimalMark;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.VarBinaryVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the text of one column to its type. A value that does not fit exactly, or has two
+ * readings, is refused.
+ */
+final class ValueParser {
+  private static final Set<String> NULL_TEXTS =
+      Set.of("", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "None");
+  private static final int MAX_NUMBER_LENGTH = 2000;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  private final ImportOptions options;
+  private final boolean canGroupDigitsByDot;
+  private final Supplier<ColumnSurvey> survey;
+
+  /** {@code survey} is called only for an ambiguous value. */
+  ValueParser(ImportOptions options, boolean canGroupDigitsByDot, Supplier<ColumnSurvey> survey) {
+    this.options = options;
+    this.canGroupDigitsByDot = canGroupDigitsByDot;
+    this.survey = survey;
+  }
+
+  /** Returns whether the text stands for null in a column that is not a string or binary column. */
+  static boolean isNullText(String text) {
+    return text.length() <= 4 && NULL_TEXTS.contains(text);
+  }
+
+  /**
+   * Sets a value, and returns false for a null. Throws IllegalArgumentException with the reason.
+   */
+  boolean writeValue(FieldVector vector, int row, @Nullable String value) {
+    if (value == null) {
+      return false;
+    }
+    if (vector instanceof VarCharVector strings) {
+      strings.setSafe(row, value.getBytes(StandardCharsets.UTF_8));
+      return true;
+    }
+    String text = value.strip();
+    if (vector instanceof VarBinaryVector binaries) {
+      binaries.setSafe(row, Base64.getDecoder().decode(text));
+      return true;
+    }
+    if (isNullText(text)) {
+      return false;
+    }
+    try {
+      switch (vector) {
+        case BaseIntVector integers ->
+            integers.setWithPossibleTruncate(
+                row,
+                parseInteger(text, ((ArrowType.Int) vector.getField().getType()).getBitWidth()));
+        case Float8Vector doubles ->
+            doubles.setSafe(row, checkRange(Double.parseDouble(parseNumber(text)), text));
+        case Float4Vector floats ->
+            floats.setSafe(row, (float) checkRange(Float.parseFloat(parseNumber(text)), text));
+        case DecimalVector decimals ->
+            writeDecimal(
+                decimals, row, new BigDecimal(parseNumber(text)).setScale(decimals.getScale()));
+        case BitVector booleans -> booleans.setSafe(row, parseBoolean(text) ? 1 : 0);
+        case DateDayVector dates -> dates.setSafe(row, parseEpochDay(text));
+        case TimeStampVector timestamps ->
+            timestamps.setSafe(
+                row, parseTimestamp(text, (ArrowType.Timestamp) vector.getField().getType()));
+        default -> throw new IllegalStateException("unsupported field=" + vector.getField());
+      }
+    } catch (ArithmeticException | NumberFormatException e) {
+      throw new IllegalArgumentException("it is out of range, or has more digits than the type", e);
+    }
+    return true;
+  }
+
+  private long parseInteger(String text, int bitWidth) {
+    long value =
+        NumberText.isPlainNumber(text, false) ? Long.parseLong(text) : parseFormattedInteger(text);
+    if (value << (Long.SIZE - bitWidth) >> (Long.SIZE - bitWidth) != value) {
+      throw new ArithmeticException();
+    }
+    return value;
+  }
+
+  private long parseFormattedInteger(String text) {
+    // A spreadsheet shortens a long integer to this form and loses its last digits.
+    if (text.contains("E+")) {
+      throw new IllegalArgumentException("an integer in scientific notation may have been rounded");
+    }
+    return new BigDecimal(parseNumber(text)).longValueExact();
+  }
+
+  private static double checkRange(double value, String text) {
+    if (Double.isInfinite(value) && !text.toLowerCase(Locale.ROOT).contains("inf")) {
+      throw new ArithmeticException();
+    }
+    return value;
+  }
+
+  private static void writeDecimal(DecimalVector decimals, int row, BigDecimal value) {
+    if (value.precision() > decimals.getPrecision()) {
+      throw new ArithmeticException();
+    }
+    decimals.setSafe(row, value);
+  }
+
+  private String parseNumber(String text) {
+    if (text.length() > MAX_NUMBER_LENGTH) {
+      throw new ArithmeticException();
+    }
+    DecimalMark mark =
+        options.decimalMark() == null
+                && !canGroupDigitsByDot
+                && text.indexOf(',') < 0
+                && text.indexOf('.') == text.lastIndexOf('.')
+            ? DecimalMark.DOT
+            : options.decimalMark();
+    return chooseReading(
+        mark,
+        DecimalMark.values(),
+        candidate -> NumberText.normalizeNumber(text, candidate),
+        () -> survey.get().findDecimalMark(),
+        "a number",
+        "--decimal-mark dot or comma");
+  }
+
+  private TemporalText parseTemporal(String text) {
+    DateOrder order = TemporalText.startsWithYear(text) ? DateOrder.DMY : options.dateOrder();
+    return chooseReading(
+        order,
+        DateOrder.values(),
+        candidate -> TemporalText.parseText(text, candidate),
+        () -> survey.get().findDateOrder(),
+        "a date with a four-digit year",
+        "--date-order dmy or mdy");
+  }
+
+  /**
+   * Reads a value by the given convention, else by the only one that fits it, else by the only one
+   * that fits its column.
+   */
+  private static <C, T> T chooseReading(
+      @Nullable C given,
+      C[] conventions,
+      Function<C, @Nullable T> read,
+      Supplier<Optional<C>> findEvident,
+      String expected,
+      String option) {
+    T first = read.apply(given != null ? given : conventions[0]);
+    T second = given != null ? null : read.apply(conventions[1]);
+    if (first != null && second != null && !first.equals(second)) {
+      C evident =
+          findEvident
+              .get()
+              .orElseThrow(() ->
+                  new IllegalArgumentException(
+                      "it is ambiguous, and the column's other values do not decide; give "
+                          + option));
+      return conventions[0].equals(evident) ? first : second;
+    }
+    T reading = first != null ? first : second;
+    if (reading == null) {
+      throw new IllegalArgumentException("it is not " + expected);
+    }
+    return reading;
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "yes", "y", "1" -> true;
+      case "false", "f", "no", "n", "0" -> false;
+      default -> throw new IllegalArgumentException("it is not true or false");
+    };
+  }
+
+  private int parseEpochDay(String text) {
+    TemporalText temporal = parseTemporal(text);
+    if (!temporal.getDateTime().equals(temporal.date().atStartOfDay())) {
+      throw new IllegalArgumentException("it has a time of day");
+    }
+    return Math.toIntExact(temporal.date().toEpochDay());
+  }
+
+  private long parseTimestamp(String text, ArrowType.Timestamp type) {
+    TemporalText temporal = parseTemporal(text);
+    LocalDateTime dateTime = temporal.getDateTime();
+    ZoneOffset offset = temporal.offset();
+    if (type.getTimezone() == null && offset != null && !offset.equals(ZoneOffset.UTC)) {
+      throw new IllegalArgumentException("it has an offset, and the column has no time zone");
+    }
+    if (offset == null) {
+      List<ZoneOffset> offsets =
+          ZoneId.of(Objects.requireNonNullElse(type.getTimezone(), "Z"))
+              .getRules()
+              .getValidOffsets(dateTime);
+      if (offsets.size() != 1) {
+        throw new IllegalArgumentException(
+            "that local time is skipped or repeated by a clock change; add its offset");
+      }
+      offset = offsets.getFirst();
+    }
+    long unitsPerSecond = Math.powExact(1000L, type.getUnit().getFlatbufID());
+    if (dateTime.getNano() % (NANOS_PER_SECOND / unitsPerSecond) != 0) {
+      throw new ArithmeticException();
+    }
+    return Math.addExact(
+        Math.multiplyExact(dateTime.toEpochSecond(offset), unitsPerSecond),
+        dateTime.getNano() / (NANOS_PER_SECOND / unitsPerSecond));
+  }
+}

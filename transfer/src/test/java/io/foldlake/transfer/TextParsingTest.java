@@ -1,0 +1,158 @@
+package io.foldlake.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.ArrowValues;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.FieldVector;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextParsingTest {
+  @TempDir Path directory;
+
+  private ImportOptions writeFile(byte[] content, FileFormat format) throws IOException {
+    return new ImportOptions(
+        Files.write(directory.resolve("rows"), content),
+        format,
+        StandardCharsets.UTF_8,
+        List.of("id"),
+        null,
+        null);
+  }
+
+  private TextSource openSource(ImportOptions options) throws IOException {
+    return options.format() == FileFormat.CSV
+        ? io.foldlake.transfer.CsvSource.openSource(options, options.primaryKey())
+        : new JsonLinesSource(options);
+  }
+
+  /** Returns the values of the second column, with the type that a new table would give it. */
+  private List<Object> readColumn(ImportOptions options) throws IOException {
+    FileSurvey survey;
+    try (TextSource source = openSource(options)) {
+      survey = FileSurvey.surveyFile(source);
+    }
+    List<Object> values = new ArrayList<>();
+    try (TextSource source = openSource(options);
+        BufferAllocator allocator = new RootAllocator();
+        FieldVector vector =
+            survey.inferSchema(options.primaryKey()).getFields().get(1).createVector(allocator)) {
+      ValueParser parser =
+          new ValueParser(options, source.canGroupDigitsByDot(), () -> survey.columns().get(1));
+      for (TextRecord record = source.readRecord(); record != null; record = source.readRecord()) {
+        values.add(
+            parser.writeValue(vector, values.size(), record.getValue(1))
+                ? ArrowValues.readValue(vector, values.size())
+                : null);
+      }
+    }
+    return values;
+  }
+
+  private List<Object> readCsvColumn(String content) throws IOException {
+    return readColumn(writeFile(content.getBytes(StandardCharsets.UTF_8), FileFormat.CSV));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,weight\n1,1.5\n2,\n3,1234.25",
+        "\uFEFFid,weight\r\n1,1.5\r\n\r\n2,N/A\r\n3,\"1,234.25\"\r\n,\r\n",
+        "sep=;\nMonthly report;\n ID ;Weight;\n1;1,5;\n2;;\n3;1.234,25;\n",
+        "id\tweight\r1\t1.5\r2\t\r3\t1 234.25\r",
+        "\"id\"|\"weight\"\n\"1\"|\" 1.5 \"\n\"2\"|\"\"\n\"3\"|\"1.23425e3\"\n"
+      })
+  void readsTheSameValuesFromEveryLayout(String content) throws IOException {
+    assertThat(readCsvColumn(content)).containsExactly(1.5, null, 1234.25);
+  }
+
+  @Test
+  void takesTheEncodingFromAByteOrderMark() throws IOException {
+    assertThat(
+            readColumn(
+                writeFile("id,name\n1,Zoë\n".getBytes(StandardCharsets.UTF_16), FileFormat.CSV)))
+        .containsExactly("Zoë");
+    assertThatThrownBy(() ->
+            readColumn(
+                writeFile(
+                    "id,name\n1,Zoë\n".getBytes(StandardCharsets.ISO_8859_1), FileFormat.CSV)))
+        .hasMessageContaining("--encoding");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2027-02-01 | 2027/2/25 | [2027-02-01, 2027-02-25]
+          01/02/2027 | 25/02/2027 | [2027-02-01, 2027-02-25]
+          02/01/2027 | 2/25/2027 | [2027-02-01, 2027-02-25]
+          1 Feb 2027 | Thursday, February 25th, 2027 | [2027-02-01, 2027-02-25]
+          2027-02-01 12:05 am | 25.02.2027 13:00:01,5 | [2027-02-01T00:05, 2027-02-25T13:00:01.500]
+          2027-02-01T01:00+01:00 | 2027-02-01 00:00:00.000000001 UTC | [2027-02-01T00:00:00Z, 2027-02-01T00:00:00.000000001Z]
+          1.234 | 2.5 | [1.234, 2.5]
+          1.234 | 2,5 | [1234.0, 2.5]
+          1,234 | 1,234,567 | [1234, 1234567]
+          00123 | 7 | [00123, 7]
+          9007199254740993 | 0.5 | [9007199254740993, 0.5]
+          12345678901234567890 | 1 | [12345678901234567890, 1]
+          TRUE | false | [true, false]
+          2027-02-30 | 2027-02-01 | [2027-02-30, 2027-02-01]
+          """)
+  void infersATypeThatKeepsEveryValue(String first, String second, String expected)
+      throws IOException {
+    assertThat(readCsvColumn("id;value\n1;" + first + "\n2;" + second + "\n"))
+        .hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id;day\\n1;01/02/2027 | --date-order
+          id;weight\\n1;1.234 | --decimal-mark
+          id,name\\n1,"a\\n2,b | line=2 is not valid CSV: a quote is never closed
+          id,name\\n\\n1,a,b | line=3 has a value in field=3
+          id,name\\n1,a\\n2 | line=3 has 1 fields
+          id,name\\n1,"a"b | line=2 is not valid CSV
+          key,name\\n1,a | key columns=[id]
+          """)
+  void refusesAmbiguousAndMalformedFiles(String content, String expectedMessage) {
+    assertThatThrownBy(() -> readCsvColumn(content.replace("\\n", "\n")))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void keepsJsonStringsAsStrings() throws IOException {
+    byte[] content =
+        "[{\"id\": 1},\n{\"id\": 2, \"code\": \"7\"},\n{\"code\": {\"a\": [1]}, \"id\": 3}]"
+            .getBytes(StandardCharsets.UTF_8);
+    assertThat(readColumn(writeFile(content, FileFormat.JSONL)))
+        .containsExactly(null, "7", "{\"a\":[1]}");
+    assertThatThrownBy(() ->
+            readColumn(
+                writeFile(
+                    "{\"id\": 1}\n{\"id\": }".getBytes(StandardCharsets.UTF_8), FileFormat.JSONL)))
+        .hasMessageContaining("line=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=1", " +1", "-", "@a", "\tx", "'=1", "''-"})
+  void escapesFormulasReversibly(String text) {
+    assertThat(SpreadsheetText.escapeText(text)).isEqualTo("'" + text);
+    assertThat(SpreadsheetText.unescapeText("'" + text)).isEqualTo(text);
+  }
+}
