@@ -2,6 +2,7 @@ package io.foldlake.cli;
 
 import io.foldlake.transfer.ProgressListener;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Shows progress on standard error when the command runs in a terminal. Closing it erases the line.
@@ -10,7 +11,8 @@ final class ProgressBar implements ProgressListener, AutoCloseable {
   private static final int WIDTH = 30;
   private static final long REDRAW_INTERVAL_NANOS = 100_000_000;
 
-  private final boolean isVisible = System.console() != null;
+  private final boolean isVisible =
+      Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent();
   private final long startNanos = System.nanoTime();
   private long drawnNanos = startNanos;
 

@@ -100,7 +100,7 @@ final class ColumnSurvey {
         continue;
       }
       hasTime |= temporal.time() != null;
-      hasNanoseconds |= temporal.getDateTime().getNano() % 1000 != 0;
+      hasNanoseconds |= temporal.getNanoOfSecond() % 1000 != 0;
       hasOffset |= temporal.offset() != null;
       lacksOffset |= temporal.offset() == null;
       if (TemporalText.startsWithYear(text)) {

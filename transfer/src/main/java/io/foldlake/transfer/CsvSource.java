@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * identifies the delimiter and skips titles. An empty field is null unless it is quoted.
  */
 final class CsvSource implements TextSource {
-  private static final String DELIMITERS = ",;\t|";
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW_COUNT = 20;
   private static final int MAX_FIELD_CHARACTERS = 48 << 20;
 
@@ -74,7 +74,7 @@ final class CsvSource implements TextSource {
 
   static CsvSource openSource(ImportOptions options, List<String> keyNames) throws IOException {
     CsvSource best = null;
-    for (char delimiter : DELIMITERS.toCharArray()) {
+    for (char delimiter : DELIMITERS) {
       CsvSource source = new CsvSource(options, delimiter);
       boolean isBetter =
           source.readHeader(keyNames)

@@ -102,6 +102,10 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
             : Integer.parseInt(fraction) * Math.powExact(10, 9 - fraction.length()));
   }
 
+  int getNanoOfSecond() {
+    return time == null ? 0 : time.get(java.time.temporal.ChronoField.NANO_OF_SECOND);
+  }
+
   LocalDateTime getDateTime() {
     return date.atTime(time == null ? LocalTime.MIDNIGHT : time);
   }

@@ -226,11 +226,11 @@ final class ValueParser {
       offset = offsets.getFirst();
     }
     long unitsPerSecond = Math.powExact(1000L, type.getUnit().getFlatbufID());
-    if (dateTime.getNano() % (NANOS_PER_SECOND / unitsPerSecond) != 0) {
+    if (temporal.getNanoOfSecond() % (NANOS_PER_SECOND / unitsPerSecond) != 0) {
       throw new ArithmeticException();
     }
     return Math.addExact(
         Math.multiplyExact(dateTime.toEpochSecond(offset), unitsPerSecond),
-        dateTime.getNano() / (NANOS_PER_SECOND / unitsPerSecond));
+        temporal.getNanoOfSecond() / (NANOS_PER_SECOND / unitsPerSecond));
   }
 }
