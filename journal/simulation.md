@@ -25,11 +25,9 @@ gateway has; and a stage that is released during a fetch is reported as lost, wh
 
 ## Known limits
 
-- Retention runs on the committer's wall clock, and snapshot timestamps never decrease. A forward jump longer than
-  `writer_retention` forgets all writers: they get `SEQUENCE_GAP`, and a retry of sequence 1 is applied again. A jump
-  longer than `consumer_max_lag` expires consumers, with an explicit error. After the clock returns, later snapshots do
-  not expire until it catches up. `forgetsWriterOnlyWhenClockPassesWriterRetention` pins the writer behaviour. Bounding
-  the timestamp by the coordinator's clock would require two wrong clocks; it is not built.
+- Retention ran on the committer's wall clock at the time of the review; it now uses the median of the nodes' clocks.
+  If most clocks jump forward by more than `writer_retention`, all writers are forgotten: they get `SEQUENCE_GAP`, and a
+  retry of sequence 1 is applied again. `SequenceScenarioTest` pins this behaviour.
 - If `writer_retention` becomes alterable, raising it can revive the history of a writer id's earlier use.
 - Scenarios that wait for their features: an older version wins (a version column); a key appears twice after a change of
   options; a column is added between two batches of one commit; a filter after a decimal is widened; columns matched by

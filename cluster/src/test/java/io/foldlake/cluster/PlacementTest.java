@@ -121,4 +121,9 @@ class PlacementTest {
             .mapToObj(index -> new Member("n" + index, "h" + (index % domainCount)))
             .toList());
   }
+
+  @Test
+  void givesNoHoldersBeforeTheFirstGeneration() {
+    assertThat(new Placement(PlacementMap.createEmpty(3)).getGroup(0).holderIds()).isEmpty();
+  }
 }

@@ -7,7 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,8 +19,8 @@ final class SimulatedDisk {
 
   private final EventLoop loop;
   private final SortedSet<String> directories = new TreeSet<>(List.of(""));
-  private final SortedMap<String, FileContent> files = new TreeMap<>();
-  private final SortedMap<String, FileContent> durableFiles = new TreeMap<>();
+  private final NavigableMap<String, FileContent> files = new TreeMap<>();
+  private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
 
   /** The directory entries that can differ between {@code files} and {@code durableFiles}. */
   private final SortedSet<String> changedPaths = new TreeSet<>();
@@ -98,8 +98,8 @@ final class SimulatedDisk {
   }
 
   /** Returns a checksum of what a power loss would leave of each stored object, by object name. */
-  SortedMap<String, Integer> hashDurableObjects(String tableId) {
-    SortedMap<String, Integer> hashes = new TreeMap<>();
+  NavigableMap<String, Integer> hashDurableObjects(String tableId) {
+    NavigableMap<String, Integer> hashes = new TreeMap<>();
     selectSubtree(durableFiles, "objects/" + tableId)
         .forEach((path, file) -> {
           String fileName = path.substring(path.lastIndexOf('/') + 1);
@@ -124,9 +124,11 @@ final class SimulatedDisk {
     return Math.max(0, path.lastIndexOf('/')) == directory.length() && path.startsWith(directory);
   }
 
-  private static <V> SortedMap<String, V> selectSubtree(
-      SortedMap<String, V> entries, String directory) {
-    return directory.isEmpty() ? entries : entries.subMap(directory + "/", directory + "0");
+  private static <V> NavigableMap<String, V> selectSubtree(
+      NavigableMap<String, V> entries, String directory) {
+    return directory.isEmpty()
+        ? entries
+        : entries.subMap(directory + "/", true, directory + "0", false);
   }
 
   private final class Mount implements Disk {

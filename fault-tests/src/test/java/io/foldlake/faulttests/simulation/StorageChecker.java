@@ -7,8 +7,8 @@ import io.foldlake.table.retention.GarbageCollector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -45,7 +45,7 @@ final class StorageChecker {
                 tableName,
                 false,
                 (tableId, names) -> {
-                  List<SortedMap<String, Integer>> disks =
+                  List<NavigableMap<String, Integer>> disks =
                       cluster.getNodes().stream()
                           .filter(node -> !drainedNodes.contains(node))
                           .map(node -> node.getDisk().hashDurableObjects(tableId))
@@ -146,7 +146,7 @@ final class StorageChecker {
    * drained.
    */
   private String describeCopies(String tableId, SortedSet<String> liveNames) {
-    SortedMap<String, List<String>> holders = new TreeMap<>();
+    NavigableMap<String, List<String>> holders = new TreeMap<>();
     liveNames.forEach(name -> holders.put(name, new ArrayList<>()));
     cluster
         .getNodes()
