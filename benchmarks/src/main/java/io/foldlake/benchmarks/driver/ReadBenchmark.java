@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.driver;
 
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
@@ -165,7 +166,7 @@ public final class ReadBenchmark {
     }
     listener.reportStep("Phase ingest");
     ReadMeter.Usage after = meter.measureInterval(SETTLING_SECONDS, changeCounter);
-    // The lower baseline is the one with less compilation, and charges the reads more.
+    // The lower baseline charges the reads more.
     ReadMeter.Usage baseline =
         before.serverCpuSeconds() < after.serverCpuSeconds() ? before : after;
     putUsage("ingest", "change", baseline);
