@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -73,7 +74,7 @@ final class BatchDecoder implements AutoCloseable {
           if (index == 0 && size == 0) {
             // Arrow would allocate the bitmap that a column without nulls omits.
             size = bitmapBytes;
-            memory.setOne((long) offset, (long) size);
+            for (int word = 0; word < size; word += Long.BYTES) { view.putLong(offset + word, -1L); }
           } else if (!source.isCompressed()) {
             memory.setBytes(offset, message.bytes(), source.offset(), size);
           } else if (isLz4) {

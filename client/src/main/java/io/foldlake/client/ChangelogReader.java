@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ public final class ChangelogReader implements AutoCloseable {
     this.table = table;
     this.request = request;
     this.position = request.afterSnapshotId();
-    this.stream = new ResumableStream(table, this::encodeTicket);
+    this.stream = new ResumableStream(table, unused -> encodeTicket());
     try {
       stream.startAttempt();
       var unused = stream.awaitSchema();

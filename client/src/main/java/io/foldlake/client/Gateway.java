@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.foldlake.common.ErrorCode;
@@ -101,7 +102,12 @@ final class Gateway {
     return endpoint;
   }
 
-  Health getHealth() {
+  boolean isLoopback() {
+String host = address.getHost();
+return host.equals("localhost") || host.startsWith("127.") || host.equals("[::1]");
+}
+
+Health getHealth() {
     return isUnresponsive ? Health.UNRESPONSIVE : isIsolated ? Health.ISOLATED : Health.HEALTHY;
   }
 

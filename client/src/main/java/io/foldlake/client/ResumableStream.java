@@ -1,5 +1,7 @@
 package io.foldlake.client;
 
+import java.util.function.Function;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,7 +34,7 @@ final class ResumableStream implements AutoCloseable {
 
   private final GatewayPool pool;
   private final BufferAllocator allocator;
-  private final Supplier<byte[]> ticketSupplier;
+  private final Function<Gateway, byte[]> ticketSupplier;
   private final BatchDecoder decoder;
   private final RetryPolicy retryPolicy;
 
@@ -52,7 +54,7 @@ final class ResumableStream implements AutoCloseable {
   private boolean isFinished;
 
   /** The {@code ticketSupplier} returns the ticket that begins at the incomplete section. */
-  ResumableStream(Table table, Supplier<byte[]> ticketSupplier) {
+  ResumableStream(Table table, Function<Gateway, byte[]> ticketSupplier) {
     this.pool = table.getPool();
     this.allocator = table.getAllocator();
     this.ticketSupplier = ticketSupplier;
@@ -86,7 +88,7 @@ final class ResumableStream implements AutoCloseable {
     attempt.requestMessages(PREFETCH_MESSAGE_COUNT);
     attempt.sendMessage(
         Flight.Ticket.newBuilder()
-            .setTicket(ByteString.copyFrom(ticketSupplier.get()))
+            .setTicket(ByteString.copyFrom(ticketSupplier.apply(gateway)))
             .build()
             .toByteArray());
     attempt.finishSending();

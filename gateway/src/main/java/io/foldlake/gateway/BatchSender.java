@@ -1,5 +1,7 @@
 package io.foldlake.gateway;
 
+import io.foldlake.changelog.arrow.BatchCompressor;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
@@ -45,6 +47,7 @@ final class BatchSender {
   private final FlightCall call;
   private final DirectMemory pool;
   private final List<ColumnDefinition> columns;
+private boolean isCompressing;
 
   /** Sends the schema. */
   BatchSender(
@@ -72,7 +75,10 @@ final class BatchSender {
         0, columns.stream().map(column -> Columns.createNulls(column.type(), 0)).toList());
   }
 
-  void sendMetadata(byte[] metadata) {
+  /** Makes {@link #sendRows} compress batches, except small ones. */
+void enableCompression() { isCompressing = true; }
+
+void sendMetadata(byte[] metadata) {
     sendRows(createEmptyBatch(columns), metadata);
   }
 
@@ -101,7 +107,8 @@ final class BatchSender {
           ColumnEncoder.encodeBatch(columns, rows, ByteBuffer.allocate(sizeBytes)), metadata);
       return;
     }
-    ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
+    if (isCompressing) { sendCopiedBatch(BatchCompressor.compressBatch(columns, rows), metadata); return; }
+ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
     try {
       sendBatch(ColumnEncoder.encodeBatch(columns, rows, memory.nioBuffer()), memory, metadata);
     } finally {
@@ -137,7 +144,7 @@ final class BatchSender {
       message.put(column.bytes().duplicate());
     }
     call.sendMessage(
-        new ByteArrayInputStream(message.array(), 0, message.position()), message.position());
+        new CopiedMessage(message.array(), message.position()), message.position());
   }
 
   /** Returns a message up to its body, in a heap buffer with {@code extraBytes} remaining. */
@@ -190,7 +197,20 @@ final class BatchSender {
     output.put(prefix, 0, encoder.getTotalBytesWritten());
   }
 
-  /** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */
+  /** Lets gRPC's framer copy an array in one step. */
+private static final class CopiedMessage extends ByteArrayInputStream implements Drainable {
+CopiedMessage(byte[] bytes, int length) { super(bytes, 0, length); }
+
+@Override
+public int drainTo(OutputStream target) throws IOException {
+int length = available();
+target.write(buf, pos, length);
+pos = count;
+return length;
+}
+}
+
+/** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */
   private static final class ZeroCopyMessage extends ByteBufInputStream implements Drainable {
     private final ByteBuf message;
 

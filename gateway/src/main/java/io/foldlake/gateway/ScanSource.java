@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -49,7 +50,7 @@ final class ScanSource implements MessageSource {
   private volatile boolean isClosed;
 
   ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
-    request.allowFields("snapshot_id", "columns", "filter", "buckets", "ordered");
+    request.allowFields("snapshot_id", "columns", "filter", "buckets", "ordered", "compressed");
     TableHandle table = context.openTable(request);
     TableSchema schema = table.getDefinition().schema();
     this.context = context;
@@ -60,7 +61,8 @@ final class ScanSource implements MessageSource {
     this.unstartedBuckets = request.getBuckets(table.getDefinition().bucketCount()).iterator();
     this.matchingBuckets = KeyFilters.findBuckets(table.getDefinition(), filters);
     this.isOrdered = request.getFlag("ordered");
-    this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
+    boolean isCompressed = request.getFlag("compressed");
+this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
       Map<String, String> metadata =
           Map.of(
@@ -74,8 +76,8 @@ final class ScanSource implements MessageSource {
               context.memory(),
               columnIndexes.stream().map(schema.columns()::get).toList(),
               metadata);
-    } catch (RuntimeException e) {
-      snapshot.close();
+if (isCompressed) { sender.enableCompression(); }
+} catch (RuntimeException e) { snapshot.close();
       throw e;
     }
   }
