@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -74,7 +73,9 @@ final class BatchDecoder implements AutoCloseable {
           if (index == 0 && size == 0) {
             // Arrow would allocate the bitmap that a column without nulls omits.
             size = bitmapBytes;
-            for (int word = 0; word < size; word += Long.BYTES) { view.putLong(offset + word, -1L); }
+            for (int word = 0; word < size; word += Long.BYTES) {
+              view.putLong(offset + word, -1L);
+            }
           } else if (!source.isCompressed()) {
             memory.setBytes(offset, message.bytes(), source.offset(), size);
           } else if (isLz4) {

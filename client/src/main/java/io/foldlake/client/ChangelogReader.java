@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.foldlake.common.ErrorCode;
@@ -103,11 +102,11 @@ final class Gateway {
   }
 
   boolean isLoopback() {
-String host = address.getHost();
-return host.equals("localhost") || host.startsWith("127.") || host.equals("[::1]");
-}
+    String host = address.getHost();
+    return host.equals("localhost") || host.startsWith("127.") || host.equals("[::1]");
+  }
 
-Health getHealth() {
+  Health getHealth() {
     return isUnresponsive ? Health.UNRESPONSIVE : isIsolated ? Health.ISOLATED : Health.HEALTHY;
   }
 

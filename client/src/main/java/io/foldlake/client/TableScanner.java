@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -209,9 +208,14 @@ public final class TableScanner implements AutoCloseable {
       stream = new ResumableStream(table, this::encodeTicket);
     }
 
-    private byte[] encodeTicket(Gateway gateway) { return table.encodeRequest( "op", "scan",
-// Between machines, sending a byte costs more than compressing it; see journal/scan-path.md.
-"compressed", gateway.isLoopback() ? null : true,
+    private byte[] encodeTicket(Gateway gateway) {
+      return table.encodeRequest(
+          "op",
+          "scan",
+          // Between machines, sending a byte costs more than compressing it; see
+          // journal/scan-path.md.
+          "compressed",
+          gateway.isLoopback() ? null : true,
           "ordered",
           true,
           "snapshot_id",

@@ -1,11 +1,10 @@
 package io.foldlake.gateway;
 
-import io.foldlake.changelog.arrow.BatchCompressor;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.BatchCompressor;
 import io.foldlake.changelog.arrow.ColumnEncoder;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
@@ -47,7 +46,7 @@ final class BatchSender {
   private final FlightCall call;
   private final DirectMemory pool;
   private final List<ColumnDefinition> columns;
-private boolean isCompressing;
+  private boolean isCompressing;
 
   /** Sends the schema. */
   BatchSender(
@@ -76,9 +75,11 @@ private boolean isCompressing;
   }
 
   /** Makes {@link #sendRows} compress batches, except small ones. */
-void enableCompression() { isCompressing = true; }
+  void enableCompression() {
+    isCompressing = true;
+  }
 
-void sendMetadata(byte[] metadata) {
+  void sendMetadata(byte[] metadata) {
     sendRows(createEmptyBatch(columns), metadata);
   }
 
@@ -107,8 +108,11 @@ void sendMetadata(byte[] metadata) {
           ColumnEncoder.encodeBatch(columns, rows, ByteBuffer.allocate(sizeBytes)), metadata);
       return;
     }
-    if (isCompressing) { sendCopiedBatch(BatchCompressor.compressBatch(columns, rows), metadata); return; }
-ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
+    if (isCompressing) {
+      sendCopiedBatch(BatchCompressor.compressBatch(columns, rows), metadata);
+      return;
+    }
+    ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
     try {
       sendBatch(ColumnEncoder.encodeBatch(columns, rows, memory.nioBuffer()), memory, metadata);
     } finally {
@@ -143,8 +147,7 @@ ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
     for (EncodedColumn column : batch.columns()) {
       message.put(column.bytes().duplicate());
     }
-    call.sendMessage(
-        new CopiedMessage(message.array(), message.position()), message.position());
+    call.sendMessage(new CopiedMessage(message.array(), message.position()), message.position());
   }
 
   /** Returns a message up to its body, in a heap buffer with {@code extraBytes} remaining. */
@@ -198,19 +201,21 @@ ByteBuf memory = pool.allocateBuffer(sizeBytes).writerIndex(sizeBytes);
   }
 
   /** Lets gRPC's framer copy an array in one step. */
-private static final class CopiedMessage extends ByteArrayInputStream implements Drainable {
-CopiedMessage(byte[] bytes, int length) { super(bytes, 0, length); }
+  private static final class CopiedMessage extends ByteArrayInputStream implements Drainable {
+    CopiedMessage(byte[] bytes, int length) {
+      super(bytes, 0, length);
+    }
 
-@Override
-public int drainTo(OutputStream target) throws IOException {
-int length = available();
-target.write(buf, pos, length);
-pos = count;
-return length;
-}
-}
+    @Override
+    public int drainTo(OutputStream target) throws IOException {
+      int length = available();
+      target.write(buf, pos, length);
+      pos = count;
+      return length;
+    }
+  }
 
-/** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */
+  /** Hands a buffer to gRPC's framer by reference, in the way of Arrow's zero-copy writes. */
   private static final class ZeroCopyMessage extends ByteBufInputStream implements Drainable {
     private final ByteBuf message;
 

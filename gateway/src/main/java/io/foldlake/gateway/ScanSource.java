@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -62,7 +61,7 @@ final class ScanSource implements MessageSource {
     this.matchingBuckets = KeyFilters.findBuckets(table.getDefinition(), filters);
     this.isOrdered = request.getFlag("ordered");
     boolean isCompressed = request.getFlag("compressed");
-this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
+    this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
       Map<String, String> metadata =
           Map.of(
@@ -76,8 +75,11 @@ this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
               context.memory(),
               columnIndexes.stream().map(schema.columns()::get).toList(),
               metadata);
-if (isCompressed) { sender.enableCompression(); }
-} catch (RuntimeException e) { snapshot.close();
+      if (isCompressed) {
+        sender.enableCompression();
+      }
+    } catch (RuntimeException e) {
+      snapshot.close();
       throw e;
     }
   }

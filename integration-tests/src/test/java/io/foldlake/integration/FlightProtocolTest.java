@@ -1,6 +1,5 @@
 package io.foldlake.integration;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -192,8 +191,9 @@ class FlightProtocolTest {
       scanned.addAll(part);
     }
     assertThat(scanned).containsExactlyInAnyOrderElementsOf(rows);
-assertThat(scanRows(",'compressed':true")).containsExactlyInAnyOrderElementsOf(rows);
-assertThat(scanRows(",'columns':['value'],'ordered':true,'filter':[['id','in',[7,2999,3000]]]")).containsExactlyInAnyOrder(createRow("v7"), createRow("v2999"));
+    assertThat(scanRows(",'compressed':true")).containsExactlyInAnyOrderElementsOf(rows);
+    assertThat(scanRows(",'columns':['value'],'ordered':true,'filter':[['id','in',[7,2999,3000]]]"))
+        .containsExactlyInAnyOrder(createRow("v7"), createRow("v2999"));
     Reply ordered = reader.readStream("{'op':'scan'," + table + ",'buckets':[3,0],'ordered':true}");
     assertThat(ordered.metadata()).containsExactly("{'end_of_bucket':3}", "{'end_of_bucket':0}");
     assertThat(ordered.rows())

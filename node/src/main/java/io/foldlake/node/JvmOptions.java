@@ -1,6 +1,5 @@
 package io.foldlake.node;
 
-
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -39,8 +38,8 @@ public final class JvmOptions {
                 "-Xmx" + formatSize(plan.heapBytes()),
                 "-XX:MaxDirectMemorySize=" + formatSize(plan.directBytes()),
                 "-XX:+UseCompactObjectHeaders",
-// The counter compiler_cpu_ms reads the CPU time of these threads.
-"-XX:-UseDynamicNumberOfCompilerThreads",
+                // The counter compiler_cpu_ms reads the CPU time of these threads.
+                "-XX:-UseDynamicNumberOfCompilerThreads",
                 // A crash is a failure that the cluster handles; a task that died halfway is not.
                 "-XX:+ExitOnOutOfMemoryError",
                 // A write to the memory-mapped statistics file can stall a safepoint on a busy

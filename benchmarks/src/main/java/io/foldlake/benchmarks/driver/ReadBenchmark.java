@@ -1,6 +1,5 @@
 package io.foldlake.benchmarks.driver;
 
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;

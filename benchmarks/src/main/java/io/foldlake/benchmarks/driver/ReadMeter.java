@@ -1,14 +1,16 @@
 package io.foldlake.benchmarks.driver;
 
-
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.client.FoldlakeClient;
-import io.foldlake.client.NodeStatistics;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
-/** Measures the CPU time of the servers and of this process while one kind of read runs. The servers' JIT compilation is excluded, since each phase starts it again and is too short to outlast it. */
+/**
+ * Measures the CPU time of the servers and of this process while one kind of read runs. The
+ * servers' JIT compilation is excluded, since each phase starts it again and is too short to
+ * outlast it.
+ */
 final class ReadMeter {
   /** The work and the CPU time of an interval, or since an arbitrary origin. */
   record Usage(double seconds, long itemCount, double serverCpuSeconds, double driverCpuSeconds) {
@@ -75,7 +77,12 @@ final class ReadMeter {
     return new Usage(
         (double) RunClock.getLocalMicros() / 1e6,
         itemCount,
-        (double) client.describeNodes().stream().mapToLong(node -> node.cpuMillis() - node.counters().getOrDefault("compiler_cpu_ms", 0L)).sum() / 1000,
+        (double)
+                client.describeNodes().stream()
+                    .mapToLong(node ->
+                        node.cpuMillis() - node.counters().getOrDefault("compiler_cpu_ms", 0L))
+                    .sum()
+            / 1000,
         (double) ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
             / 1000);
   }
