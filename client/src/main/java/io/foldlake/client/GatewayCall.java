@@ -85,7 +85,10 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
   @Override
   public void onMessage(byte[] message) {
     lastActivityNanos = System.nanoTime();
-    gateway.recordResponse();
+    // A message that nobody waits for may have been in this process's buffer for any time.
+    if (isWaiting) {
+      gateway.recordResponse();
+    }
     listener.handleMessage(this, message);
   }
 

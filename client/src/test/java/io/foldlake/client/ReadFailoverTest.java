@@ -96,6 +96,39 @@ class ReadFailoverTest extends ScriptedClusterTest {
   }
 
   @Test
+  void leavesPausedGatewayWhileSlowReaderDrainsItsBuffer() throws Exception {
+    int bufferedSnapshotCount = 500;
+    CompletableFuture<ScriptedCluster.FakeGateway> firstGateway = new CompletableFuture<>();
+    cluster.script =
+        exchange -> {
+          if (exchange.attempt == 0) {
+            for (int snapshotId = 1; snapshotId <= bufferedSnapshotCount; snapshotId++) {
+              exchange.sendRows(List.of(), "end_of_snapshot", snapshotId);
+            }
+            firstGateway.complete(exchange.gateway);
+          }
+          Thread.sleep(Long.MAX_VALUE);
+        };
+    try (ChangelogReader reader = table.openChangelogReader(ChangelogRequest.startAfter(0))) {
+      ScriptedCluster.FakeGateway gateway = firstGateway.get();
+      // One of two calls takes the stream's connection, so its reply follows the stream's messages.
+      Runnable callBothGateways =
+          () -> {
+            table.describeTable();
+            table.describeTable();
+          };
+      callBothGateways.run();
+      gateway.proxy.pauseForwarding();
+      CompletableFuture<Void> calls = CompletableFuture.runAsync(callBothGateways);
+      while (!calls.isDone()) {
+        assertThat(reader.readBatch().snapshotId()).isLessThan(bufferedSnapshotCount / 2);
+        Thread.sleep(100);
+      }
+      calls.get();
+    }
+  }
+
+  @Test
   void rejectsSkippedSnapshot() {
     cluster.script = exchange -> exchange.sendRows(List.of(), "end_of_snapshot", 2);
     try (ChangelogReader reader = table.openChangelogReader(ChangelogRequest.startAfter(0))) {

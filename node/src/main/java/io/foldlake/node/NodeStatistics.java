@@ -42,7 +42,7 @@ final class NodeStatistics implements NodeDescriber {
   private static final RpcMethod<Empty, Report> DESCRIBE =
       new RpcMethod<>("node.describe", Empty.class, Report.class);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration CONNECTION_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(1);
 
   private final Transport transport;
   private final ClusterMembership membership;

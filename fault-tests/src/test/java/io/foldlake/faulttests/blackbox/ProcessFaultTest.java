@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ProcessFaultTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
-  private static final int NODE_COUNT = 4;
+  private static final int INITIAL_NODE_COUNT = 4;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -40,7 +40,7 @@ class ProcessFaultTest {
   @Test
   void keepsGuaranteesWhileNodesAndDisksFail() throws Exception {
     SplittableRandom random = new SplittableRandom(1);
-    try (NodeProcesses nodes = new NodeProcesses(directory, NODE_COUNT);
+    try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT);
         Workload workload = new Workload(createOptions(nodes), getHistoryFile())) {
       awaitCommits(workload);
 
@@ -70,30 +70,30 @@ class ProcessFaultTest {
       recordFault("corrupt-all-files+kill-all");
       DiskFaults.corruptFiles(DiskFaults.listObjects(nodes.getDataDirectory(1)), random);
       awaitCommits(workload);
-      IntStream.range(0, NODE_COUNT).forEach(nodes::killNode);
+      IntStream.range(0, INITIAL_NODE_COUNT).forEach(nodes::killNode);
       DiskFaults.corruptFiles(
           DiskFaults.listTree(nodes.getDataDirectory(1).resolve("coordinator")).stream()
               .filter(Files::isRegularFile)
               .toList(),
           random);
-      for (int index = 0; index < NODE_COUNT; index++) {
+      for (int index = 0; index < INITIAL_NODE_COUNT; index++) {
         nodes.startNode(index);
       }
       awaitRecovery(nodes, workload);
 
       recordFault("add-and-drain");
-      nodes.startNode(NODE_COUNT);
-      workload.getClient().drainNode(NodeProcesses.getNodeId(NODE_COUNT - 1));
+      nodes.startNode(INITIAL_NODE_COUNT);
+      workload.getClient().drainNode(NodeProcesses.getNodeId(INITIAL_NODE_COUNT - 1));
       waitUntil(
           "the drain",
-          () -> DiskFaults.listObjects(nodes.getDataDirectory(NODE_COUNT - 1)).isEmpty());
-      nodes.killNode(NODE_COUNT - 1);
+          () -> DiskFaults.listObjects(nodes.getDataDirectory(INITIAL_NODE_COUNT - 1)).isEmpty());
+      nodes.killNode(INITIAL_NODE_COUNT - 1);
       waitUntil(
           "the suspicion",
           () ->
               !workload.getClient().describeCluster().nodes().stream()
                   .allMatch(ClusterDescription.Node::isAlive));
-      workload.getClient().removeNode(NodeProcesses.getNodeId(NODE_COUNT - 1));
+      workload.getClient().removeNode(NodeProcesses.getNodeId(INITIAL_NODE_COUNT - 1));
       awaitCommits(workload);
 
       workload.finishWorkload();
@@ -184,7 +184,8 @@ class ProcessFaultTest {
 
   /** Waits until every process answers and no object lacks a copy. */
   private static void awaitRecovery(NodeProcesses nodes, Workload workload) throws Exception {
-    List<Long> processIds = IntStream.range(0, NODE_COUNT).mapToObj(nodes::getProcessId).toList();
+    List<Long> processIds =
+        IntStream.range(0, INITIAL_NODE_COUNT).mapToObj(nodes::getProcessId).toList();
     FoldlakeClient client = workload.getClient();
     waitUntil(
         "every node",
@@ -205,7 +206,7 @@ class ProcessFaultTest {
 
   private static Map<Path, Integer> countCopies(NodeProcesses nodes) throws IOException {
     Map<Path, Integer> counts = new HashMap<>();
-    for (int index = 0; index <= NODE_COUNT; index++) {
+    for (int index = 0; index <= INITIAL_NODE_COUNT; index++) {
       DiskFaults.listObjects(nodes.getDataDirectory(index))
           .forEach(file -> counts.merge(file.getFileName(), 1, Integer::sum));
     }

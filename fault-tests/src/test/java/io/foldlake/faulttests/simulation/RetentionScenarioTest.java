@@ -67,6 +67,29 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void expiresNeitherEarlyNorLateWhenCommitterClockJumps() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          scenario.callCoordinator(
+              (coordinator, tableId) -> coordinator.setConsumer(tableId, "reader", 0));
+          overwriteAndCompact(scenario, 2);
+          SimulatedProcess committer = scenario.findCommitter().getProcess();
+          committer.shiftClock(Duration.ofDays(365).toMillis());
+          scenario.sleepSeconds(1);
+          overwriteAndCompact(scenario, 2);
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          assertThat(scenario.readState().changelogFloor()).isZero();
+
+          committer.shiftClock(0);
+          overwriteAndCompact(scenario, 2);
+          scenario.sleepSeconds(15);
+          assertThat(scenario.readState().snapshotFloor())
+              .isEqualTo(scenario.readState().headSnapshotId());
+        });
+  }
+
+  @Test
   void refusesExpiredPositionAndResumesAtFloor() {
     runScenario(
         SHORT_RETENTION,
