@@ -24,7 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +51,7 @@ final class Scenario {
   final SimulatedCluster cluster;
   private final List<Map<Long, String>> states = new ArrayList<>(List.of(Map.of()));
   private final List<String> changes = new ArrayList<>();
-  private final SortedSet<Long> changedKeys = new TreeSet<>(List.of(-1L));
+  private final NavigableSet<Long> changedKeys = new TreeSet<>(List.of(-1L));
 
   private Scenario(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -251,8 +251,8 @@ final class Scenario {
     });
   }
 
-  private static SortedSet<Long> listRetainedIds(TableState state) {
-    SortedSet<Long> snapshotIds = new TreeSet<>(state.tags().values());
+  private static NavigableSet<Long> listRetainedIds(TableState state) {
+    NavigableSet<Long> snapshotIds = new TreeSet<>(state.tags().values());
     LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).forEach(snapshotIds::add);
     return snapshotIds;
   }
