@@ -25,6 +25,7 @@
     <module>coordinator</module>
     <module>table</module>
     <module>server</module>
+    <module>sql</module>
     <module>gateway</module>
     <module>node</module>
     <module>client</module>

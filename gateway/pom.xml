@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
-      <artifactId>foldlake-server</artifactId>
+      <artifactId>foldlake-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -26,6 +26,10 @@
       <groupId>org.apache.arrow</groupId>
       <artifactId>arrow-compression</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>flight-sql</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -48,6 +48,7 @@ public final class FoldlakeCommand {
             TableCommand.class,
             GetCommand.class,
             ScanCommand.class,
+            SqlCommand.class,
             ChangesCommand.class,
             ConsumerCommand.class,
             ImportCommand.class,

@@ -78,28 +78,11 @@ final class ChangeSource implements MessageSource {
     this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
     TableState state = table.readHead().state();
-    checkRange(state, afterSnapshotId, requestedEnd);
+    state.checkChangelogRange(afterSnapshotId, requestedEnd);
     this.latestSnapshotId = state.headSnapshotId();
     this.listedSnapshotId = afterSnapshotId;
     this.sender =
         new BatchSender(call, context.memory(), columns, Map.of("table_id", table.getTableId()));
-  }
-
-  private static void checkRange(
-      TableState state, long afterSnapshotId, @Nullable Long endSnapshotId) {
-    if (afterSnapshotId < state.changelogFloor()) {
-      throw new FoldlakeException(
-          ErrorCode.SNAPSHOT_EXPIRED,
-          "table=%s after_snapshot_id=%d is before earliest_after_snapshot_id=%d; restart from a scan"
-              .formatted(state.tableName(), afterSnapshotId, state.changelogFloor()));
-    }
-    if (Objects.requireNonNullElse(endSnapshotId, afterSnapshotId) > state.headSnapshotId()) {
-      throw new FoldlakeException(
-          ErrorCode.SNAPSHOT_NOT_FOUND,
-          "table=%s after_snapshot_id=%d end_snapshot_id=%s reaches past the latest snapshot_id=%d"
-              .formatted(
-                  state.tableName(), afterSnapshotId, endSnapshotId, state.headSnapshotId()));
-    }
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.foldlake.gateway;
 
+import io.foldlake.sql.SqlEngine;
+import io.foldlake.sql.SqlLimits;
+import java.util.TreeMap;
+
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
 import io.grpc.Codec;
@@ -52,6 +56,7 @@ public final class FlightGateway implements AutoCloseable {
   private final GatewayContext context;
   private final EventLoopGroup eventLoops;
   private final Server server;
+  private final SqlEngine sqlEngine;
 
   /**
    * Binds {@code bindAddress} and starts to serve. Throws UncheckedIOException.
@@ -64,7 +69,9 @@ public final class FlightGateway implements AutoCloseable {
       Scheduler scheduler,
       InetSocketAddress bindAddress,
       long memoryBytes,
+      SqlLimits sqlLimits,
       NodeDescriber nodes) {
+ sqlEngine = new SqlEngine(tables, FlightSqlService::readChanges, scheduler, sqlLimits);
     long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
@@ -109,7 +116,7 @@ public final class FlightGateway implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .executor(scheduler::execute)
             .callExecutor(this::selectExecutor)
-            .addService(new FlightRouter(context).bindService())
+            .addService(new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService())
             .build();
     try {
       server.start();
@@ -139,7 +146,9 @@ public final class FlightGateway implements AutoCloseable {
   }
 
   public Map<String, Long> getCounters() {
-    return context.counters().getValues();
+    Map<String, Long> values = new TreeMap<>(context.counters().getValues());
+ values.putAll(sqlEngine.getCounters());
+ return values;
   }
 
   /** Cancels all calls and releases the port. */
@@ -150,6 +159,7 @@ public final class FlightGateway implements AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    sqlEngine.close();
     stopEventLoops();
     context.changelogCache().clearEntries();
   }

@@ -38,12 +38,15 @@ final class FlightRouter {
       };
 
   private final GatewayContext context;
+  private final FlightSqlService sql;
   private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME);
 
-  FlightRouter(GatewayContext context) {
+  FlightRouter(GatewayContext context, FlightSqlService sql) {
     this.context = context;
+    this.sql = sql;
+    addMethod(FlightServiceGrpc.getGetFlightInfoMethod(), ErrorCode.TEMPORARILY_REFUSED, (call, message) -> sql.sendFlightInfo(call, parseProtobuf(Flight.FlightDescriptor.parser(), message)));
     new TableActions(context).registerActions(actions);
     new TagActions(context).registerActions(actions);
     new ClusterActions(context).registerActions(actions);
@@ -74,7 +77,11 @@ final class FlightRouter {
   }
 
   private CallListener startPut(FlightCall call, ByteRange message) {
-    JsonRequest request = parseCommand(FlightData.parseMessage(message).descriptor());
+    ByteString command = readCommand(FlightData.parseMessage(message).descriptor());
+    if (FlightSqlService.isSqlCommand(command)) {
+      return sql.startPut(call, command);
+    }
+    JsonRequest request = JsonRequest.parseRequest(command.toByteArray());
     return switch (request.getChoice("op", "commit", "commit_stream", "create_table")) {
       case "commit" -> new CommitReceiver(context, call, request, false);
       case "commit_stream" -> new CommitReceiver(context, call, request, true);
@@ -83,10 +90,12 @@ final class FlightRouter {
   }
 
   private CallListener startGet(FlightCall call, ByteRange message) {
-    JsonRequest request =
-        JsonRequest.parseRequest(
-            parseProtobuf(Flight.Ticket.parser(), message).getTicket().toByteArray());
+    ByteString ticket = parseProtobuf(Flight.Ticket.parser(), message).getTicket();
     context.memory().checkAdmission();
+    if (FlightSqlService.isSqlCommand(ticket)) {
+      return sql.startGet(call, ticket);
+    }
+    JsonRequest request = JsonRequest.parseRequest(ticket.toByteArray());
     // A chunk of a scan is encoded by the task that has read it, while it is in the processor's
     // cache.
     StreamPump pump =
@@ -106,6 +115,9 @@ final class FlightRouter {
 
   private CallListener runAction(FlightCall call, ByteRange message) {
     Flight.Action action = parseProtobuf(Flight.Action.parser(), message);
+    if (FlightSqlService.ACTION_NAMES.contains(action.getType())) {
+ return sql.runAction(call, action);
+}
     Function<JsonRequest, Object> handler = actions.get(action.getType());
     if (handler == null) {
       throw FoldlakeException.invalidArgument(
@@ -119,6 +131,10 @@ final class FlightRouter {
   }
 
   private CallListener sendSchema(FlightCall call, ByteRange message) {
+    ByteString command = readCommand(message);
+ if (FlightSqlService.isSqlCommand(command)) {
+ return sql.sendSchema(call, command);
+}
     TableHandle table = context.openTable(parseCommand(message).allowFields());
     byte[] schema =
         ArrowTypes.toArrowSchema(table.getDefinition().schema().columns(), false, Map.of())
@@ -141,13 +157,17 @@ final class FlightRouter {
   }
 
   private static JsonRequest parseCommand(ByteRange descriptorBytes) {
+ return JsonRequest.parseRequest(readCommand(descriptorBytes).toByteArray());
+}
+
+ private static ByteString readCommand(ByteRange descriptorBytes) {
     Flight.FlightDescriptor descriptor =
         parseProtobuf(Flight.FlightDescriptor.parser(), descriptorBytes);
     if (descriptor.getType() != Flight.FlightDescriptor.DescriptorType.CMD) {
       throw FoldlakeException.invalidArgument(
           "descriptor type=%s; expected a command with a JSON request", descriptor.getType());
     }
-    return JsonRequest.parseRequest(descriptor.getCmd().toByteArray());
+    return descriptor.getCmd();
   }
 
   private static <T> T parseProtobuf(Parser<T> parser, ByteRange message) {

@@ -1,5 +1,7 @@
 package io.foldlake.gateway;
 
+import io.foldlake.sql.SqlLimits;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +52,7 @@ class FlightGatewayTest {
           scheduler,
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           MEMORY_BYTES,
+SqlLimits.deriveLimits(MEMORY_BYTES, 1),
           FakeTable.createStub(NodeDescriber.class, Map.of()));
   private final RootAllocator allocator = new RootAllocator();
   private final FlightClient client =

@@ -9,8 +9,9 @@ import java.util.List;
  *
  * @param hasTableRole whether the node is a worker or a gateway, and so caches table content
  * @param gatewayBytes the part of {@code directBytes} for Flight messages and the changelog cache
+ * @param sqlBytes DuckDB's memory, which is allocated only while queries run
  */
-record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes) {
+record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long sqlBytes) {
   private static final long MIB = 1 << 20;
 
   /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
@@ -33,8 +34,10 @@ record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long g
     // Classes, compiled code, compiler arenas, thread stacks and native compression state.
     long nativeBytes = (hasTableRole ? 240 : 120) * MIB + limitBytes / 50;
     long directBytes = gatewayBytes + socketAndDiskBytes;
+    int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 35;
+    long sqlBytes = roles.contains(NodeRole.GATEWAY) ? 32 * MIB + (limitBytes - minLimitBytes) * sqlPercent / 100 : 0;
     long heapBytes =
-        (limitBytes - directBytes - nativeBytes) * 100 / (100 + COLLECTOR_OVERHEAD_PERCENT);
-    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes);
+        (limitBytes - directBytes - nativeBytes - sqlBytes) * 100 / (100 + COLLECTOR_OVERHEAD_PERCENT);
+    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes, sqlBytes);
   }
 }

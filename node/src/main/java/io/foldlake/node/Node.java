@@ -1,5 +1,7 @@
 package io.foldlake.node;
 
+import io.foldlake.sql.SqlLimits;
+
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -116,7 +118,7 @@ public final class Node implements AutoCloseable {
                   tableServer.getTableService(),
                   context.scheduler(),
                   bindAddress,
-                  plan.gatewayBytes(),
+                  plan.gatewayBytes(), SqlLimits.deriveLimits(plan.sqlBytes(), runtime.availableProcessors()),
                   statistics));
       statistics.addCounters(gateway::getCounters);
     }

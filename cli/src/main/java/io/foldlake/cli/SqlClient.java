@@ -1,0 +1,165 @@
+package io.foldlake.cli;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import java.net.URI;
+import java.time.LocalTime;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightRuntimeException;
+import org.apache.arrow.flight.FlightStatusCode;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.sql.FlightSqlClient;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.TimeMicroVector;
+import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.complex.StructVector;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** Runs statements over Flight SQL on the first gateway that answers, and prints their rows. */
+final class SqlClient implements AutoCloseable {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+  private final BufferAllocator allocator = new RootAllocator();
+  private final List<FlightClient> gateways = new ArrayList<>();
+  private final Duration retryTimeout;
+  private int gatewayIndex;
+  private volatile @Nullable FlightStream runningStream;
+
+  SqlClient(List<String> endpoints, Duration retryTimeout) {
+    this.retryTimeout = retryTimeout;
+    for (String endpoint : endpoints) {
+      try {
+        URI address = URI.create(endpoint.contains("://") ? endpoint : "grpc://" + endpoint);
+        gateways.add(FlightClient.builder(allocator, Location.forGrpcInsecure(requireNonNull(address.getHost()), address.getPort())).build());
+      } catch (RuntimeException e) {
+        throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "endpoint=%s is not grpc://HOST:PORT".formatted(endpoint), e);
+      }
+    }
+  }
+
+  /** Prints the result of a statement and returns its row count. Throws CommandFailure. */
+  long printResult(String sql, Printer printer) throws IOException {
+    try {
+      FlightStream stream = openStream(sql);
+      Printer.RowPrinter rows = printer.startRows(getUniqueNames(stream.getSchema()));
+      while (stream.next()) {
+        VectorSchemaRoot batch = stream.getRoot();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          List<@Nullable Object> values = new ArrayList<>();
+          for (FieldVector vector : batch.getFieldVectors()) {
+            values.add(readValue(vector, row, false));
+          }
+          rows.printRow(values);
+        }
+      }
+      rows.finishRows();
+      return rows.getRowCount();
+    } catch (FlightRuntimeException e) {
+      throw new CommandFailure(e.status().code() == FlightStatusCode.CANCELLED ? "The query was cancelled." : e.status().description().lines().map(Printer::formatText).collect(Collectors.joining("\n")));
+    } finally {
+      closeStream();
+    }
+  }
+
+  /** Stops the statement that another thread is running. */
+  void cancelStatement() {
+    FlightStream stream = runningStream;
+    if (stream != null) {
+      stream.cancel("cancelled by the user", null);
+    }
+  }
+
+  private FlightStream openStream(String sql) {
+    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        var client = new FlightSqlClient(gateways.get(gatewayIndex));
+        FlightStream stream = client.getStream(client.execute(sql).getEndpoints().getFirst().getTicket());
+        runningStream = stream;
+        var _ = stream.getSchema();
+        return stream;
+      } catch (FlightRuntimeException e) {
+        closeStream();
+        if (e.status().code() != FlightStatusCode.UNAVAILABLE) {
+          throw e;
+        }
+        if (attemptCount >= gateways.size() && System.nanoTime() - deadlineNanos > 0) {
+          throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "no gateway of --endpoint ran the statement within timeout_s=%d: %s".formatted(retryTimeout.toSeconds(), e.getMessage()), e);
+        }
+        gatewayIndex = (gatewayIndex + 1) % gateways.size();
+        java.util.concurrent.locks.LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  private void closeStream() {
+    FlightStream stream = runningStream;
+    runningStream = null;
+    if (stream != null) {
+      org.apache.arrow.util.AutoCloseables.closeNoChecked(stream);
+    }
+  }
+
+  /** A join can repeat a name, which a JSON object cannot. */
+  private static List<String> getUniqueNames(Schema schema) {
+    Set<String> names = new LinkedHashSet<>();
+    for (Field field : schema.getFields()) {
+      String name = field.getName();
+      for (int suffix = 1; !names.add(name); suffix++) {
+        name = field.getName() + "_" + suffix;
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  /** Reads a value of a table's column types, or of the further types that SQL can produce. */
+  private static @Nullable Object readValue(FieldVector vector, int row, boolean isNested) {
+    if (vector.isNull(row)) {
+      return null;
+    }
+    Object value = switch (vector) {
+      case UInt8Vector unsignedLongs -> unsignedLongs.getObjectNoOverflow(row);
+      case BaseIntVector integers -> integers.getValueAsLong(row);
+      case TimeMicroVector times -> LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(row)));
+      case ListVector lists -> IntStream.range(lists.getElementStartIndex(row), lists.getElementEndIndex(row)).<@Nullable Object>mapToObj(index -> readValue(lists.getDataVector(), index, true)).toList();
+      case StructVector structs -> {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        structs.getChildrenFromFields().forEach(child -> fields.put(child.getName(), readValue(child, row, true)));
+        yield fields;
+      }
+      default -> ArrowValues.readValue(vector, row);
+    };
+    return switch (value) {
+      case null -> null;
+      case org.apache.arrow.vector.PeriodDuration interval -> interval.toISO8601IntervalString();
+      default -> isNested ? Printer.convertToJson(value) : value;
+    };
+  }
+
+  @Override
+  public void close() {
+    gateways.forEach(org.apache.arrow.util.AutoCloseables::closeNoChecked);
+    allocator.close();
+  }
+}

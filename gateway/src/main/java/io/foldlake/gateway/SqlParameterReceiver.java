@@ -1,0 +1,78 @@
+package io.foldlake.gateway;
+
+import io.foldlake.changelog.arrow.ArrowArray;
+import io.foldlake.changelog.arrow.ArrowField;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.changelog.arrow.ColumnDecoder;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.sql.QueryParameter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import com.google.protobuf.ByteString;
+import org.apache.arrow.flight.impl.Flight;
+import org.apache.arrow.flight.sql.impl.FlightSql;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+
+/** Receives one row of parameter values, and answers with a statement handle that holds them. */
+final class SqlParameterReceiver implements CallListener {
+  private static final int MAX_PARAMETER_BYTES = 1 << 20;
+
+  private final FlightCall call;
+  private final String sql;
+  private @Nullable List<ArrowField> fields;
+  private @Nullable List<QueryParameter> parameters;
+
+  SqlParameterReceiver(FlightCall call, String sql) {
+    this.call = call;
+    this.sql = sql;
+  }
+
+  @Override
+  public void onMessage(ByteRange message) {
+    if (message.getLength() > FlightData.MAX_CONTROL_BYTES) {
+      throw FoldlakeException.limitExceeded("a parameter message has size_bytes=%d; limit=%d", message.getLength(), FlightData.MAX_CONTROL_BYTES);
+    }
+    switch (IpcMessage.parseMessage(FlightData.parseMessage(message), fields, call::reserveBytes)) {
+      case IpcMessage.Absent _ -> {}
+      case IpcMessage.Fields received -> fields = received.fields();
+      case IpcMessage.Dictionary _ -> throw FoldlakeException.invalidArgument("parameters cannot be dictionary-encoded");
+      case IpcMessage.Rows rows -> readParameters(rows, requireNonNull(fields));
+    }
+  }
+
+  private void readParameters(IpcMessage.Rows rows, List<ArrowField> rowFields) {
+    if (rows.rowCount() == 0) {
+      return;
+    }
+    if (parameters != null || rows.rowCount() > 1) {
+      throw FoldlakeException.invalidArgument("a query takes one row of parameters, but got more");
+    }
+    parameters = IntStream.range(0, rowFields.size()).mapToObj(index -> readParameter(rowFields.get(index), rows.arrays().get(index))).toList();
+  }
+
+  private static QueryParameter readParameter(ArrowField field, ArrowArray array) {
+    if (field.type() instanceof ArrowType.Null) {
+      return QueryParameter.UNTYPED_NULL;
+    }
+    ColumnType type = ArrowTypes.toColumnType(field);
+    Column column = new ColumnDecoder(field, new ColumnDefinition(0, field.name(), type, true)).decodeRows(array, 0, 1, null, MAX_PARAMETER_BYTES);
+    if (column == null) {
+      throw FoldlakeException.limitExceeded("parameter=%s exceeds max_parameter_bytes=%d", field.name(), MAX_PARAMETER_BYTES);
+    }
+    return QueryParameter.createParameter(type, ColumnValues.getValue(type, column, 0));
+  }
+
+  @Override
+  public void onHalfClose() {
+    ByteString result = FlightSql.DoPutPreparedStatementResult.newBuilder().setPreparedStatementHandle(new SqlStatement(sql, parameters).encodeHandle()).build().toByteString();
+    call.sendProtobuf(Flight.PutResult.newBuilder().setAppMetadata(result).build());
+    call.finishCall();
+  }
+}

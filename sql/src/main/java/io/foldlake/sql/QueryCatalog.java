@@ -1,0 +1,159 @@
+package io.foldlake.sql;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Snapshot;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+/**
+ * The tables as one query sees them. The head of each is read once, so that all references to a
+ * table agree. Thread-safe.
+ */
+final class QueryCatalog implements AutoCloseable {
+  /** A table and its head at the first reference. */
+  record BoundTable(TableHandle handle, TableState state, Snapshot snapshot) {}
+
+  private record SnapshotKey(String tableId, long snapshotId) {}
+
+  private final TableService service;
+  private final ChangelogAccess changelogs;
+  private final SqlCounters counters;
+  private final Map<String, BoundTable> tables = new HashMap<>();
+  private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
+
+  QueryCatalog(TableService service, ChangelogAccess changelogs, SqlCounters counters) {
+    this.service = service;
+    this.changelogs = changelogs;
+    this.counters = counters;
+  }
+
+  SqlCounters getCounters() {
+    return counters;
+  }
+
+  /** Returns the table of that name, or else the only one whose name differs in case alone. */
+  synchronized BoundTable resolveTable(String name) {
+    BoundTable table = tables.get(name);
+    if (table == null) {
+      TableHandle handle = openTable(name);
+      table = tables.computeIfAbsent(handle.getTableName(), _ -> {
+        TableHandle.TableHead head = handle.readHead();
+        return new BoundTable(handle, head.state(), head.snapshot());
+      });
+      tables.put(name, table);
+    }
+    return table;
+  }
+
+  private TableHandle openTable(String name) {
+    try {
+      return service.openTable(name, null);
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      List<String> names = service.getCoordinator().listTables().stream().map(TableState::tableName).filter(name::equalsIgnoreCase).toList();
+      if (names.size() != 1) {
+        throw e;
+      }
+      return service.openTable(names.getFirst(), null);
+    }
+  }
+
+  /** Returns a reader that keeps its snapshot from expiring until the query ends. */
+  synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
+    return readers.computeIfAbsent(new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
+  }
+
+  /**
+   * Returns the rows of a function call.
+   *
+   * @param isSchemaOnly whether the rows are not read, so that only the table name matters
+   */
+  RowSource createSource(TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
+    if (function == TableFunction.TABLES) {
+      return SystemTable.listTables(service.getCoordinator().listTables());
+    }
+    BoundTable table = resolveTable((String) getArgument(function, arguments, 0));
+    TableState state = table.state();
+    long latestId = state.headSnapshotId();
+    return switch (function) {
+      case SNAPSHOTS -> SystemTable.listSnapshots(table.handle(), state);
+      case FILES -> SystemTable.listFiles(state.tableId(), table.snapshot());
+      case CONSUMERS -> SystemTable.listConsumers(state);
+      case TAGS -> SystemTable.listTags(state);
+      case CHANGES -> isSchemaOnly
+          ? createChangesSource(table, latestId, latestId)
+          : createChangesSource(table, (Long) getArgument(function, arguments, 1), (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
+      default -> {
+        long snapshotId = isSchemaOnly || function == TableFunction.READ_TABLE ? latestId : findSnapshotId(table, function, getArgument(function, arguments, 1));
+        Snapshot snapshot = snapshotId == latestId ? table.snapshot() : openSnapshot(table.handle(), snapshotId).getSnapshot();
+        yield new SnapshotSource(this, table.handle(), snapshotId, snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
+      }
+    };
+  }
+
+  private static Object getArgument(TableFunction function, List<@Nullable Object> arguments, int index) {
+    Object argument = arguments.get(index);
+    if (argument == null) {
+      throw FoldlakeException.invalidArgument("argument=%d of function=%s is null; a table name cannot be a parameter", index + 1, function.getSqlName());
+    }
+    return argument;
+  }
+
+  private static long findSnapshotId(BoundTable table, TableFunction function, Object position) {
+    if (function == TableFunction.AT_SNAPSHOT) {
+      return (Long) position;
+    }
+    if (function == TableFunction.AT_TIME) {
+      return findSnapshotAt(table, Math.floorDiv((Long) position, 1000));
+    }
+    Long snapshotId = table.state().tags().get((String) position);
+    if (snapshotId == null) {
+      throw new FoldlakeException(ErrorCode.SNAPSHOT_NOT_FOUND, "table=%s has no tag=%s".formatted(table.state().tableName(), position));
+    }
+    return snapshotId;
+  }
+
+  /** Returns the last snapshot that was committed at or before a time. */
+  private static long findSnapshotAt(BoundTable table, long timeMillis) {
+    long lowId = table.state().snapshotFloor();
+    long earliestMillis = table.handle().getTimestampMillis(lowId);
+    if (timeMillis < earliestMillis) {
+      throw new FoldlakeException(
+          lowId == 0 ? ErrorCode.SNAPSHOT_NOT_FOUND : ErrorCode.SNAPSHOT_EXPIRED,
+          "table=%s time=%s is before earliest_snapshot_id=%d of time=%s".formatted(table.state().tableName(), Instant.ofEpochMilli(timeMillis), lowId, Instant.ofEpochMilli(earliestMillis)));
+    }
+    for (long highId = table.state().headSnapshotId(); lowId < highId; ) {
+      long middleId = (lowId + highId + 1) >>> 1;
+      if (table.handle().getTimestampMillis(middleId) <= timeMillis) {
+        lowId = middleId;
+      } else {
+        highId = middleId - 1;
+      }
+    }
+    return lowId;
+  }
+
+  private RowSource createChangesSource(BoundTable table, long afterSnapshotId, long endSnapshotId) {
+    table.state().checkChangelogRange(afterSnapshotId, Math.max(afterSnapshotId, endSnapshotId));
+    if (endSnapshotId < afterSnapshotId) {
+      throw FoldlakeException.invalidArgument("end_snapshot_id=%d is before after_snapshot_id=%d", endSnapshotId, afterSnapshotId);
+    }
+    return new ChangesSource(changelogs, table.handle(), afterSnapshotId, endSnapshotId);
+  }
+
+  @Override
+  public synchronized void close() {
+    readers.values().forEach(SnapshotReader::close);
+  }
+}

@@ -1,0 +1,185 @@
+package io.foldlake.sql;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnType;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import static io.foldlake.sql.DuckDb.callFunction;
+import static io.foldlake.sql.DuckDb.createHandle;
+import static io.foldlake.sql.DuckDb.getLong;
+import io.foldlake.sql.DuckDb.Handle;
+import org.apache.arrow.c.ArrowArray;
+import org.apache.arrow.c.ArrowSchema;
+import org.apache.arrow.c.CDataDictionaryProvider;
+import org.apache.arrow.c.Data;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
+
+/** A DuckDB connection. Only {@link #interruptStatement} may be called from another thread. */
+final class Session implements AutoCloseable {
+  private static final int BATCH_ROW_COUNT = 8192;
+
+  private final Handle connection;
+  private final BufferAllocator allocator;
+  private boolean isClosed;
+
+  Session(Handle connection, BufferAllocator allocator) {
+    this.connection = connection;
+    this.allocator = allocator;
+  }
+
+  long getConnection() {
+    return connection.address();
+  }
+
+  void executeCommand(String sql) {
+    try (Handle statement = parseStatement(sql);
+        Handle result = createHandle("result", "statement_execute", getConnection(), statement.address(), 0, 0, 0)) {
+      getLong("result_drain", result.address());
+    }
+  }
+
+  /** Returns the type that DuckDB infers for each parameter, or the string type. */
+  List<ColumnType> inferParameterTypes(String sql) {
+    try (Arena arena = Arena.ofConfined(); Handle statement = parseStatement(sql)) {
+      List<String> names = getParameterNames(statement);
+      if (names.isEmpty()) {
+        return List.of();
+      }
+      Map<String, ColumnType> types = new HashMap<>();
+      MemorySegment output = arena.allocate(ValueLayout.JAVA_LONG, 2);
+      try (Handle parameters = createHandle("schema", "statement_bind", getConnection(), statement.address(), output.address())) {
+        new Handle("schema", output.get(ValueLayout.JAVA_LONG, 0)).close();
+        for (long index = 0; index < getLong("schema_get_count", parameters.address()); index++) {
+          long type = getLong("schema_get_field", parameters.address(), index, output.address());
+          types.put(new String(DuckDb.copyView(output), StandardCharsets.UTF_8), SqlTypes.parseTypeName(DuckDb.formatType(type)));
+        }
+      }
+      return names.stream().map(name -> types.getOrDefault(name, SqlTypes.STRING)).toList();
+    }
+  }
+
+  private static List<String> getParameterNames(Handle statement) {
+    return LongStream.range(0, getLong("sql_statement_get_parameter_count", statement.address()))
+        .mapToObj(index -> DuckDb.getString("sql_statement_get_parameter_name", statement.address(), index))
+        .toList();
+  }
+
+  /** Plans the first statement of {@code sql} and starts to execute it. */
+  Result executeQuery(String sql, List<QueryParameter> parameters) {
+    List<Handle> values = new ArrayList<>();
+    try (Arena arena = Arena.ofConfined(); Handle statement = parseStatement(sql)) {
+      List<String> names = getParameterNames(statement);
+      if (names.size() != parameters.size()) {
+        throw FoldlakeException.invalidArgument("the statement has parameter_count=%d, but value_count=%d", names.size(), parameters.size());
+      }
+      long factory = getLong("connection_get_factory", getConnection());
+      parameters.forEach(parameter -> values.add(DuckDb.createValue(factory, parameter.typeName(), parameter.text())));
+      MemorySegment addresses = arena.allocateFrom(ValueLayout.JAVA_LONG, values.stream().mapToLong(Handle::address).toArray());
+      Handle result = createHandle("arrow_result", "statement_execute_arrow", getConnection(), statement.address(), DuckDb.allocateViews(arena, names.toArray(String[]::new)), addresses.address(), values.size(), BATCH_ROW_COUNT);
+      try {
+        return new Result(result, importSchema(result));
+      } catch (RuntimeException e) {
+        result.close();
+        throw e;
+      }
+    } finally {
+      values.forEach(Handle::close);
+    }
+  }
+
+  private Schema importSchema(Handle result) {
+    try (ArrowSchema exported = ArrowSchema.allocateNew(allocator); var dictionaries = new CDataDictionaryProvider()) {
+      callFunction("arrow_result_get_schema", result.address(), exported.memoryAddress());
+      Schema schema = Data.importSchema(allocator, exported, dictionaries, false);
+      if (!dictionaries.getDictionaryIds().isEmpty()) {
+        throw FoldlakeException.invalidArgument("the result has an ENUM column; cast it to VARCHAR");
+      }
+      return schema;
+    }
+  }
+
+    /** Returns the greatest nesting of brackets outside quotes and comments. */
+  int measureNestingDepth(String sql) {
+    byte[] bytes = sql.getBytes(StandardCharsets.UTF_8);
+    try (Arena arena = Arena.ofConfined();
+        Handle tokens = createHandle("token_iterator", "tokenize_sql", getConnection(), DuckDb.allocateViews(arena, sql))) {
+      MemorySegment type = arena.allocate(ValueLayout.JAVA_LONG);
+      MemorySegment start = arena.allocate(ValueLayout.JAVA_LONG);
+      int depth = 0;
+      int maxDepth = 0;
+      while (getLong("token_iterator_next", tokens.address(), type.address(), start.address()) > 0) {
+        switch (bytes[(int) start.get(ValueLayout.JAVA_LONG, 0)]) {
+          case '(', '[', '{' -> maxDepth = Math.max(maxDepth, ++depth);
+          case ')', ']', '}' -> depth--;
+          default -> {}
+        }
+      }
+      return maxDepth;
+    }
+  }
+
+  private Handle parseStatement(String sql) {
+    try (Arena arena = Arena.ofConfined();
+        Handle statements = createHandle("statement_iterator", "parse_sql", getConnection(), arena.allocateFrom(sql).address())) {
+      return createHandle("sql_statement", "statement_iterator_next", statements.address());
+    }
+  }
+
+  synchronized void interruptStatement() {
+    if (!isClosed) {
+      callFunction("connection_interrupt", getConnection());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    connection.close();
+  }
+
+  /** A result that is computed as it is read. */
+  final class Result implements AutoCloseable {
+    private final Handle result;
+    private final VectorSchemaRoot batch;
+
+    private Result(Handle result, Schema schema) {
+      this.result = result;
+      this.batch = VectorSchemaRoot.create(schema, allocator);
+    }
+
+    Schema getSchema() {
+      return batch.getSchema();
+    }
+
+    /** Returns the next rows, which are valid until the next call, or null at the end. */
+    @Nullable VectorSchemaRoot readBatch() {
+      try (ArrowArray exported = ArrowArray.allocateNew(allocator)) {
+        exported.markReleased();
+        callFunction("arrow_result_fetch_array", result.address(), exported.memoryAddress());
+        if (exported.snapshot().release == 0) {
+          return null;
+        }
+        Data.importIntoVectorSchemaRoot(allocator, exported, batch, null, false);
+        return batch;
+      }
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+// Destroying a result waits for its running tasks.
+interruptStatement();
+result.close();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.foldlake.sql;
+
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.Columns;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+/** The rows of a snapshot, which are looked up if filters fix the whole key, and else scanned. */
+record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, long rowCount) implements RowSource {
+  private static final int MAX_LOOKUP_KEY_COUNT = 8192;
+  private static final int KEYS_PER_SPLIT = 512;
+
+  @Override
+  public List<ColumnDefinition> getColumns() {
+    return table.getDefinition().schema().columns();
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return false;
+  }
+
+  @Override
+  public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    RowBatch keys = findKeys(filters);
+    if (keys != null) {
+      return IntStream.range(0, Math.ceilDiv(keys.rowCount(), KEYS_PER_SPLIT))
+          .mapToObj(index -> keys.sliceRows(index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
+          .<Split>map(splitKeys -> () -> List.of(lookUpRows(splitKeys, columnIndexes)).iterator())
+          .toList();
+    }
+    SnapshotReader reader = catalog.openSnapshot(table, snapshotId);
+    return IntStream.range(0, table.getDefinition().bucketCount())
+        .<Split>mapToObj(bucket -> () -> reader.scanBucket(bucket, columnIndexes, filters))
+        .toList();
+  }
+
+  private RowBatch lookUpRows(RowBatch keys, List<Integer> columnIndexes) {
+    catalog.getCounters().lookedUpKeys.add(keys.rowCount());
+    RowBatch rows = Futures.join(table.lookUpRows(snapshotId, keys)).result().rows();
+    return rows.rowCount() == 0 ? rows : rows.selectColumns(columnIndexes);
+  }
+
+  /** Returns the distinct keys that {@code filters} allow, or null if they are too many. */
+  private @Nullable RowBatch findKeys(List<ColumnFilter> filters) {
+    List<Column> candidates = new ArrayList<>();
+    long keyCount = 1;
+    for (ColumnDefinition keyColumn : table.getDefinition().schema().getKeyColumns()) {
+      Column values = filters.stream()
+          .filter(filter -> filter.column().equals(keyColumn) && FilterTranslator.isEquality(filter))
+          .map(filter -> removeDuplicates(filter.operands()))
+          .min(Comparator.comparingInt(Column::rowCount))
+          .orElse(null);
+      if (values == null || keyCount * values.rowCount() > MAX_LOOKUP_KEY_COUNT) {
+        return null;
+      }
+      keyCount *= values.rowCount();
+      candidates.add(values);
+    }
+    List<Column> product = new ArrayList<>();
+    int stride = 1;
+    for (Column values : candidates) {
+      int[] rows = new int[(int) keyCount];
+      for (int key = 0; key < rows.length; key++) {
+        rows[key] = key / stride % values.rowCount();
+      }
+      product.add(Columns.selectRows(values, rows, 0, rows.length));
+      stride *= values.rowCount();
+    }
+    return new RowBatch((int) keyCount, product);
+  }
+
+  private static Column removeDuplicates(Column values) {
+    Set<Object> seen = new HashSet<>();
+    int[] rows = IntStream.range(0, values.rowCount())
+        .filter(row -> seen.add(switch (values) {
+          case LongColumn longs -> longs.values()[row];
+          case BytesColumn bytes -> ByteBuffer.wrap(bytes.getBytes(row));
+        }))
+        .toArray();
+    return Columns.selectRows(values, rows, 0, rows.length);
+  }
+}

@@ -1,0 +1,115 @@
+package io.foldlake.sql;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.format.RowBatch;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.SortedRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+/** A table with one row for each item. Only the columns that a query uses are computed. */
+final class SystemTable<T> implements RowSource {
+  private static final int BATCH_ROW_COUNT = 256;
+
+  private final List<T> items;
+  private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final List<Function<T, @Nullable Object>> getters = new ArrayList<>();
+
+  private SystemTable(List<T> items) {
+    this.items = items;
+  }
+
+  private SystemTable<T> addColumn(String name, ColumnType type, Function<T, @Nullable Object> getter) {
+    columns.add(new ColumnDefinition(columns.size() + 1, name, type, true));
+    getters.add(getter);
+    return this;
+  }
+
+  private SystemTable<T> addInteger(String name, Function<T, @Nullable Object> getter) {
+    return addColumn(name, SqlTypes.BIGINT, getter);
+  }
+
+  private SystemTable<T> addTime(String name, java.util.function.ToLongFunction<T> getMillis) {
+    return addColumn(name, SqlTypes.INSTANT, item -> TimeUnit.MILLISECONDS.toMicros(getMillis.applyAsLong(item)));
+  }
+
+  static RowSource listTables(List<TableState> tables) {
+    return new SystemTable<>(tables)
+        .addColumn("table_name", SqlTypes.STRING, TableState::tableName)
+        .addColumn("table_id", SqlTypes.STRING, TableState::tableId)
+        .addInteger("snapshot_id", TableState::headSnapshotId)
+        .addTime("created_at", TableState::createdAtMillis);
+  }
+
+  static RowSource listSnapshots(TableHandle table, TableState state) {
+    return new SystemTable<>(LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).boxed().toList())
+        .addInteger("snapshot_id", snapshotId -> snapshotId)
+        .addTime("committed_at", table::getTimestampMillis);
+  }
+
+  static RowSource listFiles(String tableId, Snapshot snapshot) {
+    record FileSlice(int bucket, long runId, Slice slice) {}
+    List<FileSlice> slices = new ArrayList<>();
+    for (BucketState bucket : snapshot.getBuckets()) {
+      for (SortedRun run : bucket.runs()) {
+        run.slices().forEach(slice -> slices.add(new FileSlice(bucket.bucket(), run.runId(), slice)));
+      }
+    }
+    return new SystemTable<>(slices)
+        .addInteger("bucket", FileSlice::bucket)
+        .addInteger("run_id", FileSlice::runId)
+        .addColumn("file", SqlTypes.STRING, item -> item.slice().file().getName(tableId))
+        .addInteger("file_bytes", item -> item.slice().file().sizeBytes())
+        .addInteger("first_row", item -> item.slice().firstRow())
+        .addInteger("row_count", item -> item.slice().rowCount());
+  }
+
+  static RowSource listConsumers(TableState state) {
+    return new SystemTable<>(List.copyOf(state.consumers().entrySet()))
+        .addColumn("consumer", SqlTypes.STRING, Map.Entry::getKey)
+        .addInteger("snapshot_id", entry -> entry.getValue().snapshotId())
+        .addInteger("lag_snapshots", entry -> state.headSnapshotId() - entry.getValue().snapshotId())
+        .addTime("updated_at", entry -> entry.getValue().updatedAtMillis())
+        .addColumn("expired", ColumnType.of(ColumnType.Kind.BOOLEAN), entry -> entry.getValue().snapshotId() < state.changelogFloor());
+  }
+
+  static RowSource listTags(TableState state) {
+    return new SystemTable<>(List.copyOf(state.tags().entrySet()))
+        .addColumn("tag", SqlTypes.STRING, Map.Entry::getKey)
+        .addInteger("snapshot_id", Map.Entry::getValue);
+  }
+
+  @Override
+  public List<ColumnDefinition> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public long estimateRowCount() {
+    return items.size();
+  }
+
+  @Override
+  public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    return List.of(() -> items.stream()
+        .gather(java.util.stream.Gatherers.windowFixed(BATCH_ROW_COUNT))
+        .map(window -> new RowBatch(window.size(), columnIndexes.stream().map(index -> buildColumn(index, window)).toList()))
+        .iterator());
+  }
+
+  private Column buildColumn(int columnIndex, List<T> window) {
+    return ColumnValues.buildColumn(columns.get(columnIndex).type(), window.stream().<@Nullable Object>map(getters.get(columnIndex)).toList());
+  }
+}

@@ -1,0 +1,190 @@
+package io.foldlake.sql;
+
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.ColumnType;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import static io.foldlake.sql.DuckDb.callFunction;
+import static io.foldlake.sql.DuckDb.createCallback;
+import static io.foldlake.sql.DuckDb.createHandle;
+import static io.foldlake.sql.DuckDb.getLong;
+import io.foldlake.sql.DuckDb.Handle;
+
+/**
+ * The callbacks through which DuckDB resolves table names and runs the {@link TableFunction}s.
+ * Planning calls them on the query's thread, and execution on any.
+ */
+final class TableCallbacks {
+  // Values of DUCKDB_V2_ORDER_PRESERVATION and DUCKDB_V2_FUNCTION_PARAMETER_KIND.
+  private static final int NO_ORDER = 0;
+  private static final int INSERTION_ORDER = 1;
+  private static final int POSITIONAL_PARAMETER = 0;
+
+  /** The Java objects that DuckDB owns, by the id that it holds in place of a pointer. */
+  private static final Map<Long, Object> OBJECTS = new ConcurrentHashMap<>();
+
+  private static final AtomicLong LAST_OBJECT_ID = new AtomicLong();
+  private static final long RELEASE_OBJECT = createCallback(1, arguments -> OBJECTS.remove(arguments[0]));
+  private static final long RESOLVE_NAME = createGuardedCallback(3, TableCallbacks::resolveName);
+  private static final Map<String, Long> FUNCTION_CALLBACKS = Map.of(
+      "bind", createGuardedCallback(4, TableCallbacks::bindCall),
+      "filter_pushdown", createGuardedCallback(3, TableCallbacks::collectFilters),
+      "init_global", createGuardedCallback(3, TableCallbacks::startScan),
+      "init_local", createGuardedCallback(3, TableCallbacks::createCursor),
+      "exec", createGuardedCallback(3, TableCallbacks::writeChunk));
+
+  /** A reference to a table function in a plan. */
+  private record BoundCall(Query query, RowSource source, List<ColumnFilter> filters) {}
+
+  private TableCallbacks() {}
+
+  /** Registers the functions and the name resolution for all connections of an instance. */
+  static void registerCallbacks(long instance, long connection) {
+    long factory = getLong("connection_get_factory", connection);
+    for (TableFunction function : TableFunction.values()) {
+      registerFunction(connection, factory, function);
+    }
+    try (Handle scan = createHandle("replacement_scan", "replacement_scan_create", factory)) {
+      callFunction("replacement_scan_set_callback", scan.address(), RESOLVE_NAME);
+      callFunction("instance_register_replacement_scan", instance, scan.address());
+    }
+  }
+
+  private static void registerFunction(long connection, long factory, TableFunction function) {
+    try (Arena arena = Arena.ofConfined(); Handle builder = createHandle("table_function", "table_function_create", factory)) {
+      callFunction("table_function_set_name", builder.address(), DuckDb.allocateViews(arena, function.getSqlName()));
+      long signature = getLong("table_function_get_signature", builder.address());
+      List<ColumnType> types = function.getParameterTypes();
+      for (int index = 0; index < types.size(); index++) {
+        try (Handle type = DuckDb.createType(factory, SqlTypes.getTypeName(types.get(index)))) {
+          callFunction("function_signature_add_parameter", signature, DuckDb.allocateViews(arena, "argument_" + (index + 1)), type.address(), 0, POSITIONAL_PARAMETER);
+        }
+      }
+      transferObject("table_function_set_user_data", builder.address(), function);
+      callFunction("table_function_set_projection_pushdown", builder.address(), 1);
+      FUNCTION_CALLBACKS.forEach((name, callback) -> callFunction("table_function_set_" + name + "_callback", builder.address(), callback));
+      callFunction("connection_register_table_function", connection, builder.address());
+    }
+  }
+
+  /** Returns a callback that reports an exception through its last argument, the error slot. */
+  private static long createGuardedCallback(int argumentCount, DuckDb.Callback callback) {
+    return createCallback(argumentCount, arguments -> {
+      try {
+        callback.handleCall(arguments);
+      } catch (Throwable e) {
+        DuckDb.reportError(arguments[argumentCount - 1], e.toString());
+      }
+    });
+  }
+
+  private static void transferObject(String setter, long owner, Object object) {
+    long objectId = LAST_OBJECT_ID.incrementAndGet();
+    try (Arena arena = Arena.ofConfined()) {
+      callFunction(setter, owner, arena.allocateFrom(ValueLayout.JAVA_LONG, objectId, RELEASE_OBJECT, 0).address());
+    }
+    OBJECTS.put(objectId, object);
+  }
+
+  private static <T> T getObject(Class<T> type, String getter, long owner) {
+    return type.cast(requireNonNull(OBJECTS.get(getLong(getter, owner))));
+  }
+
+  /** Replaces an unqualified name that DuckDB's catalog lacks with a call of {@code read_table}. */
+  private static void resolveName(long[] arguments) {
+    long info = arguments[0];
+    try (Arena arena = Arena.ofConfined(); Handle name = createHandle("qname", "replacement_scan_get_name", info)) {
+      if (getLong("qname_get_part_count", name.address()) != 1) {
+        return;
+      }
+      String tableName = DuckDb.getString("qname_get_part", name.address(), 0);
+      try (Handle function = createHandle("qname", "qname_create", DuckDb.allocateViews(arena, TableFunction.READ_TABLE.getSqlName()), 1);
+          Handle argument = DuckDb.createValue(getLong("context_get_factory", arguments[1]), "VARCHAR", tableName)) {
+        callFunction("replacement_scan_set_function_name", info, function.address());
+        callFunction("replacement_scan_add_argument", info, argument.address());
+      }
+    }
+  }
+
+  private static void bindCall(long[] arguments) {
+    long callInfo = arguments[0];
+    long tableInfo = arguments[1];
+    TableFunction function = getObject(TableFunction.class, "function_bind_get_user_data", callInfo);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (ColumnType type : function.getParameterTypes()) {
+      try (Handle value = createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
+        values.add(SqlTypes.readValue(type, value.address()));
+      }
+    }
+    Query query = Query.getCurrentQuery();
+    query.runStep(() -> {
+      RowSource source = query.getCatalog().createSource(function, values, query.isSchemaOnly());
+      declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), source.getColumns());
+      callFunction("table_function_bind_set_cardinality", tableInfo, source.estimateRowCount(), 0);
+      callFunction("table_function_bind_set_order_preservation", tableInfo, source.isOrdered() ? INSERTION_ORDER : NO_ORDER);
+      transferObject("function_bind_set_bind_data", callInfo, new BoundCall(query, source, new ArrayList<>()));
+    });
+  }
+
+  /** SQL names ignore case, so a column whose name repeats an earlier one gets a suffix. */
+  private static void declareColumns(long tableInfo, long factory, List<ColumnDefinition> columns) {
+    Set<String> originalNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    columns.forEach(column -> originalNames.add(column.name()));
+    Set<String> declaredNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Map<ColumnType, Handle> types = new HashMap<>();
+    try (Arena arena = Arena.ofConfined()) {
+      for (ColumnDefinition column : columns) {
+        String name = column.name();
+        for (int suffix = 1; declaredNames.contains(name) || (suffix > 1 && originalNames.contains(name)); suffix++) {
+          name = column.name() + "_" + suffix;
+        }
+        declaredNames.add(name);
+        Handle type = types.computeIfAbsent(column.type(), key -> DuckDb.createType(factory, SqlTypes.getTypeName(key)));
+        callFunction("table_function_bind_add_result_column", tableInfo, DuckDb.allocateViews(arena, name), type.address());
+      }
+    } finally {
+      types.values().forEach(Handle::close);
+    }
+  }
+
+  private static void collectFilters(long[] arguments) {
+    BoundCall call = getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
+    call.filters().addAll(new FilterTranslator(arguments[0], call.source().getColumns()).translatePredicates());
+  }
+
+  private static void startScan(long[] arguments) {
+    long info = arguments[0];
+    BoundCall call = getObject(BoundCall.class, "table_function_init_global_get_bind_data", info);
+    List<Integer> columnIndexes = LongStream.range(0, getLong("table_function_init_global_get_column_count", info))
+        .mapToObj(index -> Math.toIntExact(getLong("table_function_init_global_get_column_index", info, index)))
+        .toList();
+    List<ColumnDefinition> columns = call.source().getColumns();
+    call.query().runStep(() -> {
+      List<RowSource.Split> splits = call.query().isSchemaOnly() ? List.of() : call.source().createSplits(columnIndexes, call.filters());
+      callFunction("table_function_init_global_set_max_threads", info, Math.max(1, splits.size()));
+      transferObject("table_function_init_global_set_global_state", info, new TableScan(call.query(), columnIndexes.stream().map(index -> columns.get(index).type()).toList(), splits));
+    });
+  }
+
+  private static void createCursor(long[] arguments) {
+    TableScan scan = getObject(TableScan.class, "table_function_init_local_get_global_state", arguments[0]);
+    transferObject("table_function_init_local_set_local_state", arguments[0], scan.createCursor());
+  }
+
+  private static void writeChunk(long[] arguments) {
+    TableScan.Cursor cursor = getObject(TableScan.Cursor.class, "table_function_exec_get_local_state", arguments[0]);
+    cursor.getQuery().runStep(() -> cursor.writeChunk(getLong("table_function_exec_get_output_chunk", arguments[0])));
+  }
+}

@@ -1,0 +1,37 @@
+package io.foldlake.sql;
+
+import io.foldlake.format.ColumnType;
+import java.util.List;
+import java.util.Locale;
+import static io.foldlake.sql.SqlTypes.BIGINT;
+import static io.foldlake.sql.SqlTypes.INSTANT;
+import static io.foldlake.sql.SqlTypes.STRING;
+
+/** The table functions of docs/sql.md. All but {@code tables} first take the name of a table. */
+enum TableFunction {
+  READ_TABLE,
+  AT_SNAPSHOT,
+  AT_TIME,
+  AT_TAG,
+  CHANGES,
+  TABLES,
+  SNAPSHOTS,
+  FILES,
+  CONSUMERS,
+  TAGS;
+
+  String getSqlName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  List<ColumnType> getParameterTypes() {
+    return switch (this) {
+      case TABLES -> List.of();
+      case READ_TABLE, SNAPSHOTS, FILES, CONSUMERS, TAGS -> List.of(STRING);
+      case AT_SNAPSHOT -> List.of(STRING, BIGINT);
+      case AT_TIME -> List.of(STRING, INSTANT);
+      case AT_TAG -> List.of(STRING, STRING);
+      case CHANGES -> List.of(STRING, BIGINT, BIGINT);
+    };
+  }
+}

@@ -1,0 +1,133 @@
+package io.foldlake.sql;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnValues;
+import io.foldlake.format.LongColumn;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import static io.foldlake.sql.DuckDb.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+
+/** Copies rows of a column into the buffers of a DuckDB vector. */
+final class VectorWriter {
+  /** A string takes 16 bytes: its length, then 12 bytes of content or a prefix and a pointer. */
+  private static final int STRING_BYTES = 16;
+
+  private static final int MAX_INLINE_BYTES = 12;
+  private static final VarHandle LITTLE_ENDIAN = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle BIG_ENDIAN = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private VectorWriter() {}
+
+  /** Fills {@code vector} with {@code rowCount} rows, starting at {@code from}, a multiple of 64. */
+  static void writeRows(ColumnType type, Column column, int from, int rowCount, long vector) {
+    DuckDb.callFunction("vector_set_size", vector, rowCount);
+    long target = DuckDb.getLong("vector_get_data_mutable", vector);
+    switch (column) {
+      case LongColumn longs -> writeLongs(type, longs.values(), from, rowCount, target);
+      case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL -> writeWideDecimals(bytes, from, rowCount, target);
+      case BytesColumn bytes -> writeStrings(bytes, from, rowCount, vector, target);
+    }
+    long[] validity = column.validity();
+    if (validity != null) {
+      MemorySegment.copy(validity, from / Long.SIZE, MEMORY, JAVA_LONG_UNALIGNED, DuckDb.getLong("vector_flat_get_validity_mutable", vector), Math.ceilDiv(rowCount, Long.SIZE));
+    }
+  }
+
+  private static int getValueBytes(ColumnType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, INT8 -> Byte.BYTES;
+      case INT16 -> Short.BYTES;
+      case INT32, FLOAT, DATE -> Integer.BYTES;
+      case DECIMAL -> type.precision() <= 4 ? Short.BYTES : type.precision() <= 9 ? Integer.BYTES : Long.BYTES;
+      default -> Long.BYTES;
+    };
+  }
+
+  private static void writeLongs(ColumnType type, long[] values, int from, int rowCount, long target) {
+    int valueBytes = getValueBytes(type);
+    long unitFactor = SqlTypes.getUnitFactor(type);
+    if (valueBytes == Byte.BYTES) {
+      for (int row = 0; row < rowCount; row++) {
+        MEMORY.set(JAVA_BYTE, target + row, (byte) values[from + row]);
+      }
+    } else if (valueBytes == Short.BYTES) {
+      for (int row = 0; row < rowCount; row++) {
+        MEMORY.set(JAVA_SHORT_UNALIGNED, target + (long) row * Short.BYTES, (short) values[from + row]);
+      }
+    } else if (valueBytes == Integer.BYTES) {
+      for (int row = 0; row < rowCount; row++) {
+        MEMORY.set(JAVA_INT_UNALIGNED, target + (long) row * Integer.BYTES, (int) values[from + row]);
+      }
+    } else if (unitFactor == 1) {
+      MemorySegment.copy(values, from, MEMORY, JAVA_LONG_UNALIGNED, target, rowCount);
+    } else {
+      long maxValue = Long.MAX_VALUE / unitFactor;
+      for (int row = 0; row < rowCount; row++) {
+        long value = values[from + row];
+        if (value > maxValue || value < -maxValue) {
+          throw FoldlakeException.invalidArgument("timestamp value=%d with scale=%d is outside the range of TIMESTAMPTZ", value, type.scale());
+        }
+        MEMORY.set(JAVA_LONG_UNALIGNED, target + (long) row * Long.BYTES, value * unitFactor);
+      }
+    }
+  }
+
+  private static void writeWideDecimals(BytesColumn column, int from, int rowCount, long target) {
+    for (int row = 0; row < rowCount; row++) {
+      int offset = column.offsets()[from + row];
+      boolean isNull = column.isNull(from + row);
+      long address = target + (long) row * ColumnValues.DECIMAL_BYTES;
+      MEMORY.set(JAVA_LONG_UNALIGNED, address, isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset + Long.BYTES));
+      MEMORY.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset));
+    }
+  }
+
+  private static void writeStrings(BytesColumn column, int from, int rowCount, long vector, long target) {
+    int[] offsets = column.offsets();
+    byte[] data = column.data();
+    int firstOffset = offsets[from];
+    int lengthBits = 0;
+    for (int row = from; row < from + rowCount; row++) {
+      lengthBits |= MAX_INLINE_BYTES - (offsets[row + 1] - offsets[row]);
+    }
+    long content = 0;
+    if (lengthBits < 0) {
+      int contentBytes = offsets[from + rowCount] - firstOffset;
+      content = DuckDb.getLong("arena_allocate", DuckDb.getLong("vector_get_arena", vector), contentBytes);
+      MemorySegment.copy(data, firstOffset, MEMORY, JAVA_BYTE, content, contentBytes);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int offset = offsets[from + row];
+      int length = offsets[from + row + 1] - offset;
+      long prefix = readPaddedBytes(data, offset, Math.min(length, Integer.BYTES));
+      long suffix = length > MAX_INLINE_BYTES
+          ? content + offset - firstOffset
+          : readPaddedBytes(data, offset + Integer.BYTES, Math.max(0, length - Integer.BYTES));
+      long address = target + (long) row * STRING_BYTES;
+      MEMORY.set(JAVA_LONG_UNALIGNED, address, (prefix << Integer.SIZE) | length);
+      MEMORY.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, suffix);
+    }
+  }
+
+  /** Returns up to 8 bytes, padded with zeros, since DuckDB compares inline strings as words. */
+  private static long readPaddedBytes(byte[] data, int offset, int length) {
+    if (offset <= data.length - Long.BYTES) {
+      // Two shifts, because a shift by 64 bits would shift by none.
+      return (long) LITTLE_ENDIAN.get(data, offset) & ~(-1L << (4 * length) << (4 * length));
+    }
+    long word = 0;
+    for (int index = 0; index < length; index++) {
+      word |= (data[offset + index] & 0xFFL) << (Byte.SIZE * index);
+    }
+    return word;
+  }
+}
