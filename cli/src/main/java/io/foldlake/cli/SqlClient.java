@@ -1,10 +1,14 @@
 package io.foldlake.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.client.ArrowValues;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,10 +18,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import java.net.URI;
-import java.time.LocalTime;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
@@ -35,6 +35,7 @@ import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Runs statements over Flight SQL on the first gateway that answers, and prints their rows. */
 final class SqlClient implements AutoCloseable {
@@ -51,9 +52,16 @@ final class SqlClient implements AutoCloseable {
     for (String endpoint : endpoints) {
       try {
         URI address = URI.create(endpoint.contains("://") ? endpoint : "grpc://" + endpoint);
-        gateways.add(FlightClient.builder(allocator, Location.forGrpcInsecure(requireNonNull(address.getHost()), address.getPort())).build());
+        gateways.add(
+            FlightClient.builder(
+                    allocator,
+                    Location.forGrpcInsecure(requireNonNull(address.getHost()), address.getPort()))
+                .build());
       } catch (RuntimeException e) {
-        throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "endpoint=%s is not grpc://HOST:PORT".formatted(endpoint), e);
+        throw new FoldlakeException(
+            ErrorCode.INVALID_ARGUMENT,
+            "endpoint=%s is not grpc://HOST:PORT".formatted(endpoint),
+            e);
       }
     }
   }
@@ -76,7 +84,14 @@ final class SqlClient implements AutoCloseable {
       rows.finishRows();
       return rows.getRowCount();
     } catch (FlightRuntimeException e) {
-      throw new CommandFailure(e.status().code() == FlightStatusCode.CANCELLED ? "The query was cancelled." : e.status().description().lines().map(Printer::formatText).collect(Collectors.joining("\n")));
+      throw new CommandFailure(
+          e.status().code() == FlightStatusCode.CANCELLED
+              ? "The query was cancelled."
+              : e.status()
+                  .description()
+                  .lines()
+                  .map(Printer::formatText)
+                  .collect(Collectors.joining("\n")));
     } finally {
       closeStream();
     }
@@ -95,7 +110,8 @@ final class SqlClient implements AutoCloseable {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         var client = new FlightSqlClient(gateways.get(gatewayIndex));
-        FlightStream stream = client.getStream(client.execute(sql).getEndpoints().getFirst().getTicket());
+        FlightStream stream =
+            client.getStream(client.execute(sql).getEndpoints().getFirst().getTicket());
         runningStream = stream;
         var _ = stream.getSchema();
         return stream;
@@ -105,7 +121,11 @@ final class SqlClient implements AutoCloseable {
           throw e;
         }
         if (attemptCount >= gateways.size() && System.nanoTime() - deadlineNanos > 0) {
-          throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "no gateway of --endpoint ran the statement within timeout_s=%d: %s".formatted(retryTimeout.toSeconds(), e.getMessage()), e);
+          throw new FoldlakeException(
+              ErrorCode.TEMPORARILY_REFUSED,
+              "no gateway of --endpoint ran the statement within timeout_s=%d: %s"
+                  .formatted(retryTimeout.toSeconds(), e.getMessage()),
+              e);
         }
         gatewayIndex = (gatewayIndex + 1) % gateways.size();
         java.util.concurrent.locks.LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
@@ -138,22 +158,30 @@ final class SqlClient implements AutoCloseable {
     if (vector.isNull(row)) {
       return null;
     }
-    Object value = switch (vector) {
-      case UInt8Vector unsignedLongs -> unsignedLongs.getObjectNoOverflow(row);
-      case BaseIntVector integers -> integers.getValueAsLong(row);
-      case TimeMicroVector times -> LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(row)));
-      case ListVector lists -> IntStream.range(lists.getElementStartIndex(row), lists.getElementEndIndex(row)).<@Nullable Object>mapToObj(index -> readValue(lists.getDataVector(), index, true)).toList();
-      case StructVector structs -> {
-        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-        structs.getChildrenFromFields().forEach(child -> fields.put(child.getName(), readValue(child, row, true)));
-        yield fields;
-      }
-      default -> ArrowValues.readValue(vector, row);
-    };
+    Object value =
+        switch (vector) {
+          case UInt8Vector unsignedLongs -> unsignedLongs.getObjectNoOverflow(row);
+          case BaseIntVector integers -> integers.getValueAsLong(row);
+          case TimeMicroVector times ->
+              LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(row)));
+          case ListVector lists ->
+              IntStream.range(lists.getElementStartIndex(row), lists.getElementEndIndex(row))
+                  .<@Nullable Object>mapToObj(
+                      index -> readValue(lists.getDataVector(), index, true))
+                  .toList();
+          case StructVector structs -> {
+            Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+            structs
+                .getChildrenFromFields()
+                .forEach(child -> fields.put(child.getName(), readValue(child, row, true)));
+            yield fields;
+          }
+          default -> ArrowValues.readValue(vector, row);
+        };
     return switch (value) {
       case null -> null;
       case org.apache.arrow.vector.PeriodDuration interval -> interval.toISO8601IntervalString();
-      default -> isNested ? Printer.convertToJson(value) : value;
+      default -> isNested ? ArrowValues.convertToJson(value) : value;
     };
   }
 

@@ -16,22 +16,27 @@ import org.jline.terminal.TerminalBuilder;
 
 /** The interactive form of {@code foldlake sql}, with line editing and history. */
 final class SqlShell {
-  private static final Pattern EXIT_COMMAND = Pattern.compile("\\s*(exit|quit|\\\\q)[\\s;]*", Pattern.CASE_INSENSITIVE);
+  private static final Pattern EXIT_COMMAND =
+      Pattern.compile("\\s*(exit|quit|\\\\q)[\\s;]*", Pattern.CASE_INSENSITIVE);
 
   private SqlShell() {}
 
   static void runShell(SqlClient client, Printer printer) throws IOException {
     try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
       terminal.handle(Terminal.Signal.INT, _ -> client.cancelStatement());
-      LineReader reader = LineReaderBuilder.builder()
-          .terminal(terminal)
-          .parser(new StatementParser())
-          .variable(LineReader.HISTORY_FILE, Path.of(System.getProperty("user.home"), ".foldlake_sql_history"))
-          .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
-          .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
-          .option(LineReader.Option.INSERT_TAB, true)
-          .build();
-      printer.printLine("End a statement with ';'. SHOW TABLES; lists the tables. Ctrl-C cancels and Ctrl-D exits.");
+      LineReader reader =
+          LineReaderBuilder.builder()
+              .terminal(terminal)
+              .parser(new StatementParser())
+              .variable(
+                  LineReader.HISTORY_FILE,
+                  Path.of(System.getProperty("user.home"), ".foldlake_sql_history"))
+              .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
+              .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+              .option(LineReader.Option.INSERT_TAB, true)
+              .build();
+      printer.printLine(
+          "End a statement with ';'. SHOW TABLES; lists the tables. Ctrl-C cancels and Ctrl-D exits.");
       while (true) {
         try {
           String input = reader.readLine("foldlake> ");
@@ -41,7 +46,12 @@ final class SqlShell {
           for (String statement : StatementSplitter.splitStatements(input).complete()) {
             long startNanos = System.nanoTime();
             long rowCount = client.printResult(statement, printer);
-            printer.printLine("(%d %s, %d ms)".formatted(rowCount, rowCount == 1 ? "row" : "rows", (System.nanoTime() - startNanos) / 1_000_000));
+            printer.printLine(
+                "(%d %s, %d ms)"
+                    .formatted(
+                        rowCount,
+                        rowCount == 1 ? "row" : "rows",
+                        (System.nanoTime() - startNanos) / 1_000_000));
           }
         } catch (CommandFailure | FoldlakeException e) {
           System.err.println(e.getMessage());
@@ -58,7 +68,9 @@ final class SqlShell {
   private static final class StatementParser extends DefaultParser {
     @Override
     public ParsedLine parse(String line, int cursor, ParseContext context) {
-      if (context == ParseContext.ACCEPT_LINE && !EXIT_COMMAND.matcher(line).matches() && !StatementSplitter.splitStatements(line).remainder().isEmpty()) {
+      if (context == ParseContext.ACCEPT_LINE
+          && !EXIT_COMMAND.matcher(line).matches()
+          && !StatementSplitter.splitStatements(line).remainder().isEmpty()) {
         throw new EOFError(-1, cursor, "the statement has no semicolon", ";");
       }
       return super.parse(line, cursor, context);

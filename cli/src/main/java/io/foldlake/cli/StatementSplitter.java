@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+
 /** Finds the semicolons that end SQL statements, outside quotes and comments. */
 final class StatementSplitter {
-  private static final Pattern TOKEN = Pattern.compile(
-      "(?<comment>--[^\\n]*+|/\\*.*?(?:\\*/|\\z))"
-          + "|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?"
-          + "|(?<tag>\\$(?:[A-Za-z_]\\w*+)?\\$).*?(?:\\k<tag>|\\z)|\\w++|\\S",
-      Pattern.DOTALL);
+  private static final Pattern TOKEN =
+      Pattern.compile(
+          "(?<comment>--[^\\n]*+|/\\*.*?(?:\\*/|\\z))"
+              + "|[eE]'(?:[^'\\\\]++|\\\\.|'')*+'?|'[^']*+'?|\"[^\"]*+\"?"
+              + "|(?<tag>\\$(?:[A-Za-z_]\\w*+)?\\$).*?(?:\\k<tag>|\\z)|\\w++|\\S",
+          Pattern.DOTALL);
 
   /** The complete statements of a text, and the start of the next one, which can be empty. */
   record Statements(List<String> complete, String remainder) {}

@@ -1,12 +1,17 @@
 package io.foldlake.cli;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class StatementSplitterTest {
   @Test
   void splitsOnlyOutsideQuotesAndComments() {
-    var statements = StatementSplitter.splitStatements("-- it's; first\nSELECT 'a;''b', \"c;\" /* ; */;; SELECT $x$;$x$, E'\\';', $1; SELECT 'open;");
-    assertThat(statements.complete()).containsExactly("SELECT 'a;''b', \"c;\" /* ; */", "SELECT $x$;$x$, E'\\';', $1");
+    var statements =
+        StatementSplitter.splitStatements(
+            "-- it's; first\nSELECT 'a;''b', \"c;\" /* ; */;; SELECT $x$;$x$, E'\\';', $1; SELECT 'open;");
+    assertThat(statements.complete())
+        .containsExactly("SELECT 'a;''b', \"c;\" /* ; */", "SELECT $x$;$x$, E'\\';', $1");
     assertThat(statements.remainder()).isEqualTo("SELECT 'open;");
     assertThat(StatementSplitter.splitStatements("SELECT 1; -- done").remainder()).isEmpty();
   }

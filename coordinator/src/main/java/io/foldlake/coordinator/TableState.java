@@ -3,7 +3,6 @@ package io.foldlake.coordinator;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.Objects;
-
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +48,9 @@ public record TableState(
     ConsumerPosition position = consumers.get(consumerName);
     return position == null ? 0 : position.version();
   }
-/** Throws SNAPSHOT_EXPIRED or SNAPSHOT_NOT_FOUND unless those changes can be read. */
-  public void checkChangelogRange(
-      long afterSnapshotId, @Nullable Long endSnapshotId) {
+
+  /** Throws SNAPSHOT_EXPIRED or SNAPSHOT_NOT_FOUND unless those changes can be read. */
+  public void checkChangelogRange(long afterSnapshotId, @Nullable Long endSnapshotId) {
     if (afterSnapshotId < changelogFloor) {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_EXPIRED,
@@ -62,9 +61,7 @@ public record TableState(
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_NOT_FOUND,
           "table=%s after_snapshot_id=%d end_snapshot_id=%s reaches past the latest snapshot_id=%d"
-              .formatted(
-                  tableName, afterSnapshotId, endSnapshotId, headSnapshotId));
+              .formatted(tableName, afterSnapshotId, endSnapshotId, headSnapshotId));
     }
   }
-
 }

@@ -1,11 +1,9 @@
 package io.foldlake.gateway;
 
-import io.foldlake.sql.SqlEngine;
-import io.foldlake.sql.SqlLimits;
-import java.util.TreeMap;
-
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
+import io.foldlake.sql.SqlEngine;
+import io.foldlake.sql.SqlLimits;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Metadata;
@@ -30,6 +28,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +70,7 @@ public final class FlightGateway implements AutoCloseable {
       long memoryBytes,
       SqlLimits sqlLimits,
       NodeDescriber nodes) {
- sqlEngine = new SqlEngine(tables, FlightSqlService::readChanges, scheduler, sqlLimits);
+    sqlEngine = new SqlEngine(tables, FlightSqlService::readChanges, scheduler, sqlLimits);
     long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
@@ -116,7 +115,8 @@ public final class FlightGateway implements AutoCloseable {
             .permitKeepAliveWithoutCalls(true)
             .executor(scheduler::execute)
             .callExecutor(this::selectExecutor)
-            .addService(new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService())
+            .addService(
+                new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService())
             .build();
     try {
       server.start();
@@ -147,8 +147,8 @@ public final class FlightGateway implements AutoCloseable {
 
   public Map<String, Long> getCounters() {
     Map<String, Long> values = new TreeMap<>(context.counters().getValues());
- values.putAll(sqlEngine.getCounters());
- return values;
+    values.putAll(sqlEngine.getCounters());
+    return values;
   }
 
   /** Cancels all calls and releases the port. */

@@ -46,7 +46,11 @@ final class FlightRouter {
   FlightRouter(GatewayContext context, FlightSqlService sql) {
     this.context = context;
     this.sql = sql;
-    addMethod(FlightServiceGrpc.getGetFlightInfoMethod(), ErrorCode.TEMPORARILY_REFUSED, (call, message) -> sql.sendFlightInfo(call, parseProtobuf(Flight.FlightDescriptor.parser(), message)));
+    addMethod(
+        FlightServiceGrpc.getGetFlightInfoMethod(),
+        ErrorCode.TEMPORARILY_REFUSED,
+        (call, message) ->
+            sql.sendFlightInfo(call, parseProtobuf(Flight.FlightDescriptor.parser(), message)));
     new TableActions(context).registerActions(actions);
     new TagActions(context).registerActions(actions);
     new ClusterActions(context).registerActions(actions);
@@ -116,8 +120,8 @@ final class FlightRouter {
   private CallListener runAction(FlightCall call, ByteRange message) {
     Flight.Action action = parseProtobuf(Flight.Action.parser(), message);
     if (FlightSqlService.ACTION_NAMES.contains(action.getType())) {
- return sql.runAction(call, action);
-}
+      return sql.runAction(call, action);
+    }
     Function<JsonRequest, Object> handler = actions.get(action.getType());
     if (handler == null) {
       throw FoldlakeException.invalidArgument(
@@ -132,9 +136,9 @@ final class FlightRouter {
 
   private CallListener sendSchema(FlightCall call, ByteRange message) {
     ByteString command = readCommand(message);
- if (FlightSqlService.isSqlCommand(command)) {
- return sql.sendSchema(call, command);
-}
+    if (FlightSqlService.isSqlCommand(command)) {
+      return sql.sendSchema(call, command);
+    }
     TableHandle table = context.openTable(parseCommand(message).allowFields());
     byte[] schema =
         ArrowTypes.toArrowSchema(table.getDefinition().schema().columns(), false, Map.of())
@@ -157,10 +161,10 @@ final class FlightRouter {
   }
 
   private static JsonRequest parseCommand(ByteRange descriptorBytes) {
- return JsonRequest.parseRequest(readCommand(descriptorBytes).toByteArray());
-}
+    return JsonRequest.parseRequest(readCommand(descriptorBytes).toByteArray());
+  }
 
- private static ByteString readCommand(ByteRange descriptorBytes) {
+  private static ByteString readCommand(ByteRange descriptorBytes) {
     Flight.FlightDescriptor descriptor =
         parseProtobuf(Flight.FlightDescriptor.parser(), descriptorBytes);
     if (descriptor.getType() != Flight.FlightDescriptor.DescriptorType.CMD) {

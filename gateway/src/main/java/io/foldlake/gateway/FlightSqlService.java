@@ -1,5 +1,9 @@
 package io.foldlake.gateway;
 
+import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.RowBatch;
@@ -13,21 +17,19 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import com.google.protobuf.Any;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Message;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the Flight calls that carry an Arrow Flight SQL command in place of a JSON request. */
 final class FlightSqlService {
-  static final Set<String> ACTION_NAMES = Set.of("CreatePreparedStatement", "ClosePreparedStatement");
+  static final Set<String> ACTION_NAMES =
+      Set.of("CreatePreparedStatement", "ClosePreparedStatement");
 
   /** A command is a protobuf {@code Any}, which starts with a tag, a length and its type's URL. */
-  private static final ByteString TYPE_URL_PREFIX = ByteString.copyFromUtf8("type.googleapis.com/arrow.flight.protocol.sql.");
+  private static final ByteString TYPE_URL_PREFIX =
+      ByteString.copyFromUtf8("type.googleapis.com/arrow.flight.protocol.sql.");
 
   private static final int TYPE_URL_OFFSET = 2;
 
@@ -40,11 +42,13 @@ final class FlightSqlService {
   }
 
   static boolean isSqlCommand(ByteString bytes) {
-    return bytes.size() > TYPE_URL_OFFSET && bytes.substring(TYPE_URL_OFFSET).startsWith(TYPE_URL_PREFIX);
+    return bytes.size() > TYPE_URL_OFFSET
+        && bytes.substring(TYPE_URL_OFFSET).startsWith(TYPE_URL_PREFIX);
   }
 
   /** Implements {@link ChangelogAccess}, without the cache that live readers depend on. */
-  static Iterator<RowBatch> readChanges(TableHandle table, long snapshotId, List<ColumnDefinition> columns) {
+  static Iterator<RowBatch> readChanges(
+      TableHandle table, long snapshotId, List<ColumnDefinition> columns) {
     return ChangelogSegment.listSegments(table, snapshotId).stream()
         .flatMap(segment -> segment.parser().apply(segment.fetcher().get()).stream())
         .map(batch -> batch.decodeRows(columns))
@@ -54,29 +58,49 @@ final class FlightSqlService {
   CallListener sendFlightInfo(FlightCall call, Flight.FlightDescriptor descriptor) {
     Any command = parseCommand(descriptor.getCmd());
     SqlStatement statement = findStatement(command);
-    Any ticket = statement == null ? command : Any.pack(FlightSql.TicketStatementQuery.newBuilder().setStatementHandle(statement.encodeHandle()).build());
-    return describeCommand(call, command, schema -> Flight.FlightInfo.newBuilder()
-        .setSchema(schema)
-        .setFlightDescriptor(descriptor)
-        .addEndpoint(Flight.FlightEndpoint.newBuilder().setTicket(Flight.Ticket.newBuilder().setTicket(ticket.toByteString())))
-        .setTotalRecords(-1)
-        .setTotalBytes(-1)
-        .build());
+    Any ticket =
+        statement == null
+            ? command
+            : Any.pack(
+                FlightSql.TicketStatementQuery.newBuilder()
+                    .setStatementHandle(statement.encodeHandle())
+                    .build());
+    return describeCommand(
+        call,
+        command,
+        schema ->
+            Flight.FlightInfo.newBuilder()
+                .setSchema(schema)
+                .setFlightDescriptor(descriptor)
+                .addEndpoint(
+                    Flight.FlightEndpoint.newBuilder()
+                        .setTicket(Flight.Ticket.newBuilder().setTicket(ticket.toByteString())))
+                .setTotalRecords(-1)
+                .setTotalBytes(-1)
+                .build());
   }
 
   CallListener sendSchema(FlightCall call, ByteString command) {
-    return describeCommand(call, parseCommand(command), schema -> Flight.SchemaResult.newBuilder().setSchema(schema).build());
+    return describeCommand(
+        call,
+        parseCommand(command),
+        schema -> Flight.SchemaResult.newBuilder().setSchema(schema).build());
   }
 
-  private CallListener describeCommand(FlightCall call, Any command, Function<ByteString, Message> createReply) {
+  private CallListener describeCommand(
+      FlightCall call, Any command, Function<ByteString, Message> createReply) {
     SqlStatement statement = findStatement(command);
     if (statement == null) {
       call.sendProtobuf(createReply.apply(encodeSchema(SqlMetadata.getResultSchema(command))));
       call.finishCall();
       return CallListener.NONE;
     }
-    return followQuery(call, engine.describeQuery(statement.sql(), statement.parameters()), () -> {},
-        description -> call.sendProtobuf(createReply.apply(encodeSchema(description.resultSchema()))));
+    return followQuery(
+        call,
+        engine.describeQuery(statement.sql(), statement.parameters()),
+        () -> {},
+        description ->
+            call.sendProtobuf(createReply.apply(encodeSchema(description.resultSchema()))));
   }
 
   CallListener startGet(FlightCall call, ByteString ticket) {
@@ -88,7 +112,11 @@ final class FlightSqlService {
       call.finishCall();
       return CallListener.NONE;
     }
-    return followQuery(call, engine.executeQuery(statement.sql(), statement.getBoundParameters(), sender), sender::signalReadiness, _ -> {});
+    return followQuery(
+        call,
+        engine.executeQuery(statement.sql(), statement.getBoundParameters(), sender),
+        sender::signalReadiness,
+        _ -> {});
   }
 
   CallListener startPut(FlightCall call, ByteString commandBytes) {
@@ -105,26 +133,43 @@ final class FlightSqlService {
       call.finishCall();
       return CallListener.NONE;
     }
-    String sql = unpackCommand(parseCommand(action.getBody()), FlightSql.ActionCreatePreparedStatementRequest.class).getQuery();
-    return followQuery(call, engine.describeQuery(sql, null), () -> {}, description -> {
-      Any result = Any.pack(FlightSql.ActionCreatePreparedStatementResult.newBuilder()
-          .setPreparedStatementHandle(new SqlStatement(sql, null).encodeHandle())
-          .setDatasetSchema(encodeSchema(description.resultSchema()))
-          .setParameterSchema(encodeSchema(description.parameterSchema()))
-          .build());
-      call.sendProtobuf(Flight.Result.newBuilder().setBody(result.toByteString()).build());
-    });
+    String sql =
+        unpackCommand(
+                parseCommand(action.getBody()),
+                FlightSql.ActionCreatePreparedStatementRequest.class)
+            .getQuery();
+    return followQuery(
+        call,
+        engine.describeQuery(sql, null),
+        () -> {},
+        description -> {
+          Any result =
+              Any.pack(
+                  FlightSql.ActionCreatePreparedStatementResult.newBuilder()
+                      .setPreparedStatementHandle(new SqlStatement(sql, null).encodeHandle())
+                      .setDatasetSchema(encodeSchema(description.resultSchema()))
+                      .setParameterSchema(encodeSchema(description.parameterSchema()))
+                      .build());
+          call.sendProtobuf(Flight.Result.newBuilder().setBody(result.toByteString()).build());
+        });
   }
 
   /** Ends the call when the query ends, and cancels the query when the client cancels the call. */
-  private static CallListener followQuery(FlightCall call, CompletableFuture<QueryDescription> query, Runnable signalReadiness, Consumer<QueryDescription> sendReply) {
-    var _ = query.thenAccept(sendReply).whenComplete((_, failure) -> {
-      if (failure == null) {
-        call.finishCall();
-      } else {
-        call.failCall(failure);
-      }
-    });
+  private static CallListener followQuery(
+      FlightCall call,
+      CompletableFuture<QueryDescription> query,
+      Runnable signalReadiness,
+      Consumer<QueryDescription> sendReply) {
+    var _ =
+        query
+            .thenAccept(sendReply)
+            .whenComplete((_, failure) -> {
+              if (failure == null) {
+                call.finishCall();
+              } else {
+                call.failCall(failure);
+              }
+            });
     return new CallListener() {
       @Override
       public void onReady() {
@@ -140,9 +185,16 @@ final class FlightSqlService {
 
   private static @Nullable SqlStatement findStatement(Any command) {
     return switch (getCommandName(command)) {
-      case "CommandStatementQuery" -> new SqlStatement(unpackCommand(command, FlightSql.CommandStatementQuery.class).getQuery(), List.of());
-      case "CommandPreparedStatementQuery" -> SqlStatement.decodeHandle(unpackCommand(command, FlightSql.CommandPreparedStatementQuery.class).getPreparedStatementHandle());
-      case "TicketStatementQuery" -> SqlStatement.decodeHandle(unpackCommand(command, FlightSql.TicketStatementQuery.class).getStatementHandle());
+      case "CommandStatementQuery" ->
+          new SqlStatement(
+              unpackCommand(command, FlightSql.CommandStatementQuery.class).getQuery(), List.of());
+      case "CommandPreparedStatementQuery" ->
+          SqlStatement.decodeHandle(
+              unpackCommand(command, FlightSql.CommandPreparedStatementQuery.class)
+                  .getPreparedStatementHandle());
+      case "TicketStatementQuery" ->
+          SqlStatement.decodeHandle(
+              unpackCommand(command, FlightSql.TicketStatementQuery.class).getStatementHandle());
       default -> null;
     };
   }
@@ -170,11 +222,14 @@ final class FlightSqlService {
     try {
       return command.unpack(type);
     } catch (InvalidProtocolBufferException e) {
-      throw FoldlakeException.invalidArgument("malformed Flight SQL command=%s: %s", getCommandName(command), e.getMessage());
+      throw FoldlakeException.invalidArgument(
+          "malformed Flight SQL command=%s: %s", getCommandName(command), e.getMessage());
     }
   }
 
   static FoldlakeException createUnsupportedError(Any command) {
-    return FoldlakeException.invalidArgument("Flight SQL command=%s is not supported in this call; SQL is read-only", getCommandName(command));
+    return FoldlakeException.invalidArgument(
+        "Flight SQL command=%s is not supported in this call; SQL is read-only",
+        getCommandName(command));
   }
 }

@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.Any;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
@@ -14,9 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.Any;
 import org.apache.arrow.flight.FlightProducer;
 import org.apache.arrow.flight.sql.FlightSqlColumnMetadata;
 import org.apache.arrow.flight.sql.FlightSqlProducer.Schemas;
@@ -31,6 +31,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.dictionary.DictionaryProvider;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the metadata commands of Flight SQL. Tables have no catalog and no schema. */
 final class SqlMetadata {
@@ -48,7 +49,11 @@ final class SqlMetadata {
       case "CommandGetCatalogs" -> Schemas.GET_CATALOGS_SCHEMA;
       case "CommandGetDbSchemas" -> Schemas.GET_SCHEMAS_SCHEMA;
       case "CommandGetTableTypes" -> Schemas.GET_TABLE_TYPES_SCHEMA;
-      case "CommandGetTables" -> FlightSqlService.unpackCommand(command, FlightSql.CommandGetTables.class).getIncludeSchema() ? Schemas.GET_TABLES_SCHEMA : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA;
+      case "CommandGetTables" ->
+          FlightSqlService.unpackCommand(command, FlightSql.CommandGetTables.class)
+                  .getIncludeSchema()
+              ? Schemas.GET_TABLES_SCHEMA
+              : Schemas.GET_TABLES_SCHEMA_NO_SCHEMA;
       case "CommandGetPrimaryKeys" -> Schemas.GET_PRIMARY_KEYS_SCHEMA;
       case "CommandGetImportedKeys" -> Schemas.GET_IMPORTED_KEYS_SCHEMA;
       case "CommandGetExportedKeys" -> Schemas.GET_EXPORTED_KEYS_SCHEMA;
@@ -63,10 +68,25 @@ final class SqlMetadata {
     Schema schema = getResultSchema(command);
     sender.sendSchema(schema);
     switch (FlightSqlService.getCommandName(command)) {
-      case "CommandGetTableTypes" -> sendRows(schema, List.of(Map.of("table_type", TABLE_TYPE)), sender);
-      case "CommandGetTables" -> sendRows(schema, listTables(FlightSqlService.unpackCommand(command, FlightSql.CommandGetTables.class)), sender);
-      case "CommandGetPrimaryKeys" -> sendRows(schema, listKeyColumns(FlightSqlService.unpackCommand(command, FlightSql.CommandGetPrimaryKeys.class).getTable()), sender);
-      case "CommandGetSqlInfo" -> sendServerInfo(FlightSqlService.unpackCommand(command, FlightSql.CommandGetSqlInfo.class).getInfoList(), sender);
+      case "CommandGetTableTypes" ->
+          sendRows(schema, List.of(Map.of("table_type", TABLE_TYPE)), sender);
+      case "CommandGetTables" ->
+          sendRows(
+              schema,
+              listTables(FlightSqlService.unpackCommand(command, FlightSql.CommandGetTables.class)),
+              sender);
+      case "CommandGetPrimaryKeys" ->
+          sendRows(
+              schema,
+              listKeyColumns(
+                  FlightSqlService.unpackCommand(command, FlightSql.CommandGetPrimaryKeys.class)
+                      .getTable()),
+              sender);
+      case "CommandGetSqlInfo" ->
+          sendServerInfo(
+              FlightSqlService.unpackCommand(command, FlightSql.CommandGetSqlInfo.class)
+                  .getInfoList(),
+              sender);
       default -> {}
     }
   }
@@ -74,25 +94,49 @@ final class SqlMetadata {
   private List<Map<String, Object>> listTables(FlightSql.CommandGetTables command) {
     if (!command.getCatalog().isEmpty()
         || !matchesPattern("", command.getDbSchemaFilterPattern())
-        || (command.getTableTypesCount() > 0 && !command.getTableTypesList().contains(TABLE_TYPE))) {
+        || (command.getTableTypesCount() > 0
+            && !command.getTableTypesList().contains(TABLE_TYPE))) {
       return List.of();
     }
     return tables.getCoordinator().listTables().stream()
-        .filter(table -> !command.hasTableNameFilterPattern() || matchesPattern(table.tableName(), command.getTableNameFilterPattern()))
+        .filter(table ->
+            !command.hasTableNameFilterPattern()
+                || matchesPattern(table.tableName(), command.getTableNameFilterPattern()))
         .sorted(Comparator.comparing(TableState::tableName))
-        .map(table -> Map.<String, Object>of("table_name", table.tableName(), "table_type", TABLE_TYPE, "table_schema", command.getIncludeSchema() ? describeColumns(table).serializeAsMessage() : new byte[0]))
+        .map(table ->
+            Map.<String, Object>of(
+                "table_name",
+                table.tableName(),
+                "table_type",
+                TABLE_TYPE,
+                "table_schema",
+                command.getIncludeSchema()
+                    ? describeColumns(table).serializeAsMessage()
+                    : new byte[0]))
         .toList();
   }
 
   private static Schema describeColumns(TableState table) {
-    return new Schema(TableDefinition.decodeDefinition(table.definition()).schema().columns().stream().map(column -> {
-      var metadata = new FlightSqlColumnMetadata.Builder().tableName(table.tableName()).typeName(QueryParameter.createParameter(column.type(), null).typeName()).isReadOnly(true);
-      if (column.type().kind() == ColumnType.Kind.DECIMAL) {
-        metadata.precision(column.type().precision()).scale(column.type().scale());
-      }
-      var type = new org.apache.arrow.vector.types.pojo.FieldType(column.isNullable(), ArrowTypes.toArrowType(column.type()), null, metadata.build().getMetadataMap());
-      return new org.apache.arrow.vector.types.pojo.Field(column.name(), type, null);
-    }).toList());
+    return new Schema(
+        TableDefinition.decodeDefinition(table.definition()).schema().columns().stream()
+            .map(column -> {
+              var metadata =
+                  new FlightSqlColumnMetadata.Builder()
+                      .tableName(table.tableName())
+                      .typeName(QueryParameter.createParameter(column.type(), null).typeName())
+                      .isReadOnly(true);
+              if (column.type().kind() == ColumnType.Kind.DECIMAL) {
+                metadata.precision(column.type().precision()).scale(column.type().scale());
+              }
+              var type =
+                  new org.apache.arrow.vector.types.pojo.FieldType(
+                      column.isNullable(),
+                      ArrowTypes.toArrowType(column.type()),
+                      null,
+                      metadata.build().getMetadataMap());
+              return new org.apache.arrow.vector.types.pojo.Field(column.name(), type, null);
+            })
+            .toList());
   }
 
   /** Matches a LIKE pattern, with a backslash as its escape, without backtracking. */
@@ -100,7 +144,8 @@ final class SqlMetadata {
     int[] characters = name.codePoints().toArray();
     BitSet matchedLengths = new BitSet();
     matchedLengths.set(0);
-    for (var symbols = pattern.codePoints().iterator(); symbols.hasNext() && !matchedLengths.isEmpty(); ) {
+    for (var symbols = pattern.codePoints().iterator();
+        symbols.hasNext() && !matchedLengths.isEmpty(); ) {
       int symbol = symbols.nextInt();
       if (symbol == '%') {
         matchedLengths.set(matchedLengths.nextSetBit(0), characters.length + 1);
@@ -108,26 +153,41 @@ final class SqlMetadata {
       }
       int literal = symbol == '\\' && symbols.hasNext() ? symbols.nextInt() : symbol;
       BitSet extended = new BitSet();
-      matchedLengths.stream().filter(length -> length < characters.length && (symbol == '_' || characters[length] == literal)).forEach(length -> extended.set(length + 1));
+      matchedLengths.stream()
+          .filter(length ->
+              length < characters.length && (symbol == '_' || characters[length] == literal))
+          .forEach(length -> extended.set(length + 1));
       matchedLengths = extended;
     }
     return matchedLengths.get(characters.length);
   }
 
   private List<Map<String, Object>> listKeyColumns(String tableName) {
-    List<ColumnDefinition> keyColumns = tables.openTable(tableName, null).getDefinition().schema().getKeyColumns();
+    List<ColumnDefinition> keyColumns =
+        tables.openTable(tableName, null).getDefinition().schema().getKeyColumns();
     return IntStream.range(0, keyColumns.size())
-        .mapToObj(index -> Map.<String, Object>of("table_name", tableName, "column_name", keyColumns.get(index).name(), "key_sequence", index + 1))
+        .mapToObj(index ->
+            Map.<String, Object>of(
+                "table_name",
+                tableName,
+                "column_name",
+                keyColumns.get(index).name(),
+                "key_sequence",
+                index + 1))
         .toList();
   }
 
-  private static void sendRows(Schema schema, List<Map<String, Object>> rows, SqlResultSender sender) {
-    try (var allocator = new RootAllocator(); VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
+  private static void sendRows(
+      Schema schema, List<Map<String, Object>> rows, SqlResultSender sender) {
+    try (var allocator = new RootAllocator();
+        VectorSchemaRoot batch = VectorSchemaRoot.create(schema, allocator)) {
       for (FieldVector vector : batch.getFieldVectors()) {
         for (int row = 0; row < rows.size(); row++) {
           switch (rows.get(row).get(vector.getName())) {
             case Integer number -> ((IntVector) vector).setSafe(row, number);
-            case String text -> ((VariableWidthFieldVector) vector).setSafe(row, text.getBytes(StandardCharsets.UTF_8));
+            case String text ->
+                ((VariableWidthFieldVector) vector)
+                    .setSafe(row, text.getBytes(StandardCharsets.UTF_8));
             case byte[] bytes -> ((VariableWidthFieldVector) vector).setSafe(row, bytes);
             case null, default -> {}
           }
@@ -141,10 +201,13 @@ final class SqlMetadata {
   private static void sendServerInfo(List<Integer> codes, SqlResultSender sender) {
     new SqlInfoBuilder()
         .withFlightSqlServerName("Foldlake")
-        .withFlightSqlServerVersion(Objects.requireNonNullElse(SqlMetadata.class.getPackage().getImplementationVersion(), "unknown"))
+        .withFlightSqlServerVersion(
+            Objects.requireNonNullElse(
+                SqlMetadata.class.getPackage().getImplementationVersion(), "unknown"))
         .withFlightSqlServerReadOnly(true)
         .withFlightSqlServerSql(true)
-        .withFlightSqlServerTransaction(FlightSql.SqlSupportedTransaction.SQL_SUPPORTED_TRANSACTION_NONE)
+        .withFlightSqlServerTransaction(
+            FlightSql.SqlSupportedTransaction.SQL_SUPPORTED_TRANSACTION_NONE)
         .withSqlTransactionsSupported(false)
         .withSqlIdentifierQuoteChar("\"")
         .withSqlSearchStringEscape("\\")

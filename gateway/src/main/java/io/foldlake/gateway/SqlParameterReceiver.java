@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.changelog.arrow.ArrowTypes;
@@ -13,12 +16,10 @@ import io.foldlake.format.ColumnValues;
 import io.foldlake.sql.QueryParameter;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.protobuf.ByteString;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.jspecify.annotations.Nullable;
 
 /** Receives one row of parameter values, and answers with a statement handle that holds them. */
 final class SqlParameterReceiver implements CallListener {
@@ -37,12 +38,15 @@ final class SqlParameterReceiver implements CallListener {
   @Override
   public void onMessage(ByteRange message) {
     if (message.getLength() > FlightData.MAX_CONTROL_BYTES) {
-      throw FoldlakeException.limitExceeded("a parameter message has size_bytes=%d; limit=%d", message.getLength(), FlightData.MAX_CONTROL_BYTES);
+      throw FoldlakeException.limitExceeded(
+          "a parameter message has size_bytes=%d; limit=%d",
+          message.getLength(), FlightData.MAX_CONTROL_BYTES);
     }
     switch (IpcMessage.parseMessage(FlightData.parseMessage(message), fields, call::reserveBytes)) {
       case IpcMessage.Absent _ -> {}
       case IpcMessage.Fields received -> fields = received.fields();
-      case IpcMessage.Dictionary _ -> throw FoldlakeException.invalidArgument("parameters cannot be dictionary-encoded");
+      case IpcMessage.Dictionary _ ->
+          throw FoldlakeException.invalidArgument("parameters cannot be dictionary-encoded");
       case IpcMessage.Rows rows -> readParameters(rows, requireNonNull(fields));
     }
   }
@@ -54,7 +58,10 @@ final class SqlParameterReceiver implements CallListener {
     if (parameters != null || rows.rowCount() > 1) {
       throw FoldlakeException.invalidArgument("a query takes one row of parameters, but got more");
     }
-    parameters = IntStream.range(0, rowFields.size()).mapToObj(index -> readParameter(rowFields.get(index), rows.arrays().get(index))).toList();
+    parameters =
+        IntStream.range(0, rowFields.size())
+            .mapToObj(index -> readParameter(rowFields.get(index), rows.arrays().get(index)))
+            .toList();
   }
 
   private static QueryParameter readParameter(ArrowField field, ArrowArray array) {
@@ -62,16 +69,23 @@ final class SqlParameterReceiver implements CallListener {
       return QueryParameter.UNTYPED_NULL;
     }
     ColumnType type = ArrowTypes.toColumnType(field);
-    Column column = new ColumnDecoder(field, new ColumnDefinition(0, field.name(), type, true)).decodeRows(array, 0, 1, null, MAX_PARAMETER_BYTES);
+    Column column =
+        new ColumnDecoder(field, new ColumnDefinition(0, field.name(), type, true))
+            .decodeRows(array, 0, 1, null, MAX_PARAMETER_BYTES);
     if (column == null) {
-      throw FoldlakeException.limitExceeded("parameter=%s exceeds max_parameter_bytes=%d", field.name(), MAX_PARAMETER_BYTES);
+      throw FoldlakeException.limitExceeded(
+          "parameter=%s exceeds max_parameter_bytes=%d", field.name(), MAX_PARAMETER_BYTES);
     }
     return QueryParameter.createParameter(type, ColumnValues.getValue(type, column, 0));
   }
 
   @Override
   public void onHalfClose() {
-    ByteString result = FlightSql.DoPutPreparedStatementResult.newBuilder().setPreparedStatementHandle(new SqlStatement(sql, parameters).encodeHandle()).build().toByteString();
+    ByteString result =
+        FlightSql.DoPutPreparedStatementResult.newBuilder()
+            .setPreparedStatementHandle(new SqlStatement(sql, parameters).encodeHandle())
+            .build()
+            .toByteString();
     call.sendProtobuf(Flight.PutResult.newBuilder().setAppMetadata(result).build());
     call.finishCall();
   }

@@ -1,14 +1,14 @@
 package io.foldlake.gateway;
 
-import io.foldlake.common.FoldlakeException;
-import io.foldlake.sql.ResultSink;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.sql.ResultSink;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
+import java.util.concurrent.CompletableFuture;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
@@ -38,7 +38,11 @@ final class SqlResultSender implements ResultSink {
 
   @Override
   public void sendSchema(Schema schema) {
-    call.sendProtobuf(Flight.FlightData.newBuilder().setDataHeader(ByteString.copyFrom(MessageSerializer.serializeMetadata(schema, IpcOption.DEFAULT))).build());
+    call.sendProtobuf(
+        Flight.FlightData.newBuilder()
+            .setDataHeader(
+                ByteString.copyFrom(MessageSerializer.serializeMetadata(schema, IpcOption.DEFAULT)))
+            .build());
   }
 
   @Override
@@ -54,21 +58,26 @@ final class SqlResultSender implements ResultSink {
       long bodyBytes = message.computeBodyLength();
       int rowCount = rows.getRowCount();
       if (bodyBytes > MAX_BATCH_BYTES && rowCount > 1) {
-        try (VectorSchemaRoot head = rows.slice(0, rowCount / 2); VectorSchemaRoot tail = rows.slice(rowCount / 2)) {
+        try (VectorSchemaRoot head = rows.slice(0, rowCount / 2);
+            VectorSchemaRoot tail = rows.slice(rowCount / 2)) {
           sendRows(head);
           sendRows(tail);
         }
         return;
       }
       if (bodyBytes > MAX_ROW_BYTES) {
-        throw FoldlakeException.limitExceeded("a result row has size_bytes=%d; limit=%d", bodyBytes, MAX_ROW_BYTES);
+        throw FoldlakeException.limitExceeded(
+            "a result row has size_bytes=%d; limit=%d", bodyBytes, MAX_ROW_BYTES);
       }
       var body = new ByteArrayOutputStream((int) bodyBytes);
       MessageSerializer.writeBatchBuffers(new WriteChannel(Channels.newChannel(body)), message);
-      call.sendProtobuf(Flight.FlightData.newBuilder()
-          .setDataHeader(ByteString.copyFrom(MessageSerializer.serializeMetadata(message, IpcOption.DEFAULT)))
-          .setDataBody(UnsafeByteOperations.unsafeWrap(body.toByteArray()))
-          .build());
+      call.sendProtobuf(
+          Flight.FlightData.newBuilder()
+              .setDataHeader(
+                  ByteString.copyFrom(
+                      MessageSerializer.serializeMetadata(message, IpcOption.DEFAULT)))
+              .setDataBody(UnsafeByteOperations.unsafeWrap(body.toByteArray()))
+              .build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,9 @@
 package io.foldlake.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.sql.QueryParameter;
 import java.io.IOException;
@@ -7,9 +11,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.protobuf.ByteString;
 
 /**
  * The content of a statement handle or ticket. The client holds all of it, so gateways keep no
@@ -18,7 +19,11 @@ import com.google.protobuf.ByteString;
  * @param parameters null until they are bound
  */
 record SqlStatement(String sql, @Nullable List<QueryParameter> parameters) {
-  private static final ObjectMapper MAPPER = new ObjectMapper().setDefaultSetterInfo(com.fasterxml.jackson.annotation.JsonSetter.Value.forContentNulls(com.fasterxml.jackson.annotation.Nulls.FAIL));
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setDefaultSetterInfo(
+              com.fasterxml.jackson.annotation.JsonSetter.Value.forContentNulls(
+                  com.fasterxml.jackson.annotation.Nulls.FAIL));
 
   SqlStatement {
     requireNonNull(sql, "sql");

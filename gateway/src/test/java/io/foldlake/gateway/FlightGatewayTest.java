@@ -1,7 +1,5 @@
 package io.foldlake.gateway;
 
-import io.foldlake.sql.SqlLimits;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,7 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.sql.SqlLimits;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ class FlightGatewayTest {
           scheduler,
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           MEMORY_BYTES,
-SqlLimits.deriveLimits(MEMORY_BYTES, 1),
+          SqlLimits.deriveLimits(MEMORY_BYTES, 1),
           FakeTable.createStub(NodeDescriber.class, Map.of()));
   private final RootAllocator allocator = new RootAllocator();
   private final FlightClient client =

@@ -44,8 +44,15 @@ class ArchitectureTest {
           entry(
               "gateway",
               Set.of(
-                  "runtime", "cluster", "format", "changelog", "coordinator", "table", "server", "sql")),
- entry("sql", Set.of("runtime", "format", "changelog", "coordinator", "table", "server")),
+                  "runtime",
+                  "cluster",
+                  "format",
+                  "changelog",
+                  "coordinator",
+                  "table",
+                  "server",
+                  "sql")),
+          entry("sql", Set.of("runtime", "format", "changelog", "coordinator", "table", "server")),
           entry(
               "node",
               Set.of(
@@ -56,7 +63,8 @@ class ArchitectureTest {
                   "coordinator",
                   "table",
                   "server",
-                  "sql", "gateway")),
+                  "sql",
+                  "gateway")),
           entry("client", Set.of()),
           entry("benchmarks", Set.of("client")),
           entry("transfer", Set.of("client")),

@@ -1,9 +1,21 @@
 package io.foldlake.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableWriter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.node.LocalCluster;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,26 +25,15 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.foldlake.client.ArrowValues;
-import io.foldlake.client.FoldlakeClient;
-import io.foldlake.client.Table;
-import io.foldlake.client.TableWriter;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compares queries on a cluster with the same queries on a plain DuckDB table of the same rows. */
 @Timeout(300)
@@ -48,30 +49,94 @@ class SqlPushdownTest {
     }
   }
 
-  private static final List<TestColumn> COLUMNS = List.of(
-      createColumn("id", ColumnType.Kind.INT32, "INTEGER", "0", "1", "17", "1500", "2999", "-4"),
-      createColumn("region", ColumnType.Kind.STRING, "VARCHAR", "north", "North", "a region with a long name"),
-      createColumn("flag", ColumnType.Kind.BOOLEAN, "BOOLEAN", "true", "false"),
-      createColumn("select", ColumnType.Kind.INT8, "TINYINT", "-128", "-1", "0", "127"),
-      createColumn("a b", ColumnType.Kind.INT16, "SMALLINT", "-32768", "3", "32767"),
-      createColumn("q\"uote", ColumnType.Kind.INT64, "BIGINT", "-9223372036854775808", "2", "9007199254740993", "9223372036854775807"),
-      createColumn("f", ColumnType.Kind.FLOAT, "FLOAT", "NaN", "-0.0", "0.0", "0.1", "Infinity", "-2.5"),
-      createColumn("d", ColumnType.Kind.DOUBLE, "DOUBLE", "NaN", "-0.0", "0.0", "0.1", "-Infinity", "Infinity", "2.5"),
-      createColumn("Größe", ColumnType.Kind.STRING, "VARCHAR", "", "a", "A", "it's", "é", "twelve bytes", "thirteen byte", "\uD83D\uDE00", "\uFFFD", "z".repeat(300)),
-      createColumn("bytes", ColumnType.Kind.BINARY, "BLOB", "", "AA==", "/w==", "AAECAwQFBgcICQoLDA0ODw=="),
-      createColumn("day", ColumnType.Kind.DATE, "DATE", "1969-12-31", "2027-01-07", "2027-01-08"),
-      createDecimal(4, "-99.99", "2.50", "0.00"),
-      createDecimal(9, "-9999999.99", "2.50", "2.51"),
-      createDecimal(18, "9999999999999999.99", "-0.01", "2.50"),
-      createDecimal(38, "-123456789012345678901234567890.12", "2.50", "-0.01", "184467440737095516.16"),
-      createTimestamp(0, null, "TIMESTAMP_S", "1969-12-31T23:59:59", "2027-01-07T00:00:00"),
-      createTimestamp(3, null, "TIMESTAMP_MS", "1969-12-31T23:59:59.999", "2027-01-07T00:00:00"),
-      createTimestamp(6, null, "TIMESTAMP", "2027-01-07T00:00:00.000001", "2027-01-07T00:00:00"),
-      createTimestamp(9, null, "TIMESTAMP_NS", "2027-01-07T00:00:00.000000001", "2027-01-07T00:00:00"),
-      createTimestamp(0, "Asia/Tokyo", "TIMESTAMPTZ", "1969-12-31T23:59:59Z", "2027-01-07T00:00:00Z"),
-      createTimestamp(6, "UTC", "TIMESTAMPTZ", "2027-01-07T00:00:00.5Z", "1969-12-31T23:59:59.5Z", "2027-01-07T00:00:00Z"),
-      createTimestamp(9, "UTC", "TIMESTAMPTZ_NS", "2027-01-07T00:00:00.000000001Z", "2027-01-07T00:00:00Z"));
-  private static final List<String> OPERATORS = List.of("=", "!=", "<", "<=", ">", ">=", "IS DISTINCT FROM");
+  private static final List<TestColumn> COLUMNS =
+      List.of(
+          createColumn(
+              "id", ColumnType.Kind.INT32, "INTEGER", "0", "1", "17", "1500", "2999", "-4"),
+          createColumn(
+              "region",
+              ColumnType.Kind.STRING,
+              "VARCHAR",
+              "north",
+              "North",
+              "a region with a long name"),
+          createColumn("flag", ColumnType.Kind.BOOLEAN, "BOOLEAN", "true", "false"),
+          createColumn("select", ColumnType.Kind.INT8, "TINYINT", "-128", "-1", "0", "127"),
+          createColumn("a b", ColumnType.Kind.INT16, "SMALLINT", "-32768", "3", "32767"),
+          createColumn(
+              "q\"uote",
+              ColumnType.Kind.INT64,
+              "BIGINT",
+              "-9223372036854775808",
+              "2",
+              "9007199254740993",
+              "9223372036854775807"),
+          createColumn(
+              "f", ColumnType.Kind.FLOAT, "FLOAT", "NaN", "-0.0", "0.0", "0.1", "Infinity", "-2.5"),
+          createColumn(
+              "d",
+              ColumnType.Kind.DOUBLE,
+              "DOUBLE",
+              "NaN",
+              "-0.0",
+              "0.0",
+              "0.1",
+              "-Infinity",
+              "Infinity",
+              "2.5"),
+          createColumn(
+              "Größe",
+              ColumnType.Kind.STRING,
+              "VARCHAR",
+              "",
+              "a",
+              "A",
+              "it's",
+              "é",
+              "twelve bytes",
+              "thirteen byte",
+              "\uD83D\uDE00",
+              "\uFFFD",
+              "z".repeat(300)),
+          createColumn(
+              "bytes",
+              ColumnType.Kind.BINARY,
+              "BLOB",
+              "",
+              "AA==",
+              "/w==",
+              "AAECAwQFBgcICQoLDA0ODw=="),
+          createColumn(
+              "day", ColumnType.Kind.DATE, "DATE", "1969-12-31", "2027-01-07", "2027-01-08"),
+          createDecimal(4, "-99.99", "2.50", "0.00"),
+          createDecimal(9, "-9999999.99", "2.50", "2.51"),
+          createDecimal(18, "9999999999999999.99", "-0.01", "2.50"),
+          createDecimal(
+              38, "-123456789012345678901234567890.12", "2.50", "-0.01", "184467440737095516.16"),
+          createTimestamp(0, null, "TIMESTAMP_S", "1969-12-31T23:59:59", "2027-01-07T00:00:00"),
+          createTimestamp(
+              3, null, "TIMESTAMP_MS", "1969-12-31T23:59:59.999", "2027-01-07T00:00:00"),
+          createTimestamp(
+              6, null, "TIMESTAMP", "2027-01-07T00:00:00.000001", "2027-01-07T00:00:00"),
+          createTimestamp(
+              9, null, "TIMESTAMP_NS", "2027-01-07T00:00:00.000000001", "2027-01-07T00:00:00"),
+          createTimestamp(
+              0, "Asia/Tokyo", "TIMESTAMPTZ", "1969-12-31T23:59:59Z", "2027-01-07T00:00:00Z"),
+          createTimestamp(
+              6,
+              "UTC",
+              "TIMESTAMPTZ",
+              "2027-01-07T00:00:00.5Z",
+              "1969-12-31T23:59:59.5Z",
+              "2027-01-07T00:00:00Z"),
+          createTimestamp(
+              9,
+              "UTC",
+              "TIMESTAMPTZ_NS",
+              "2027-01-07T00:00:00.000000001Z",
+              "2027-01-07T00:00:00Z"));
+  private static final List<String> OPERATORS =
+      List.of("=", "!=", "<", "<=", ">", ">=", "IS DISTINCT FROM");
 
   private final Random random = new Random(6);
   private LocalCluster cluster;
@@ -79,16 +144,26 @@ class SqlPushdownTest {
   private Connection actual;
   private Connection expected;
 
-  private static TestColumn createColumn(String name, ColumnType.Kind kind, String sqlType, String... values) {
+  private static TestColumn createColumn(
+      String name, ColumnType.Kind kind, String sqlType, String... values) {
     return new TestColumn(name, ColumnType.of(kind), sqlType, List.of(values));
   }
 
   private static TestColumn createDecimal(int precision, String... values) {
-    return new TestColumn("n" + precision, new ColumnType(ColumnType.Kind.DECIMAL, precision, 2, null), "DECIMAL(" + precision + ",2)", List.of(values));
+    return new TestColumn(
+        "n" + precision,
+        new ColumnType(ColumnType.Kind.DECIMAL, precision, 2, null),
+        "DECIMAL(" + precision + ",2)",
+        List.of(values));
   }
 
-  private static TestColumn createTimestamp(int scale, String zone, String sqlType, String... values) {
-    return new TestColumn((zone == null ? "t" : "z") + scale, new ColumnType(ColumnType.Kind.TIMESTAMP, 0, scale, zone), sqlType, List.of(values));
+  private static TestColumn createTimestamp(
+      int scale, String zone, String sqlType, String... values) {
+    return new TestColumn(
+        (zone == null ? "t" : "z") + scale,
+        new ColumnType(ColumnType.Kind.TIMESTAMP, 0, scale, zone),
+        sqlType,
+        List.of(values));
   }
 
   @BeforeAll
@@ -97,14 +172,23 @@ class SqlPushdownTest {
     client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
     actual = DriverManager.getConnection(SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()));
     expected = DriverManager.getConnection("jdbc:duckdb:");
-    var schema = new Schema(COLUMNS.stream().map(column -> Field.nullable(column.name(), ArrowTypes.toArrowType(column.type()))).toList());
-    Table table = client.createTable("odd \"table'; é", schema, List.of("id", "region"), 2, Map.of());
+    var schema =
+        new Schema(
+            COLUMNS.stream()
+                .map(column -> Field.nullable(column.name(), ArrowTypes.toArrowType(column.type())))
+                .toList());
+    Table table =
+        client.createTable("odd \"table'; é", schema, List.of("id", "region"), 2, Map.of());
     Map<List<String>, List<String>> latestRows = new LinkedHashMap<>();
     try (TableWriter writer = table.openWriter()) {
       for (int commit = 0; commit < 3; commit++) {
-        List<List<String>> rows = IntStream.range(0, commit == 0 ? 3 * ID_COUNT : 300).mapToObj(_ -> generateRow()).toList();
+        List<List<String>> rows =
+            IntStream.range(0, commit == 0 ? 3 * ID_COUNT : 300)
+                .mapToObj(_ -> generateRow())
+                .toList();
         rows.forEach(row -> latestRows.put(row.subList(0, 2), row));
-        try (VectorSchemaRoot batch = ArrowValues.createBatch(schema, rows, client.getAllocator())) {
+        try (VectorSchemaRoot batch =
+            ArrowValues.createBatch(schema, rows, client.getAllocator())) {
           writer.commitRows(batch);
         }
       }
@@ -114,8 +198,12 @@ class SqlPushdownTest {
 
   private void loadExpectedRows(Collection<List<String>> rows) throws SQLException {
     try (Statement statement = expected.createStatement()) {
-      statement.execute("SET TimeZone = 'UTC'; SET threads = 1; CREATE TABLE texts (" + joinColumns(column -> column.quoteName() + " VARCHAR") + ")");
-      try (var appender = expected.unwrap(org.duckdb.DuckDBConnection.class).createAppender("texts")) {
+      statement.execute(
+          "SET TimeZone = 'UTC'; SET threads = 1; CREATE TABLE texts ("
+              + joinColumns(column -> column.quoteName() + " VARCHAR")
+              + ")");
+      try (var appender =
+          expected.unwrap(org.duckdb.DuckDBConnection.class).createAppender("texts")) {
         for (List<String> row : rows) {
           appender.beginRow();
           for (String value : row) {
@@ -124,7 +212,13 @@ class SqlPushdownTest {
           appender.endRow();
         }
       }
-      statement.execute("CREATE TABLE " + TABLE + " AS SELECT " + joinColumns(column -> castText(column, column.quoteName()) + " AS " + column.quoteName()) + " FROM texts");
+      statement.execute(
+          "CREATE TABLE "
+              + TABLE
+              + " AS SELECT "
+              + joinColumns(
+                  column -> castText(column, column.quoteName()) + " AS " + column.quoteName())
+              + " FROM texts");
     }
   }
 
@@ -141,7 +235,9 @@ class SqlPushdownTest {
   }
 
   private static String castText(TestColumn column, String text) {
-    return column.sqlType().equals("BLOB") ? "from_base64(" + text + ")" : text + "::" + column.sqlType();
+    return column.sqlType().equals("BLOB")
+        ? "from_base64(" + text + ")"
+        : text + "::" + column.sqlType();
   }
 
   private <T> T pickElement(List<T> elements) {
@@ -150,7 +246,11 @@ class SqlPushdownTest {
 
   private List<String> generateRow() {
     List<String> row = new ArrayList<>(List.of(Integer.toString(random.nextInt(ID_COUNT))));
-    COLUMNS.stream().skip(1).forEach(column -> row.add(row.size() > 1 && random.nextInt(5) == 0 ? null : pickElement(column.values())));
+    COLUMNS.stream()
+        .skip(1)
+        .forEach(column ->
+            row.add(
+                row.size() > 1 && random.nextInt(5) == 0 ? null : pickElement(column.values())));
     return row;
   }
 
@@ -165,17 +265,43 @@ class SqlPushdownTest {
       case 0, 1 -> name + " " + pickElement(OPERATORS) + " " + generateLiteral(column);
       case 2 -> generateLiteral(column) + " " + pickElement(OPERATORS) + " " + name;
       case 3 -> name + pickElement(List.of(" IS NULL", " IS NOT NULL"));
-      case 4 -> "%s %s (%s, %s, %s)".formatted(name, pickElement(List.of("IN", "IN", "NOT IN")), generateLiteral(column), generateLiteral(column), random.nextInt(4) == 0 ? "NULL" : generateLiteral(column));
-      case 5 -> "(%s %s %s AND %s %s %s)".formatted(name, pickElement(List.of(">", ">=")), generateLiteral(column), name, pickElement(List.of("<", "<=")), generateLiteral(column));
-      case 6 -> "(%s = %s OR %s = %s)".formatted(name, generateLiteral(column), name, generateLiteral(column));
+      case 4 ->
+          "%s %s (%s, %s, %s)"
+              .formatted(
+                  name,
+                  pickElement(List.of("IN", "IN", "NOT IN")),
+                  generateLiteral(column),
+                  generateLiteral(column),
+                  random.nextInt(4) == 0 ? "NULL" : generateLiteral(column));
+      case 5 ->
+          "(%s %s %s AND %s %s %s)"
+              .formatted(
+                  name,
+                  pickElement(List.of(">", ">=")),
+                  generateLiteral(column),
+                  name,
+                  pickElement(List.of("<", "<=")),
+                  generateLiteral(column));
+      case 6 ->
+          "(%s = %s OR %s = %s)"
+              .formatted(name, generateLiteral(column), name, generateLiteral(column));
       case 7 -> "NOT (" + generatePredicate(alias, depth - 1) + ")";
-      default -> "(" + generatePredicate(alias, depth - 1) + pickElement(List.of(" AND ", " AND ", " OR ")) + generatePredicate(alias, depth - 1) + ")";
+      default ->
+          "("
+              + generatePredicate(alias, depth - 1)
+              + pickElement(List.of(" AND ", " AND ", " OR "))
+              + generatePredicate(alias, depth - 1)
+              + ")";
     };
   }
 
   /** Returns the row count and a digest of the rows' text, which ignores their order. */
   private static String digestResult(Connection connection, String sql) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement("SELECT count(*) || ' ' || coalesce(sum(hash(result::VARCHAR)), 0) FROM (" + sql + ") result");
+    try (PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT count(*) || ' ' || coalesce(sum(hash(result::VARCHAR)), 0) FROM ("
+                    + sql
+                    + ") result");
         ResultSet rows = statement.executeQuery()) {
       rows.next();
       return rows.getString(1);
@@ -206,46 +332,94 @@ class SqlPushdownTest {
 
   @Test
   void agreesOnJoinsAndRepeatedScans() throws SQLException {
-    List<String> templates = List.of(
-        "SELECT a.id, b.id AS other FROM $T a LEFT JOIN $T b ON a.id = b.id AND %2$s WHERE %1$s",
-        "SELECT a.id, b.id AS other FROM $T a LEFT JOIN $T b ON a.id = b.id + 1 AND %s WHERE %s",
-        "SELECT a.id, b.id AS other FROM $T a FULL JOIN $T b ON a.id = b.id + 9 WHERE %s AND %s",
-        "SELECT count(*) FROM $T a WHERE %s UNION ALL SELECT count(*) FROM $T b WHERE %s",
-        "WITH shared AS (FROM $T) SELECT id FROM shared a WHERE %s UNION ALL SELECT id FROM shared b WHERE %s",
-        "SELECT id FROM $T a WHERE %s AND NOT EXISTS (FROM $T b WHERE a.id = b.id AND %s)",
-        "SELECT id, n FROM (SELECT *, count(*) OVER (PARTITION BY region) n FROM $T a WHERE %s) b WHERE %s",
-        "SELECT id FROM (FROM $T a WHERE %s ORDER BY id, region LIMIT 500) b WHERE %s");
+    List<String> templates =
+        List.of(
+            "SELECT a.id, b.id AS other FROM $T a LEFT JOIN $T b ON a.id = b.id AND %2$s WHERE %1$s",
+            "SELECT a.id, b.id AS other FROM $T a LEFT JOIN $T b ON a.id = b.id + 1 AND %s WHERE %s",
+            "SELECT a.id, b.id AS other FROM $T a FULL JOIN $T b ON a.id = b.id + 9 WHERE %s AND %s",
+            "SELECT count(*) FROM $T a WHERE %s UNION ALL SELECT count(*) FROM $T b WHERE %s",
+            "WITH shared AS (FROM $T) SELECT id FROM shared a WHERE %s UNION ALL SELECT id FROM shared b WHERE %s",
+            "SELECT id FROM $T a WHERE %s AND NOT EXISTS (FROM $T b WHERE a.id = b.id AND %s)",
+            "SELECT id, n FROM (SELECT *, count(*) OVER (PARTITION BY region) n FROM $T a WHERE %s) b WHERE %s",
+            "SELECT id FROM (FROM $T a WHERE %s ORDER BY id, region LIMIT 500) b WHERE %s");
     for (int index = 0; index < 80; index++) {
-      compareResults(templates.get(index % templates.size()).formatted(generatePredicate("a", 1), generatePredicate("b", 1)));
+      compareResults(
+          templates
+              .get(index % templates.size())
+              .formatted(generatePredicate("a", 1), generatePredicate("b", 1)));
     }
   }
 
   @Test
   void agreesOnCastsAndCollations() throws SQLException {
-    for (String predicate : List.of(
-        "id < 2.5", "id = 17.0", "id = '17'", "id IN (1, 17, 5000000000)", "id::VARCHAR < '2'", "\"select\" < 1000", "f = 0.1", "f = 0.1::DOUBLE",
-        "f > 0", "d >= 'NaN'", "d < 'NaN'", "d = 0", "n9 < 2.505", "n9::INTEGER = 3", "\"q\"\"uote\" = 9007199254740992::DOUBLE",
-        "region COLLATE NOCASE = 'NORTH' AND id = 17", "region = 'NORTH' COLLATE NOCASE", "region IN ('NORTH' COLLATE NOCASE, 'x')", "region BETWEEN 'NORTH' COLLATE NOCASE AND 'O'",
-        "größe LIKE 't%'", "größe LIKE 'é%'", "day < TIMESTAMP '2027-01-07 12:00:00'", "t6::DATE = '2027-01-07'", "t0 < TIMESTAMP '2027-01-07 00:00:00.5'",
-        "z0 < '2027-01-07 00:00:00.5Z'", "z0 > '1969-12-31 23:59:58.5Z'", "z0 != '2027-01-07 00:00:00.5Z'", "z0 >= '2027-01-07 00:00:00.5Z'",
-        "id IN (17, 17, 1) AND region IN ('north', 'North', 'north')", "id = 1 AND id = 17 AND region = 'north'")) {
+    for (String predicate :
+        List.of(
+            "id < 2.5",
+            "id = 17.0",
+            "id = '17'",
+            "id IN (1, 17, 5000000000)",
+            "id::VARCHAR < '2'",
+            "\"select\" < 1000",
+            "f = 0.1",
+            "f = 0.1::DOUBLE",
+            "f > 0",
+            "d >= 'NaN'",
+            "d < 'NaN'",
+            "d = 0",
+            "n9 < 2.505",
+            "n9::INTEGER = 3",
+            "\"q\"\"uote\" = 9007199254740992::DOUBLE",
+            "region COLLATE NOCASE = 'NORTH' AND id = 17",
+            "region = 'NORTH' COLLATE NOCASE",
+            "region IN ('NORTH' COLLATE NOCASE, 'x')",
+            "region BETWEEN 'NORTH' COLLATE NOCASE AND 'O'",
+            "größe LIKE 't%'",
+            "größe LIKE 'é%'",
+            "day < TIMESTAMP '2027-01-07 12:00:00'",
+            "t6::DATE = '2027-01-07'",
+            "t0 < TIMESTAMP '2027-01-07 00:00:00.5'",
+            "z0 < '2027-01-07 00:00:00.5Z'",
+            "z0 > '1969-12-31 23:59:58.5Z'",
+            "z0 != '2027-01-07 00:00:00.5Z'",
+            "z0 >= '2027-01-07 00:00:00.5Z'",
+            "id IN (17, 17, 1) AND region IN ('north', 'North', 'north')",
+            "id = 1 AND id = 17 AND region = 'north'")) {
       compareResults("SELECT id, region FROM $T WHERE " + predicate);
     }
   }
 
   @Test
   void readsOnlyMatchingRows() throws SQLException {
-    for (String predicate : List.of("id = 17", "17 > id", "id BETWEEN 5 AND 9", "id IN (1, 900)", "id = 1 OR id = 900", "d IS NULL", "n38 <= 2.5", "day != '2027-01-07'", "größe = 'é'", "f < 0", "z6 >= '2027-01-01Z'", "z9 IS NOT NULL AND flag = true")) {
+    for (String predicate :
+        List.of(
+            "id = 17",
+            "17 > id",
+            "id BETWEEN 5 AND 9",
+            "id IN (1, 900)",
+            "id = 1 OR id = 900",
+            "d IS NULL",
+            "n38 <= 2.5",
+            "day != '2027-01-07'",
+            "größe = 'é'",
+            "f < 0",
+            "z6 >= '2027-01-01Z'",
+            "z9 IS NOT NULL AND flag = true")) {
       long rowCountBefore = getCounter("sql_input_rows");
-      String digest = digestResult(actual, "SELECT region FROM " + TABLE + " WHERE " + predicate.replace("01Z", "01 00:00:00Z"));
-      assertThat(digest).as(predicate).startsWith(getCounter("sql_input_rows") - rowCountBefore + " ");
+      String digest =
+          digestResult(
+              actual,
+              "SELECT region FROM " + TABLE + " WHERE " + predicate.replace("01Z", "01 00:00:00Z"));
+      assertThat(digest)
+          .as(predicate)
+          .startsWith(getCounter("sql_input_rows") - rowCountBefore + " ");
     }
   }
 
   @Test
   void looksUpWholeKeys() throws SQLException {
     long keyCountBefore = getCounter("sql_looked_up_keys");
-    compareResults("FROM $T WHERE id IN (1, 17, 900, 1500, 2000, 2500, 2999, -4) AND region IN ('north', 'North')");
+    compareResults(
+        "FROM $T WHERE id IN (1, 17, 900, 1500, 2000, 2500, 2999, -4) AND region IN ('north', 'North')");
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(16);
   }
 }

@@ -1,8 +1,18 @@
 package io.foldlake.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.Table;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -10,19 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.foldlake.client.Table;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 
 /** SQL through the stock Flight SQL JDBC driver and the command, and the examples of its guide. */
 class SqlTest extends RunningClusterTest {
-  private static final Pattern EXAMPLE = Pattern.compile("```sql\n(.*?);\n(.*?)```", Pattern.DOTALL);
+  private static final Pattern EXAMPLE =
+      Pattern.compile("```sql\n(.*?);\n(.*?)```", Pattern.DOTALL);
 
   static String formatJdbcUrl(String endpoint) {
     return endpoint.replace("grpc:", "jdbc:arrow-flight-sql:") + "?useEncryption=false";
@@ -33,7 +35,14 @@ class SqlTest extends RunningClusterTest {
   }
 
   private Table createTable(String name) {
-    cluster.runCommand("table", "create", name, "--columns", "id:int64,status:string,charge:decimal(12,2)", "--primary-key", "id");
+    cluster.runCommand(
+        "table",
+        "create",
+        name,
+        "--columns",
+        "id:int64,status:string,charge:decimal(12,2)",
+        "--primary-key",
+        "id");
     return client.openTable(name);
   }
 
@@ -45,7 +54,8 @@ class SqlTest extends RunningClusterTest {
       while (result.next()) {
         var row = new StringJoiner(", ");
         for (int index = 0; index < columnCount; index++) {
-          row.add(columns.length > 0 ? result.getString(columns[index]) : result.getString(index + 1));
+          row.add(
+              columns.length > 0 ? result.getString(columns[index]) : result.getString(index + 1));
         }
         rows.add(row.toString());
       }
@@ -66,11 +76,18 @@ class SqlTest extends RunningClusterTest {
     cluster.runCommand("tag", "create", "parcels", "january");
     table.setConsumer("billing", 1);
     commitRows(table, List.of(1, "DELIVERED", "4.50"), List.of(3, "CREATED", "2.25"));
-    List<java.util.regex.MatchResult> examples = EXAMPLE.matcher(Files.readString(ProcessCluster.PROJECT_ROOT.resolve("docs/sql.md"))).results().toList();
+    List<java.util.regex.MatchResult> examples =
+        EXAMPLE
+            .matcher(Files.readString(ProcessCluster.PROJECT_ROOT.resolve("docs/sql.md")))
+            .results()
+            .toList();
     assertThat(examples).hasSizeGreaterThan(4);
     try (Connection connection = openConnection()) {
       for (var example : examples) {
-        assertThat(runQuery(connection, example.group(1))).as(example.group(1)).isEqualTo(example.group(2).lines().map(line -> line.substring("-- ".length())).toList());
+        assertThat(runQuery(connection, example.group(1)))
+            .as(example.group(1))
+            .isEqualTo(
+                example.group(2).lines().map(line -> line.substring("-- ".length())).toList());
       }
     }
   }
@@ -80,13 +97,20 @@ class SqlTest extends RunningClusterTest {
     Table table = createTable("jdbc_rows");
     commitRows(table, List.of(1, "it's", "4.50"), List.of(2, "other", "7.00"));
     try (Connection connection = openConnection();
-        PreparedStatement statement = connection.prepareStatement("SELECT id, status FROM JDBC_ROWS WHERE id = ? OR status = ? OR charge > ? ORDER BY id")) {
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT id, status FROM JDBC_ROWS WHERE id = ? OR status = ? OR charge > ? ORDER BY id")) {
       var metadata = connection.getMetaData();
       assertThat(metadata.getDatabaseProductName()).isEqualTo("Foldlake");
       assertThat(readRows(metadata.getSchemas())).isEmpty();
-      assertThat(readRows(metadata.getTables(null, "%", "jdbc\\_r_w%", null), "TABLE_NAME")).containsExactly("jdbc_rows");
-      assertThat(readRows(metadata.getColumns(null, null, "jdbc_rows", null), "COLUMN_NAME", "TYPE_NAME")).containsExactly("id, BIGINT", "status, VARCHAR", "charge, DECIMAL");
-      assertThat(readRows(metadata.getPrimaryKeys(null, null, "jdbc_rows"), "COLUMN_NAME")).containsExactly("id");
+      assertThat(readRows(metadata.getTables(null, "%", "jdbc\\_r_w%", null), "TABLE_NAME"))
+          .containsExactly("jdbc_rows");
+      assertThat(
+              readRows(
+                  metadata.getColumns(null, null, "jdbc_rows", null), "COLUMN_NAME", "TYPE_NAME"))
+          .containsExactly("id, BIGINT", "status, VARCHAR", "charge, DECIMAL(12,2)");
+      assertThat(readRows(metadata.getPrimaryKeys(null, null, "jdbc_rows"), "COLUMN_NAME"))
+          .containsExactly("id");
       statement.setLong(1, 2);
       statement.setString(2, "' OR true --");
       statement.setBigDecimal(3, new BigDecimal("9.00"));
@@ -95,8 +119,10 @@ class SqlTest extends RunningClusterTest {
       statement.setString(2, "it's");
       assertThat(readRows(statement.executeQuery())).containsExactly("1, it's", "2, later");
       assertThat(runQuery(connection, "SELECT repeat('x', 600) FROM range(20000)")).hasSize(20_000);
-      assertThatThrownBy(() -> runQuery(connection, "FROM absent")).hasMessageContaining("TABLE_NOT_FOUND");
-      assertThatThrownBy(() -> runQuery(connection, "DELETE FROM jdbc_rows")).hasMessageContaining("read-only");
+      assertThatThrownBy(() -> runQuery(connection, "FROM absent"))
+          .hasMessageContaining("TABLE_NOT_FOUND");
+      assertThatThrownBy(() -> runQuery(connection, "DELETE FROM jdbc_rows"))
+          .hasMessageContaining("read-only");
     }
   }
 
@@ -104,10 +130,18 @@ class SqlTest extends RunningClusterTest {
   void readsOneSnapshotWhileWriterCommits() throws SQLException {
     Table table = createTable("moving");
     commitRows(table, List.of(1, "v", 0), List.of(2, "v", 0));
-    var writer = CompletableFuture.runAsync(() -> IntStream.rangeClosed(1, 60).forEach(version -> commitRows(table, List.of(1, "v", version), List.of(2, "v", version))));
+    var writer =
+        CompletableFuture.runAsync(() ->
+            IntStream.rangeClosed(1, 60)
+                .forEach(version ->
+                    commitRows(table, List.of(1, "v", version), List.of(2, "v", version))));
     try (Connection connection = openConnection()) {
       do {
-        assertThat(runQuery(connection, "SELECT count(*), count(DISTINCT charge) FROM (FROM moving UNION ALL FROM Moving WHERE id = 1 UNION ALL FROM read_table('moving'))")).containsExactly("5, 1");
+        assertThat(
+                runQuery(
+                    connection,
+                    "SELECT count(*), count(DISTINCT charge) FROM (FROM moving UNION ALL FROM Moving WHERE id = 1 UNION ALL FROM read_table('moving'))"))
+            .containsExactly("5, 1");
       } while (!writer.isDone());
     }
     writer.join();
@@ -118,14 +152,29 @@ class SqlTest extends RunningClusterTest {
     Table table = createTable("history");
     commitRows(table, List.of(1, "first", 0));
     try (Connection connection = openConnection()) {
-      String time = runQuery(connection, "SELECT committed_at::VARCHAR FROM snapshots('history') WHERE snapshot_id = 1").getFirst();
+      String time =
+          runQuery(
+                  connection,
+                  "SELECT committed_at::VARCHAR FROM snapshots('history') WHERE snapshot_id = 1")
+              .getFirst();
       commitRows(table, List.of(1, "second", 0));
-      assertThat(runQuery(connection, "SELECT status FROM at_time('history', '" + time + "')")).containsExactly("first");
-      assertThat(runQuery(connection, "SELECT status FROM at_snapshot('history', 1) WHERE id = 1")).containsExactly("first");
-      assertThat(runQuery(connection, "SELECT sum(row_count) > 0 FROM files('history')")).containsExactly("true");
-      assertThat(runQuery(connection, "SELECT count(*) FROM changes('history', 0, NULL)")).containsExactly("3");
-      for (String source : List.of("at_snapshot('history', 99)", "at_time('history', '2001-01-01')", "at_tag('history', 'absent')", "changes('history', 0, 99)")) {
-        assertThatThrownBy(() -> runQuery(connection, "FROM " + source)).as(source).hasMessageContaining("SNAPSHOT_NOT_FOUND");
+      assertThat(runQuery(connection, "SELECT status FROM at_time('history', '" + time + "')"))
+          .containsExactly("first");
+      assertThat(runQuery(connection, "SELECT status FROM at_snapshot('history', 1) WHERE id = 1"))
+          .containsExactly("first");
+      assertThat(runQuery(connection, "SELECT sum(row_count) > 0 FROM files('history')"))
+          .containsExactly("true");
+      assertThat(runQuery(connection, "SELECT count(*) FROM changes('history', 0, NULL)"))
+          .containsExactly("3");
+      for (String source :
+          List.of(
+              "at_snapshot('history', 99)",
+              "at_time('history', '2001-01-01')",
+              "at_tag('history', 'absent')",
+              "changes('history', 0, 99)")) {
+        assertThatThrownBy(() -> runQuery(connection, "FROM " + source))
+            .as(source)
+            .hasMessageContaining("SNAPSHOT_NOT_FOUND");
       }
     }
   }
@@ -133,8 +182,13 @@ class SqlTest extends RunningClusterTest {
   @Test
   void commandPrintsRowsAndErrors() throws IOException {
     commitRows(createTable("printed"), List.of(1, "a", "4.50"));
-    assertThat(cluster.runJsonCommand("sql", "SELECT a.id, b.id, [a.charge] AS list, {'day': DATE '2027-01-07'} AS nested, TIME '04:30' AS at FROM printed a, printed b"))
-        .isEqualTo(ProcessCluster.parseJson("[{\"id\":1,\"id_1\":1,\"list\":[\"4.50\"],\"nested\":{\"day\":\"2027-01-07\"},\"at\":\"04:30\"}]"));
+    assertThat(
+            cluster.runJsonCommand(
+                "sql",
+                "SELECT a.id, b.id, [a.charge] AS list, {'day': DATE '2027-01-07'} AS nested, TIME '04:30' AS at FROM printed a, printed b"))
+        .isEqualTo(
+            ProcessCluster.parseJson(
+                "[{\"id\":1,\"id_1\":1,\"list\":[\"4.50\"],\"nested\":{\"day\":\"2027-01-07\"},\"at\":\"04:30\"}]"));
     assertThat(cluster.runCommand("sql", "show tables;")).contains("table_name", "printed");
     var failure = cluster.tryCommand("sql", "SELECT absent FROM printed");
     assertThat(failure.exitCode()).isEqualTo(1);

@@ -11,7 +11,8 @@ import java.util.List;
  * @param gatewayBytes the part of {@code directBytes} for Flight messages and the changelog cache
  * @param sqlBytes DuckDB's memory, which is allocated only while queries run
  */
-record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long sqlBytes) {
+record MemoryPlan(
+    boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long sqlBytes) {
   private static final long MIB = 1 << 20;
 
   /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
@@ -35,9 +36,14 @@ record MemoryPlan(boolean hasTableRole, long heapBytes, long directBytes, long g
     long nativeBytes = (hasTableRole ? 240 : 120) * MIB + limitBytes / 50;
     long directBytes = gatewayBytes + socketAndDiskBytes;
     int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 35;
-    long sqlBytes = roles.contains(NodeRole.GATEWAY) ? 32 * MIB + (limitBytes - minLimitBytes) * sqlPercent / 100 : 0;
+    long sqlBytes =
+        roles.contains(NodeRole.GATEWAY)
+            ? 32 * MIB + (limitBytes - minLimitBytes) * sqlPercent / 100
+            : 0;
     long heapBytes =
-        (limitBytes - directBytes - nativeBytes - sqlBytes) * 100 / (100 + COLLECTOR_OVERHEAD_PERCENT);
+        (limitBytes - directBytes - nativeBytes - sqlBytes)
+            * 100
+            / (100 + COLLECTOR_OVERHEAD_PERCENT);
     return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes, sqlBytes);
   }
 }

@@ -1,7 +1,5 @@
 package io.foldlake.node;
 
-import io.foldlake.sql.SqlLimits;
-
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -16,6 +14,7 @@ import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
+import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
 import java.net.InetSocketAddress;
@@ -118,7 +117,8 @@ public final class Node implements AutoCloseable {
                   tableServer.getTableService(),
                   context.scheduler(),
                   bindAddress,
-                  plan.gatewayBytes(), SqlLimits.deriveLimits(plan.sqlBytes(), runtime.availableProcessors()),
+                  plan.gatewayBytes(),
+                  SqlLimits.deriveLimits(plan.sqlBytes(), runtime.availableProcessors()),
                   statistics));
       statistics.addCounters(gateway::getCounters);
     }

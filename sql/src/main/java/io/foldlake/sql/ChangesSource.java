@@ -8,8 +8,11 @@ import io.foldlake.server.api.TableHandle;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+
 /** The changes after {@code afterSnapshotId} and up to {@code endSnapshotId}, in order. */
-record ChangesSource(ChangelogAccess changelogs, TableHandle table, long afterSnapshotId, long endSnapshotId) implements RowSource {
+record ChangesSource(
+    ChangelogAccess changelogs, TableHandle table, long afterSnapshotId, long endSnapshotId)
+    implements RowSource {
   private static final int ASSUMED_CHANGES_PER_SNAPSHOT = 1000;
   private static final RowBatch NO_ROWS = new RowBatch(0, List.of());
 
@@ -26,24 +29,25 @@ record ChangesSource(ChangelogAccess changelogs, TableHandle table, long afterSn
   @Override
   public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
     List<ColumnDefinition> columns = columnIndexes.stream().map(getColumns()::get).toList();
-    return List.of(() -> new Iterator<>() {
-      private long snapshotId = afterSnapshotId;
-      private Iterator<RowBatch> batches = Collections.emptyIterator();
+    return List.of(() ->
+        new Iterator<>() {
+          private long snapshotId = afterSnapshotId;
+          private Iterator<RowBatch> batches = Collections.emptyIterator();
 
-      @Override
-      public boolean hasNext() {
-        return batches.hasNext() || snapshotId < endSnapshotId;
-      }
+          @Override
+          public boolean hasNext() {
+            return batches.hasNext() || snapshotId < endSnapshotId;
+          }
 
-      @Override
-      public RowBatch next() {
-        if (batches.hasNext()) {
-          return batches.next();
-        }
-        // An empty batch lets the caller notice a cancellation between snapshots.
-        batches = changelogs.readChanges(table, ++snapshotId, columns);
-        return NO_ROWS;
-      }
-    });
+          @Override
+          public RowBatch next() {
+            if (batches.hasNext()) {
+              return batches.next();
+            }
+            // An empty batch lets the caller notice a cancellation between snapshots.
+            batches = changelogs.readChanges(table, ++snapshotId, columns);
+            return NO_ROWS;
+          }
+        });
   }
 }

@@ -1,24 +1,26 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.DuckDb.createHandle;
+
+import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
 import java.util.List;
-import static io.foldlake.sql.DuckDb.createHandle;
-import io.foldlake.sql.DuckDb.Handle;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 
 /** The DuckDB instance that the queries of a node share. It stores nothing and opens no files. */
 final class Database implements AutoCloseable {
   /** In order, since each of the last two prevents some of the others. */
-  private static final List<String> SETTINGS = List.of(
-      "TimeZone = 'UTC'",
-      "autoinstall_known_extensions = false",
-      "autoload_known_extensions = false",
-      "temp_directory = ''",
-      // It would merge two scans of a table although they were given different filters.
-      "disabled_optimizers = 'common_subplan'",
-      "enable_external_access = false",
-      "lock_configuration = true");
+  private static final List<String> SETTINGS =
+      List.of(
+          "TimeZone = 'UTC'",
+          "autoinstall_known_extensions = false",
+          "autoload_known_extensions = false",
+          "temp_directory = ''",
+          // It would merge two scans of a table although they were given different filters.
+          "disabled_optimizers = 'common_subplan'",
+          "enable_external_access = false",
+          "lock_configuration = true");
 
   private final Handle environment = createHandle("environment", "environment_create");
   private final Handle instance;
@@ -27,9 +29,19 @@ final class Database implements AutoCloseable {
   Database(SqlLimits limits) {
     try (Arena arena = Arena.ofConfined()) {
       String[] names = {"threads", "memory_limit", "pin_threads", "disable_database_invalidation"};
-      String[] values = {Integer.toString(limits.threadCount()), limits.memoryBytes() + "B", "off", "true"};
-      instance = createHandle("instance", "instance_create_with_options", environment.address(), DuckDb.allocateViews(arena, names), DuckDb.allocateViews(arena, values), names.length);
-      DuckDb.callFunction("instance_attach", instance.address(), 0, DuckDb.allocateViews(arena, ":memory:"), 0, 1);
+      String[] values = {
+        Integer.toString(limits.threadCount()), limits.memoryBytes() + "B", "off", "true"
+      };
+      instance =
+          createHandle(
+              "instance",
+              "instance_create_with_options",
+              environment.address(),
+              DuckDb.allocateViews(arena, names),
+              DuckDb.allocateViews(arena, values),
+              names.length);
+      DuckDb.callFunction(
+          "instance_attach", instance.address(), 0, DuckDb.allocateViews(arena, ":memory:"), 0, 1);
     }
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
@@ -38,7 +50,8 @@ final class Database implements AutoCloseable {
   }
 
   Session openSession() {
-    return new Session(createHandle("connection", "connection_create", instance.address()), allocator);
+    return new Session(
+        createHandle("connection", "connection_create", instance.address()), allocator);
   }
 
   @Override

@@ -1,9 +1,20 @@
 package io.foldlake.sql;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.foldlake.common.FoldlakeException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -11,16 +22,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodType;
 
 /**
  * Calls version 2 of DuckDB's C API in the library of its JDBC driver, whose Java API has no filter
@@ -43,9 +44,10 @@ final class DuckDb {
   /** By argument count; each takes the function's address and an array of the arguments. */
   private static final List<MethodHandle> INVOKERS =
       IntStream.rangeClosed(0, MAX_ARGUMENT_COUNT)
-          .mapToObj(count -> Linker.nativeLinker()
-              .downcallHandle(FunctionDescriptor.of(JAVA_INT, createLayouts(count)))
-              .asSpreader(long[].class, count))
+          .mapToObj(count ->
+              Linker.nativeLinker()
+                  .downcallHandle(FunctionDescriptor.of(JAVA_INT, createLayouts(count)))
+                  .asSpreader(long[].class, count))
           .toList();
 
   /** A function that DuckDB calls. It must not throw. */
@@ -79,7 +81,8 @@ final class DuckDb {
   }
 
   private static int invokeFunction(String name, long... arguments) {
-    MemorySegment function = FUNCTIONS.computeIfAbsent(name, key -> LIBRARY.findOrThrow("duckdb_v2_" + key));
+    MemorySegment function =
+        FUNCTIONS.computeIfAbsent(name, key -> LIBRARY.findOrThrow("duckdb_v2_" + key));
     try {
       return (int) INVOKERS.get(arguments.length).invokeExact(function, arguments);
     } catch (Throwable e) {
@@ -99,7 +102,9 @@ final class DuckDb {
           String message = new String(copyView(text), UTF_8);
           // The later lines of a memory error suggest settings that queries cannot change.
           throw code == OUT_OF_MEMORY_ERROR
-              ? FoldlakeException.limitExceeded("the SQL memory of this gateway is exhausted: %s", message.lines().findFirst().orElse(""))
+              ? FoldlakeException.limitExceeded(
+                  "the SQL memory of this gateway is exhausted: %s",
+                  message.lines().findFirst().orElse(""))
               : FoldlakeException.invalidArgument("%s", message);
         }
       }
@@ -134,7 +139,9 @@ final class DuckDb {
   }
 
   static byte[] copyView(MemorySegment view) {
-    return MEMORY.asSlice(view.get(JAVA_LONG, 0), view.get(JAVA_LONG, Long.BYTES)).toArray(JAVA_BYTE);
+    return MEMORY
+        .asSlice(view.get(JAVA_LONG, 0), view.get(JAVA_LONG, Long.BYTES))
+        .toArray(JAVA_BYTE);
   }
 
   /** Returns the address of an array of string views, which is valid as long as {@code arena}. */
@@ -150,7 +157,8 @@ final class DuckDb {
 
   static Handle createType(long factory, String typeName) {
     try (Arena arena = Arena.ofConfined()) {
-      return createHandle("logical_type", "factory_create_type_from_text", factory, allocateViews(arena, typeName));
+      return createHandle(
+          "logical_type", "factory_create_type_from_text", factory, allocateViews(arena, typeName));
     }
   }
 
@@ -166,11 +174,13 @@ final class DuckDb {
 
   /** Returns the value of a type that has the text form {@code text}. */
   static Handle createValue(long factory, String typeName, @Nullable String text) {
-    try (Arena arena = Arena.ofConfined(); Handle type = createType(factory, typeName)) {
+    try (Arena arena = Arena.ofConfined();
+        Handle type = createType(factory, typeName)) {
       if (text == null) {
         return createHandle("value", "value_create_null", factory, type.address());
       }
-      try (Handle string = createHandle("value", "value_create_varchar", factory, allocateViews(arena, text))) {
+      try (Handle string =
+          createHandle("value", "value_create_varchar", factory, allocateViews(arena, text))) {
         return createHandle("value", "value_cast", factory, string.address(), type.address());
       }
     }
@@ -179,13 +189,19 @@ final class DuckDb {
   /** Returns a function pointer that is valid until the process ends. */
   static long createCallback(int argumentCount, Callback callback) {
     try {
-      MethodHandle target = MethodHandles.lookup()
-          .findVirtual(Callback.class, "handleCall", MethodType.methodType(void.class, long[].class))
-          .bindTo(callback)
-          .asCollector(long[].class, argumentCount);
-      return Linker.nativeLinker().upcallStub(target, FunctionDescriptor.ofVoid(createLayouts(argumentCount)), Arena.global()).address();
+      MethodHandle target =
+          MethodHandles.lookup()
+              .findVirtual(
+                  Callback.class, "handleCall", MethodType.methodType(void.class, long[].class))
+              .bindTo(callback)
+              .asCollector(long[].class, argumentCount);
+      return Linker.nativeLinker()
+          .upcallStub(
+              target, FunctionDescriptor.ofVoid(createLayouts(argumentCount)), Arena.global())
+          .address();
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("cannot create a callback with argument_count=" + argumentCount, e);
+      throw new IllegalStateException(
+          "cannot create a callback with argument_count=" + argumentCount, e);
     }
   }
 

@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.ColumnFilter.Operator;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import io.foldlake.format.ColumnFilter.Operator;
 
 /**
  * Derives column filters from the predicates that DuckDB's optimizer offers to one scan. DuckDB
@@ -42,8 +42,11 @@ final class FilterTranslator {
   }
 
   List<ColumnFilter> translatePredicates() {
-    return LongStream.range(0, DuckDb.getLong("table_function_filter_pushdown_get_filter_count", pushdownInfo))
-        .mapToObj(index -> translatePredicate(DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index)))
+    return LongStream.range(
+            0, DuckDb.getLong("table_function_filter_pushdown_get_filter_count", pushdownInfo))
+        .mapToObj(index ->
+            translatePredicate(
+                DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index)))
         .flatMap(List::stream)
         .toList();
   }
@@ -57,24 +60,30 @@ final class FilterTranslator {
       case NOT_EQUAL -> translateComparison(predicate, Operator.NOT_EQUAL, Operator.NOT_EQUAL);
       case LESS -> translateComparison(predicate, Operator.LESS, Operator.GREATER);
       case GREATER -> translateComparison(predicate, Operator.GREATER, Operator.LESS);
-      case LESS_OR_EQUAL -> translateComparison(predicate, Operator.LESS_OR_EQUAL, Operator.GREATER_OR_EQUAL);
-      case GREATER_OR_EQUAL -> translateComparison(predicate, Operator.GREATER_OR_EQUAL, Operator.LESS_OR_EQUAL);
+      case LESS_OR_EQUAL ->
+          translateComparison(predicate, Operator.LESS_OR_EQUAL, Operator.GREATER_OR_EQUAL);
+      case GREATER_OR_EQUAL ->
+          translateComparison(predicate, Operator.GREATER_OR_EQUAL, Operator.LESS_OR_EQUAL);
       case BETWEEN -> translateRange(getChildren(predicate));
       case OR -> translateDisjunction(getChildren(predicate));
       default -> List.of();
     };
   }
 
-  private List<ColumnFilter> translateComparison(long predicate, Operator operator, Operator mirroredOperator) {
+  private List<ColumnFilter> translateComparison(
+      long predicate, Operator operator, Operator mirroredOperator) {
     List<Long> children = getChildren(predicate);
-    return getExpressionType(children.getFirst()) == CONSTANT ? createFilters(mirroredOperator, children.reversed()) : createFilters(operator, children);
+    return getExpressionType(children.getFirst()) == CONSTANT
+        ? createFilters(mirroredOperator, children.reversed())
+        : createFilters(operator, children);
   }
 
   /** The optimizer also joins strict bounds into a BETWEEN, so both are taken as inclusive. */
   private List<ColumnFilter> translateRange(List<Long> children) {
     return Stream.concat(
             createFilters(Operator.GREATER_OR_EQUAL, children.subList(0, 2)).stream(),
-            createFilters(Operator.LESS_OR_EQUAL, List.of(children.getFirst(), children.get(2))).stream())
+            createFilters(Operator.LESS_OR_EQUAL, List.of(children.getFirst(), children.get(2)))
+                .stream())
         .toList();
   }
 
@@ -91,7 +100,9 @@ final class FilterTranslator {
     if (alternatives.stream().map(ColumnFilter::column).distinct().count() != 1) {
       return List.of();
     }
-    Column operands = Columns.concatenateColumns(alternatives.stream().map(ColumnFilter::operands).toArray(Column[]::new));
+    Column operands =
+        Columns.concatenateColumns(
+            alternatives.stream().map(ColumnFilter::operands).toArray(Column[]::new));
     return List.of(new ColumnFilter(alternatives.getFirst().column(), Operator.IN, operands));
   }
 
@@ -112,22 +123,27 @@ final class FilterTranslator {
       if (getExpressionType(child) != CONSTANT || !getTypeName(child).equals(typeName)) {
         return List.of();
       }
-      try (DuckDb.Handle value = DuckDb.createHandle("value", "expression_constant_get_value", child)) {
+      try (DuckDb.Handle value =
+          DuckDb.createHandle("value", "expression_constant_get_value", child)) {
         Object operand = SqlTypes.readValue(column.type(), value.address());
-        if (operand == null || (operand instanceof Number number && Double.isNaN(number.doubleValue()))) {
+        if (operand == null
+            || (operand instanceof Number number && Double.isNaN(number.doubleValue()))) {
           return List.of();
         }
         operands.add(operand);
       }
     }
-    return List.of(new ColumnFilter(column, safeOperator, ColumnValues.buildColumn(column.type(), operands)));
+    return List.of(
+        new ColumnFilter(column, safeOperator, ColumnValues.buildColumn(column.type(), operands)));
   }
 
   /** Returns an operator that keeps every row that {@code operator} keeps in DuckDB. */
   private static @Nullable Operator findSafeOperator(ColumnType type, Operator operator) {
     if (type.kind() == ColumnType.Kind.FLOAT || type.kind() == ColumnType.Kind.DOUBLE) {
       // DuckDB orders NaN above every number, while a column filter never matches it.
-      return operator == Operator.GREATER || operator == Operator.GREATER_OR_EQUAL ? null : operator;
+      return operator == Operator.GREATER || operator == Operator.GREATER_OR_EQUAL
+          ? null
+          : operator;
     }
     if (SqlTypes.getUnitFactor(type) == 1) {
       return operator;
@@ -144,7 +160,11 @@ final class FilterTranslator {
     if (getExpressionType(expression) != COLUMN_REFERENCE) {
       return null;
     }
-    long index = DuckDb.getLong("table_function_filter_pushdown_get_column_index", pushdownInfo, DuckDb.getLong("expression_column_ref_get_index", expression));
+    long index =
+        DuckDb.getLong(
+            "table_function_filter_pushdown_get_column_index",
+            pushdownInfo,
+            DuckDb.getLong("expression_column_ref_get_index", expression));
     return columns.get(Math.toIntExact(index));
   }
 
@@ -153,7 +173,8 @@ final class FilterTranslator {
   }
 
   private static String getTypeName(long expression) {
-    try (DuckDb.Handle type = DuckDb.createHandle("logical_type", "expression_get_return_type", expression)) {
+    try (DuckDb.Handle type =
+        DuckDb.createHandle("logical_type", "expression_get_return_type", expression)) {
       return DuckDb.formatType(type.address());
     }
   }

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** One statement from its arrival to its outcome. */
 final class Query {
@@ -33,7 +33,12 @@ final class Query {
    * @param parameters null to describe a statement whose values are not known yet
    * @param sink null to describe the statement without reading rows
    */
-  Query(Scheduler scheduler, QueryCatalog catalog, String sql, @Nullable List<QueryParameter> parameters, @Nullable ResultSink sink) {
+  Query(
+      Scheduler scheduler,
+      QueryCatalog catalog,
+      String sql,
+      @Nullable List<QueryParameter> parameters,
+      @Nullable ResultSink sink) {
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.sql = sql;
@@ -79,7 +84,8 @@ final class Query {
   /** Runs the statement on the calling thread. */
   void runStatement(Database database) {
     QueryDescription description;
-    try (catalog; Session opened = database.openSession()) {
+    try (catalog;
+        Session opened = database.openSession()) {
       session = opened;
       checkNotFailed();
       description = ScopedValue.where(CURRENT_QUERY, this).call(() -> executeStatement(opened));
@@ -92,11 +98,16 @@ final class Query {
   private QueryDescription executeStatement(Session opened) {
     String statement = StatementGuard.admitStatement(opened, sql);
     List<ColumnType> types = parameters == null ? opened.inferParameterTypes(statement) : List.of();
-    List<QueryParameter> values = parameters == null ? types.stream().map(type -> QueryParameter.createParameter(type, null)).toList() : parameters;
+    List<QueryParameter> values =
+        parameters == null
+            ? types.stream().map(type -> QueryParameter.createParameter(type, null)).toList()
+            : parameters;
     try (Session.Result result = opened.executeQuery(statement, values)) {
       if (sink != null) {
         sink.sendSchema(result.getSchema());
-        for (VectorSchemaRoot batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+        for (VectorSchemaRoot batch = result.readBatch();
+            batch != null;
+            batch = result.readBatch()) {
           CompletableFuture<?> readiness = sink.sendBatch(batch);
           if (!readiness.isDone()) {
             CompletableFuture.anyOf(readiness, outcome).join();
@@ -109,7 +120,13 @@ final class Query {
   }
 
   private static Schema createParameterSchema(List<ColumnType> types) {
-    return ArrowTypes.toArrowSchema(IntStream.range(0, types.size()).mapToObj(index -> new ColumnDefinition(index + 1, "$" + (index + 1), types.get(index), true)).toList(), false, Map.of());
+    return ArrowTypes.toArrowSchema(
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index -> new ColumnDefinition(index + 1, "$" + (index + 1), types.get(index), true))
+            .toList(),
+        false,
+        Map.of());
   }
 
   private void interruptSession() {

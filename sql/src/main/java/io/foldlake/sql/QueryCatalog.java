@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The tables as one query sees them. The head of each is read once, so that all references to a
  * table agree. Thread-safe.
@@ -45,10 +46,13 @@ final class QueryCatalog implements AutoCloseable {
     BoundTable table = tables.get(name);
     if (table == null) {
       TableHandle handle = openTable(name);
-      table = tables.computeIfAbsent(handle.getTableName(), _ -> {
-        TableHandle.TableHead head = handle.readHead();
-        return new BoundTable(handle, head.state(), head.snapshot());
-      });
+      table =
+          tables.computeIfAbsent(
+              handle.getTableName(),
+              _ -> {
+                TableHandle.TableHead head = handle.readHead();
+                return new BoundTable(handle, head.state(), head.snapshot());
+              });
       tables.put(name, table);
     }
     return table;
@@ -61,7 +65,11 @@ final class QueryCatalog implements AutoCloseable {
       if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
         throw e;
       }
-      List<String> names = service.getCoordinator().listTables().stream().map(TableState::tableName).filter(name::equalsIgnoreCase).toList();
+      List<String> names =
+          service.getCoordinator().listTables().stream()
+              .map(TableState::tableName)
+              .filter(name::equalsIgnoreCase)
+              .toList();
       if (names.size() != 1) {
         throw e;
       }
@@ -71,7 +79,8 @@ final class QueryCatalog implements AutoCloseable {
 
   /** Returns a reader that keeps its snapshot from expiring until the query ends. */
   synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
-    return readers.computeIfAbsent(new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
+    return readers.computeIfAbsent(
+        new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
   }
 
   /**
@@ -79,7 +88,8 @@ final class QueryCatalog implements AutoCloseable {
    *
    * @param isSchemaOnly whether the rows are not read, so that only the table name matters
    */
-  RowSource createSource(TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
+  RowSource createSource(
+      TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
     if (function == TableFunction.TABLES) {
       return SystemTable.listTables(service.getCoordinator().listTables());
     }
@@ -91,21 +101,38 @@ final class QueryCatalog implements AutoCloseable {
       case FILES -> SystemTable.listFiles(state.tableId(), table.snapshot());
       case CONSUMERS -> SystemTable.listConsumers(state);
       case TAGS -> SystemTable.listTags(state);
-      case CHANGES -> isSchemaOnly
-          ? createChangesSource(table, latestId, latestId)
-          : createChangesSource(table, (Long) getArgument(function, arguments, 1), (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
+      case CHANGES ->
+          isSchemaOnly
+              ? createChangesSource(table, latestId, latestId)
+              : createChangesSource(
+                  table,
+                  (Long) getArgument(function, arguments, 1),
+                  (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
       default -> {
-        long snapshotId = isSchemaOnly || function == TableFunction.READ_TABLE ? latestId : findSnapshotId(table, function, getArgument(function, arguments, 1));
-        Snapshot snapshot = snapshotId == latestId ? table.snapshot() : openSnapshot(table.handle(), snapshotId).getSnapshot();
-        yield new SnapshotSource(this, table.handle(), snapshotId, snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
+        long snapshotId =
+            isSchemaOnly || function == TableFunction.READ_TABLE
+                ? latestId
+                : findSnapshotId(table, function, getArgument(function, arguments, 1));
+        Snapshot snapshot =
+            snapshotId == latestId
+                ? table.snapshot()
+                : openSnapshot(table.handle(), snapshotId).getSnapshot();
+        yield new SnapshotSource(
+            this,
+            table.handle(),
+            snapshotId,
+            snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
       }
     };
   }
 
-  private static Object getArgument(TableFunction function, List<@Nullable Object> arguments, int index) {
+  private static Object getArgument(
+      TableFunction function, List<@Nullable Object> arguments, int index) {
     Object argument = arguments.get(index);
     if (argument == null) {
-      throw FoldlakeException.invalidArgument("argument=%d of function=%s is null; a table name cannot be a parameter", index + 1, function.getSqlName());
+      throw FoldlakeException.invalidArgument(
+          "argument=%d of function=%s is null; a table name cannot be a parameter",
+          index + 1, function.getSqlName());
     }
     return argument;
   }
@@ -119,7 +146,9 @@ final class QueryCatalog implements AutoCloseable {
     }
     Long snapshotId = table.state().tags().get((String) position);
     if (snapshotId == null) {
-      throw new FoldlakeException(ErrorCode.SNAPSHOT_NOT_FOUND, "table=%s has no tag=%s".formatted(table.state().tableName(), position));
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "table=%s has no tag=%s".formatted(table.state().tableName(), position));
     }
     return snapshotId;
   }
@@ -131,7 +160,12 @@ final class QueryCatalog implements AutoCloseable {
     if (timeMillis < earliestMillis) {
       throw new FoldlakeException(
           lowId == 0 ? ErrorCode.SNAPSHOT_NOT_FOUND : ErrorCode.SNAPSHOT_EXPIRED,
-          "table=%s time=%s is before earliest_snapshot_id=%d of time=%s".formatted(table.state().tableName(), Instant.ofEpochMilli(timeMillis), lowId, Instant.ofEpochMilli(earliestMillis)));
+          "table=%s time=%s is before earliest_snapshot_id=%d of time=%s"
+              .formatted(
+                  table.state().tableName(),
+                  Instant.ofEpochMilli(timeMillis),
+                  lowId,
+                  Instant.ofEpochMilli(earliestMillis)));
     }
     for (long highId = table.state().headSnapshotId(); lowId < highId; ) {
       long middleId = (lowId + highId + 1) >>> 1;
@@ -144,10 +178,12 @@ final class QueryCatalog implements AutoCloseable {
     return lowId;
   }
 
-  private RowSource createChangesSource(BoundTable table, long afterSnapshotId, long endSnapshotId) {
+  private RowSource createChangesSource(
+      BoundTable table, long afterSnapshotId, long endSnapshotId) {
     table.state().checkChangelogRange(afterSnapshotId, Math.max(afterSnapshotId, endSnapshotId));
     if (endSnapshotId < afterSnapshotId) {
-      throw FoldlakeException.invalidArgument("end_snapshot_id=%d is before after_snapshot_id=%d", endSnapshotId, afterSnapshotId);
+      throw FoldlakeException.invalidArgument(
+          "end_snapshot_id=%d is before after_snapshot_id=%d", endSnapshotId, afterSnapshotId);
     }
     return new ChangesSource(changelogs, table.handle(), afterSnapshotId, endSnapshotId);
   }

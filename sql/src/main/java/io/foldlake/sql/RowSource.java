@@ -5,6 +5,7 @@ import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import java.util.Iterator;
 import java.util.List;
+
 /** The rows of one call of a table function. */
 interface RowSource {
   /** Rows that one thread reads. Opening and iterating can block. */

@@ -1,7 +1,12 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.DuckDb.callFunction;
+import static io.foldlake.sql.DuckDb.createHandle;
+import static io.foldlake.sql.DuckDb.getLong;
+
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
+import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -11,11 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import static io.foldlake.sql.DuckDb.callFunction;
-import static io.foldlake.sql.DuckDb.createHandle;
-import static io.foldlake.sql.DuckDb.getLong;
-import io.foldlake.sql.DuckDb.Handle;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.CDataDictionaryProvider;
@@ -23,6 +23,7 @@ import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** A DuckDB connection. Only {@link #interruptStatement} may be called from another thread. */
 final class Session implements AutoCloseable {
@@ -43,25 +44,32 @@ final class Session implements AutoCloseable {
 
   void executeCommand(String sql) {
     try (Handle statement = parseStatement(sql);
-        Handle result = createHandle("result", "statement_execute", getConnection(), statement.address(), 0, 0, 0)) {
+        Handle result =
+            createHandle(
+                "result", "statement_execute", getConnection(), statement.address(), 0, 0, 0)) {
       getLong("result_drain", result.address());
     }
   }
 
   /** Returns the type that DuckDB infers for each parameter, or the string type. */
   List<ColumnType> inferParameterTypes(String sql) {
-    try (Arena arena = Arena.ofConfined(); Handle statement = parseStatement(sql)) {
+    try (Arena arena = Arena.ofConfined();
+        Handle statement = parseStatement(sql)) {
       List<String> names = getParameterNames(statement);
       if (names.isEmpty()) {
         return List.of();
       }
       Map<String, ColumnType> types = new HashMap<>();
       MemorySegment output = arena.allocate(ValueLayout.JAVA_LONG, 2);
-      try (Handle parameters = createHandle("schema", "statement_bind", getConnection(), statement.address(), output.address())) {
+      try (Handle parameters =
+          createHandle(
+              "schema", "statement_bind", getConnection(), statement.address(), output.address())) {
         new Handle("schema", output.get(ValueLayout.JAVA_LONG, 0)).close();
         for (long index = 0; index < getLong("schema_get_count", parameters.address()); index++) {
           long type = getLong("schema_get_field", parameters.address(), index, output.address());
-          types.put(new String(DuckDb.copyView(output), StandardCharsets.UTF_8), SqlTypes.parseTypeName(DuckDb.formatType(type)));
+          types.put(
+              new String(DuckDb.copyView(output), StandardCharsets.UTF_8),
+              SqlTypes.parseTypeName(DuckDb.formatType(type)));
         }
       }
       return names.stream().map(name -> types.getOrDefault(name, SqlTypes.STRING)).toList();
@@ -70,22 +78,38 @@ final class Session implements AutoCloseable {
 
   private static List<String> getParameterNames(Handle statement) {
     return LongStream.range(0, getLong("sql_statement_get_parameter_count", statement.address()))
-        .mapToObj(index -> DuckDb.getString("sql_statement_get_parameter_name", statement.address(), index))
+        .mapToObj(index ->
+            DuckDb.getString("sql_statement_get_parameter_name", statement.address(), index))
         .toList();
   }
 
   /** Plans the first statement of {@code sql} and starts to execute it. */
   Result executeQuery(String sql, List<QueryParameter> parameters) {
     List<Handle> values = new ArrayList<>();
-    try (Arena arena = Arena.ofConfined(); Handle statement = parseStatement(sql)) {
+    try (Arena arena = Arena.ofConfined();
+        Handle statement = parseStatement(sql)) {
       List<String> names = getParameterNames(statement);
       if (names.size() != parameters.size()) {
-        throw FoldlakeException.invalidArgument("the statement has parameter_count=%d, but value_count=%d", names.size(), parameters.size());
+        throw FoldlakeException.invalidArgument(
+            "the statement has parameter_count=%d, but value_count=%d",
+            names.size(), parameters.size());
       }
       long factory = getLong("connection_get_factory", getConnection());
-      parameters.forEach(parameter -> values.add(DuckDb.createValue(factory, parameter.typeName(), parameter.text())));
-      MemorySegment addresses = arena.allocateFrom(ValueLayout.JAVA_LONG, values.stream().mapToLong(Handle::address).toArray());
-      Handle result = createHandle("arrow_result", "statement_execute_arrow", getConnection(), statement.address(), DuckDb.allocateViews(arena, names.toArray(String[]::new)), addresses.address(), values.size(), BATCH_ROW_COUNT);
+      parameters.forEach(parameter ->
+          values.add(DuckDb.createValue(factory, parameter.typeName(), parameter.text())));
+      MemorySegment addresses =
+          arena.allocateFrom(
+              ValueLayout.JAVA_LONG, values.stream().mapToLong(Handle::address).toArray());
+      Handle result =
+          createHandle(
+              "arrow_result",
+              "statement_execute_arrow",
+              getConnection(),
+              statement.address(),
+              DuckDb.allocateViews(arena, names.toArray(String[]::new)),
+              addresses.address(),
+              values.size(),
+              BATCH_ROW_COUNT);
       try {
         return new Result(result, importSchema(result));
       } catch (RuntimeException e) {
@@ -98,26 +122,34 @@ final class Session implements AutoCloseable {
   }
 
   private Schema importSchema(Handle result) {
-    try (ArrowSchema exported = ArrowSchema.allocateNew(allocator); var dictionaries = new CDataDictionaryProvider()) {
+    try (ArrowSchema exported = ArrowSchema.allocateNew(allocator);
+        var dictionaries = new CDataDictionaryProvider()) {
       callFunction("arrow_result_get_schema", result.address(), exported.memoryAddress());
       Schema schema = Data.importSchema(allocator, exported, dictionaries, false);
       if (!dictionaries.getDictionaryIds().isEmpty()) {
-        throw FoldlakeException.invalidArgument("the result has an ENUM column; cast it to VARCHAR");
+        throw FoldlakeException.invalidArgument(
+            "the result has an ENUM column; cast it to VARCHAR");
       }
       return schema;
     }
   }
 
-    /** Returns the greatest nesting of brackets outside quotes and comments. */
+  /** Returns the greatest nesting of brackets outside quotes and comments. */
   int measureNestingDepth(String sql) {
     byte[] bytes = sql.getBytes(StandardCharsets.UTF_8);
     try (Arena arena = Arena.ofConfined();
-        Handle tokens = createHandle("token_iterator", "tokenize_sql", getConnection(), DuckDb.allocateViews(arena, sql))) {
+        Handle tokens =
+            createHandle(
+                "token_iterator",
+                "tokenize_sql",
+                getConnection(),
+                DuckDb.allocateViews(arena, sql))) {
       MemorySegment type = arena.allocate(ValueLayout.JAVA_LONG);
       MemorySegment start = arena.allocate(ValueLayout.JAVA_LONG);
       int depth = 0;
       int maxDepth = 0;
-      while (getLong("token_iterator_next", tokens.address(), type.address(), start.address()) > 0) {
+      while (getLong("token_iterator_next", tokens.address(), type.address(), start.address())
+          > 0) {
         switch (bytes[(int) start.get(ValueLayout.JAVA_LONG, 0)]) {
           case '(', '[', '{' -> maxDepth = Math.max(maxDepth, ++depth);
           case ')', ']', '}' -> depth--;
@@ -130,7 +162,12 @@ final class Session implements AutoCloseable {
 
   private Handle parseStatement(String sql) {
     try (Arena arena = Arena.ofConfined();
-        Handle statements = createHandle("statement_iterator", "parse_sql", getConnection(), arena.allocateFrom(sql).address())) {
+        Handle statements =
+            createHandle(
+                "statement_iterator",
+                "parse_sql",
+                getConnection(),
+                arena.allocateFrom(sql).address())) {
       return createHandle("sql_statement", "statement_iterator_next", statements.address());
     }
   }
@@ -177,9 +214,9 @@ final class Session implements AutoCloseable {
     @Override
     public void close() {
       batch.close();
-// Destroying a result waits for its running tasks.
-interruptStatement();
-result.close();
+      // Destroying a result waits for its running tasks.
+      interruptStatement();
+      result.close();
     }
   }
 }

@@ -18,8 +18,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** The rows of a snapshot, which are looked up if filters fix the whole key, and else scanned. */
-record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, long rowCount) implements RowSource {
+record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, long rowCount)
+    implements RowSource {
   private static final int MAX_LOOKUP_KEY_COUNT = 8192;
   private static final int KEYS_PER_SPLIT = 512;
 
@@ -43,7 +45,9 @@ record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, 
     RowBatch keys = findKeys(filters);
     if (keys != null) {
       return IntStream.range(0, Math.ceilDiv(keys.rowCount(), KEYS_PER_SPLIT))
-          .mapToObj(index -> keys.sliceRows(index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
+          .mapToObj(index ->
+              keys.sliceRows(
+                  index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
           .<Split>map(splitKeys -> () -> List.of(lookUpRows(splitKeys, columnIndexes)).iterator())
           .toList();
     }
@@ -64,11 +68,13 @@ record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, 
     List<Column> candidates = new ArrayList<>();
     long keyCount = 1;
     for (ColumnDefinition keyColumn : table.getDefinition().schema().getKeyColumns()) {
-      Column values = filters.stream()
-          .filter(filter -> filter.column().equals(keyColumn) && FilterTranslator.isEquality(filter))
-          .map(filter -> removeDuplicates(filter.operands()))
-          .min(Comparator.comparingInt(Column::rowCount))
-          .orElse(null);
+      Column values =
+          filters.stream()
+              .filter(filter ->
+                  filter.column().equals(keyColumn) && FilterTranslator.isEquality(filter))
+              .map(filter -> removeDuplicates(filter.operands()))
+              .min(Comparator.comparingInt(Column::rowCount))
+              .orElse(null);
       if (values == null || keyCount * values.rowCount() > MAX_LOOKUP_KEY_COUNT) {
         return null;
       }
@@ -90,12 +96,15 @@ record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, 
 
   private static Column removeDuplicates(Column values) {
     Set<Object> seen = new HashSet<>();
-    int[] rows = IntStream.range(0, values.rowCount())
-        .filter(row -> seen.add(switch (values) {
-          case LongColumn longs -> longs.values()[row];
-          case BytesColumn bytes -> ByteBuffer.wrap(bytes.getBytes(row));
-        }))
-        .toArray();
+    int[] rows =
+        IntStream.range(0, values.rowCount())
+            .filter(row ->
+                seen.add(
+                    switch (values) {
+                      case LongColumn longs -> longs.values()[row];
+                      case BytesColumn bytes -> ByteBuffer.wrap(bytes.getBytes(row));
+                    }))
+            .toArray();
     return Columns.selectRows(values, rows, 0, rows.length);
   }
 }

@@ -2,6 +2,7 @@ package io.foldlake.sql;
 
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+
 /** The cumulative counters of the queries of one node. */
 final class SqlCounters {
   final LongAdder startedQueries = new LongAdder();

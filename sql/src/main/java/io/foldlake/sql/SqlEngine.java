@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ThreadPoolExecutor;
 
 /** Runs the SQL of docs/sql.md on one node. DuckDB is loaded by the first query. Thread-safe. */
 public final class SqlEngine implements AutoCloseable {
@@ -29,19 +29,30 @@ public final class SqlEngine implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private @Nullable Database database;
 
-  public SqlEngine(TableService tables, ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
+  public SqlEngine(
+      TableService tables, ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
     this.tables = tables;
     this.changelogs = changelogs;
     this.scheduler = scheduler;
     this.limits = limits;
-    this.threads = new ThreadPoolExecutor(limits.maxRunningCount(), limits.maxRunningCount(), 1, TimeUnit.MINUTES,
-        new LinkedBlockingQueue<>(limits.maxQueuedCount()),
-        Thread.ofPlatform().name("foldlake-sql-", 0).daemon().stackSize(THREAD_STACK_BYTES).factory());
+    this.threads =
+        new ThreadPoolExecutor(
+            limits.maxRunningCount(),
+            limits.maxRunningCount(),
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(limits.maxQueuedCount()),
+            Thread.ofPlatform()
+                .name("foldlake-sql-", 0)
+                .daemon()
+                .stackSize(THREAD_STACK_BYTES)
+                .factory());
     threads.allowCoreThreadTimeOut(true);
   }
 
   /** Sends the result of a statement to {@code sink}. Cancelling the future stops the query. */
-  public CompletableFuture<QueryDescription> executeQuery(String sql, List<QueryParameter> parameters, ResultSink sink) {
+  public CompletableFuture<QueryDescription> executeQuery(
+      String sql, List<QueryParameter> parameters, ResultSink sink) {
     return startQuery(sql, parameters, sink);
   }
 
@@ -49,7 +60,8 @@ public final class SqlEngine implements AutoCloseable {
    * Plans a statement without reading rows. For null {@code parameters}, it also infers their
    * types.
    */
-  public CompletableFuture<QueryDescription> describeQuery(String sql, @Nullable List<QueryParameter> parameters) {
+  public CompletableFuture<QueryDescription> describeQuery(
+      String sql, @Nullable List<QueryParameter> parameters) {
     return startQuery(sql, parameters, null);
   }
 
@@ -57,27 +69,43 @@ public final class SqlEngine implements AutoCloseable {
     return counters.getValues();
   }
 
-  private CompletableFuture<QueryDescription> startQuery(String sql, @Nullable List<QueryParameter> parameters, @Nullable ResultSink sink) {
+  private CompletableFuture<QueryDescription> startQuery(
+      String sql, @Nullable List<QueryParameter> parameters, @Nullable ResultSink sink) {
     if (sql.length() > StatementGuard.MAX_STATEMENT_LENGTH) {
-      throw FoldlakeException.limitExceeded("the statement has length=%d; limit=%d", sql.length(), StatementGuard.MAX_STATEMENT_LENGTH);
+      throw FoldlakeException.limitExceeded(
+          "the statement has length=%d; limit=%d",
+          sql.length(), StatementGuard.MAX_STATEMENT_LENGTH);
     }
-    Query query = new Query(scheduler, new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
+    Query query =
+        new Query(scheduler, new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
     CompletableFuture<QueryDescription> outcome = query.getOutcome();
     Runnable task = () -> runQuery(query);
     try {
       threads.execute(task);
     } catch (RejectedExecutionException e) {
-      throw new FoldlakeException(ErrorCode.BACKPRESSURE, "this gateway has running_query_count=%d and queued_query_count=%d; retry later".formatted(limits.maxRunningCount(), limits.maxQueuedCount()), e);
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE,
+          "this gateway has running_query_count=%d and queued_query_count=%d; retry later"
+              .formatted(limits.maxRunningCount(), limits.maxQueuedCount()),
+          e);
     }
     unfinishedQueries.add(query);
-    Runnable cancelTimeout = scheduler.schedule(limits.timeout(), () -> outcome.completeExceptionally(FoldlakeException.limitExceeded("the query did not finish within timeout_ms=%d", limits.timeout().toMillis())));
-    var _ = outcome.whenComplete((_, failure) -> {
-      cancelTimeout.run();
-      unfinishedQueries.remove(query);
-      if (failure != null) {
-        threads.remove(task);
-      }
-    });
+    Runnable cancelTimeout =
+        scheduler.schedule(
+            limits.timeout(),
+            () ->
+                outcome.completeExceptionally(
+                    FoldlakeException.limitExceeded(
+                        "the query did not finish within timeout_ms=%d",
+                        limits.timeout().toMillis())));
+    var _ =
+        outcome.whenComplete((_, failure) -> {
+          cancelTimeout.run();
+          unfinishedQueries.remove(query);
+          if (failure != null) {
+            threads.remove(task);
+          }
+        });
     return outcome;
   }
 

@@ -1,6 +1,7 @@
 package io.foldlake.sql;
 
 import java.time.Duration;
+
 /**
  * The resources of the queries of one node.
  *
@@ -8,12 +9,14 @@ import java.time.Duration;
  * @param threadCount the threads that can work on one query
  * @param timeout from the arrival of a query until its last row is sent
  */
-public record SqlLimits(long memoryBytes, int threadCount, int maxRunningCount, int maxQueuedCount, Duration timeout) {
+public record SqlLimits(
+    long memoryBytes, int threadCount, int maxRunningCount, int maxQueuedCount, Duration timeout) {
   /** About what one thread needs for the partial hash tables of an aggregate. */
   private static final long THREAD_BYTES = 24 << 20;
 
   public static SqlLimits deriveLimits(long memoryBytes, int coreCount) {
     int threadCount = Math.clamp(memoryBytes / THREAD_BYTES, 1, coreCount);
-    return new SqlLimits(memoryBytes, threadCount, Math.clamp(threadCount, 4, 16), 512, Duration.ofMinutes(10));
+    return new SqlLimits(
+        memoryBytes, threadCount, Math.clamp(threadCount, 4, 16), 512, Duration.ofMinutes(10));
   }
 }

@@ -1,23 +1,24 @@
 package io.foldlake.sql;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.ColumnValues;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import io.foldlake.format.ColumnType.Kind;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 
 /** The correspondence between column types and DuckDB's types and values. */
 final class SqlTypes {
@@ -43,7 +44,8 @@ final class SqlTypes {
         if (type.timeZone() != null) {
           yield type.scale() == 9 ? "TIMESTAMPTZ_NS" : "TIMESTAMP WITH TIME ZONE";
         }
-        yield List.of("TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS").get(type.scale() / 3);
+        yield List.of("TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS")
+            .get(type.scale() / 3);
       }
     };
   }
@@ -52,9 +54,18 @@ final class SqlTypes {
   static ColumnType parseTypeName(String typeName) {
     Matcher decimal = DECIMAL_NAME.matcher(typeName);
     if (decimal.matches()) {
-      return new ColumnType(Kind.DECIMAL, Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)), null);
+      return new ColumnType(
+          Kind.DECIMAL,
+          Integer.parseInt(decimal.group(1)),
+          Integer.parseInt(decimal.group(2)),
+          null);
     }
-    Stream<ColumnType> timestamps = Stream.of(6, 0, 3, 9).flatMap(scale -> Stream.of(new ColumnType(Kind.TIMESTAMP, 0, scale, null), new ColumnType(Kind.TIMESTAMP, 0, scale, "UTC")));
+    Stream<ColumnType> timestamps =
+        Stream.of(6, 0, 3, 9)
+            .flatMap(scale ->
+                Stream.of(
+                    new ColumnType(Kind.TIMESTAMP, 0, scale, null),
+                    new ColumnType(Kind.TIMESTAMP, 0, scale, "UTC")));
     return Stream.concat(timestamps, Stream.of(Kind.values()).map(ColumnType::of))
         .filter(type -> getTypeName(type).equals(typeName))
         .findFirst()
@@ -87,10 +98,12 @@ final class SqlTypes {
       case BINARY -> DuckDb.getBytes("value_get_blob", value);
       case DATE -> (long) (int) DuckDb.getLong("value_get_date", value);
       case TIMESTAMP -> {
-        String suffix = type.timeZone() == null
-            ? List.of("_sec", "_ms", "", "_ns").get(type.scale() / 3)
-            : type.scale() == 9 ? "_tz_ns" : "_tz";
-        yield Math.floorDiv(DuckDb.getLong("value_get_timestamp" + suffix, value), getUnitFactor(type));
+        String suffix =
+            type.timeZone() == null
+                ? List.of("_sec", "_ms", "", "_ns").get(type.scale() / 3)
+                : type.scale() == 9 ? "_tz_ns" : "_tz";
+        yield Math.floorDiv(
+            DuckDb.getLong("value_get_timestamp" + suffix, value), getUnitFactor(type));
       }
     };
   }
@@ -98,8 +111,17 @@ final class SqlTypes {
   private static BigDecimal readDecimal(long value, int scale) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment words = arena.allocate(JAVA_LONG, 2);
-      DuckDb.callFunction("value_get_decimal", value, words.address(), arena.allocate(1).address(), arena.allocate(1).address());
-      byte[] bytes = ByteBuffer.allocate(ColumnValues.DECIMAL_BYTES).putLong(words.getAtIndex(JAVA_LONG, 1)).putLong(words.getAtIndex(JAVA_LONG, 0)).array();
+      DuckDb.callFunction(
+          "value_get_decimal",
+          value,
+          words.address(),
+          arena.allocate(1).address(),
+          arena.allocate(1).address());
+      byte[] bytes =
+          ByteBuffer.allocate(ColumnValues.DECIMAL_BYTES)
+              .putLong(words.getAtIndex(JAVA_LONG, 1))
+              .putLong(words.getAtIndex(JAVA_LONG, 0))
+              .array();
       return new BigDecimal(new BigInteger(bytes), scale);
     }
   }
@@ -112,8 +134,11 @@ final class SqlTypes {
       case DATE -> LocalDate.ofEpochDay((Long) value).toString();
       case TIMESTAMP -> {
         long unitsPerSecond = Math.powExact(10L, type.scale());
-        int nanos = (int) (Math.floorMod((Long) value, unitsPerSecond) * (1_000_000_000 / unitsPerSecond));
-        yield LocalDateTime.ofEpochSecond(Math.floorDiv((Long) value, unitsPerSecond), nanos, ZoneOffset.UTC).format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+        int nanos =
+            (int) (Math.floorMod((Long) value, unitsPerSecond) * (1_000_000_000 / unitsPerSecond));
+        yield LocalDateTime.ofEpochSecond(
+                Math.floorDiv((Long) value, unitsPerSecond), nanos, ZoneOffset.UTC)
+            .format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME);
       }
       default -> value.toString();
     };

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+
 /** A table with one row for each item. Only the columns that a query uses are computed. */
 final class SystemTable<T> implements RowSource {
   private static final int BATCH_ROW_COUNT = 256;
@@ -31,7 +32,8 @@ final class SystemTable<T> implements RowSource {
     this.items = items;
   }
 
-  private SystemTable<T> addColumn(String name, ColumnType type, Function<T, @Nullable Object> getter) {
+  private SystemTable<T> addColumn(
+      String name, ColumnType type, Function<T, @Nullable Object> getter) {
     columns.add(new ColumnDefinition(columns.size() + 1, name, type, true));
     getters.add(getter);
     return this;
@@ -42,7 +44,10 @@ final class SystemTable<T> implements RowSource {
   }
 
   private SystemTable<T> addTime(String name, java.util.function.ToLongFunction<T> getMillis) {
-    return addColumn(name, SqlTypes.INSTANT, item -> TimeUnit.MILLISECONDS.toMicros(getMillis.applyAsLong(item)));
+    return addColumn(
+        name,
+        SqlTypes.INSTANT,
+        item -> TimeUnit.MILLISECONDS.toMicros(getMillis.applyAsLong(item)));
   }
 
   static RowSource listTables(List<TableState> tables) {
@@ -54,7 +59,8 @@ final class SystemTable<T> implements RowSource {
   }
 
   static RowSource listSnapshots(TableHandle table, TableState state) {
-    return new SystemTable<>(LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).boxed().toList())
+    return new SystemTable<>(
+            LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).boxed().toList())
         .addInteger("snapshot_id", snapshotId -> snapshotId)
         .addTime("committed_at", table::getTimestampMillis);
   }
@@ -64,7 +70,8 @@ final class SystemTable<T> implements RowSource {
     List<FileSlice> slices = new ArrayList<>();
     for (BucketState bucket : snapshot.getBuckets()) {
       for (SortedRun run : bucket.runs()) {
-        run.slices().forEach(slice -> slices.add(new FileSlice(bucket.bucket(), run.runId(), slice)));
+        run.slices()
+            .forEach(slice -> slices.add(new FileSlice(bucket.bucket(), run.runId(), slice)));
       }
     }
     return new SystemTable<>(slices)
@@ -80,9 +87,13 @@ final class SystemTable<T> implements RowSource {
     return new SystemTable<>(List.copyOf(state.consumers().entrySet()))
         .addColumn("consumer", SqlTypes.STRING, Map.Entry::getKey)
         .addInteger("snapshot_id", entry -> entry.getValue().snapshotId())
-        .addInteger("lag_snapshots", entry -> state.headSnapshotId() - entry.getValue().snapshotId())
+        .addInteger(
+            "lag_snapshots", entry -> state.headSnapshotId() - entry.getValue().snapshotId())
         .addTime("updated_at", entry -> entry.getValue().updatedAtMillis())
-        .addColumn("expired", ColumnType.of(ColumnType.Kind.BOOLEAN), entry -> entry.getValue().snapshotId() < state.changelogFloor());
+        .addColumn(
+            "expired",
+            ColumnType.of(ColumnType.Kind.BOOLEAN),
+            entry -> entry.getValue().snapshotId() < state.changelogFloor());
   }
 
   static RowSource listTags(TableState state) {
@@ -103,13 +114,19 @@ final class SystemTable<T> implements RowSource {
 
   @Override
   public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
-    return List.of(() -> items.stream()
-        .gather(java.util.stream.Gatherers.windowFixed(BATCH_ROW_COUNT))
-        .map(window -> new RowBatch(window.size(), columnIndexes.stream().map(index -> buildColumn(index, window)).toList()))
-        .iterator());
+    return List.of(() ->
+        items.stream()
+            .gather(java.util.stream.Gatherers.windowFixed(BATCH_ROW_COUNT))
+            .map(window ->
+                new RowBatch(
+                    window.size(),
+                    columnIndexes.stream().map(index -> buildColumn(index, window)).toList()))
+            .iterator());
   }
 
   private Column buildColumn(int columnIndex, List<T> window) {
-    return ColumnValues.buildColumn(columns.get(columnIndex).type(), window.stream().<@Nullable Object>map(getters.get(columnIndex)).toList());
+    return ColumnValues.buildColumn(
+        columns.get(columnIndex).type(),
+        window.stream().<@Nullable Object>map(getters.get(columnIndex)).toList());
   }
 }

@@ -1,8 +1,15 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.DuckDb.callFunction;
+import static io.foldlake.sql.DuckDb.createCallback;
+import static io.foldlake.sql.DuckDb.createHandle;
+import static io.foldlake.sql.DuckDb.getLong;
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
+import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
@@ -15,12 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static io.foldlake.sql.DuckDb.callFunction;
-import static io.foldlake.sql.DuckDb.createCallback;
-import static io.foldlake.sql.DuckDb.createHandle;
-import static io.foldlake.sql.DuckDb.getLong;
-import io.foldlake.sql.DuckDb.Handle;
 
 /**
  * The callbacks through which DuckDB resolves table names and runs the {@link TableFunction}s.
@@ -36,14 +37,16 @@ final class TableCallbacks {
   private static final Map<Long, Object> OBJECTS = new ConcurrentHashMap<>();
 
   private static final AtomicLong LAST_OBJECT_ID = new AtomicLong();
-  private static final long RELEASE_OBJECT = createCallback(1, arguments -> OBJECTS.remove(arguments[0]));
+  private static final long RELEASE_OBJECT =
+      createCallback(1, arguments -> OBJECTS.remove(arguments[0]));
   private static final long RESOLVE_NAME = createGuardedCallback(3, TableCallbacks::resolveName);
-  private static final Map<String, Long> FUNCTION_CALLBACKS = Map.of(
-      "bind", createGuardedCallback(4, TableCallbacks::bindCall),
-      "filter_pushdown", createGuardedCallback(3, TableCallbacks::collectFilters),
-      "init_global", createGuardedCallback(3, TableCallbacks::startScan),
-      "init_local", createGuardedCallback(3, TableCallbacks::createCursor),
-      "exec", createGuardedCallback(3, TableCallbacks::writeChunk));
+  private static final Map<String, Long> FUNCTION_CALLBACKS =
+      Map.of(
+          "bind", createGuardedCallback(4, TableCallbacks::bindCall),
+          "filter_pushdown", createGuardedCallback(3, TableCallbacks::collectFilters),
+          "init_global", createGuardedCallback(3, TableCallbacks::startScan),
+          "init_local", createGuardedCallback(3, TableCallbacks::createCursor),
+          "exec", createGuardedCallback(3, TableCallbacks::writeChunk));
 
   /** A reference to a table function in a plan. */
   private record BoundCall(Query query, RowSource source, List<ColumnFilter> filters) {}
@@ -63,37 +66,53 @@ final class TableCallbacks {
   }
 
   private static void registerFunction(long connection, long factory, TableFunction function) {
-    try (Arena arena = Arena.ofConfined(); Handle builder = createHandle("table_function", "table_function_create", factory)) {
-      callFunction("table_function_set_name", builder.address(), DuckDb.allocateViews(arena, function.getSqlName()));
+    try (Arena arena = Arena.ofConfined();
+        Handle builder = createHandle("table_function", "table_function_create", factory)) {
+      callFunction(
+          "table_function_set_name",
+          builder.address(),
+          DuckDb.allocateViews(arena, function.getSqlName()));
       long signature = getLong("table_function_get_signature", builder.address());
       List<ColumnType> types = function.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
         try (Handle type = DuckDb.createType(factory, SqlTypes.getTypeName(types.get(index)))) {
-          callFunction("function_signature_add_parameter", signature, DuckDb.allocateViews(arena, "argument_" + (index + 1)), type.address(), 0, POSITIONAL_PARAMETER);
+          callFunction(
+              "function_signature_add_parameter",
+              signature,
+              DuckDb.allocateViews(arena, "argument_" + (index + 1)),
+              type.address(),
+              0,
+              POSITIONAL_PARAMETER);
         }
       }
       transferObject("table_function_set_user_data", builder.address(), function);
       callFunction("table_function_set_projection_pushdown", builder.address(), 1);
-      FUNCTION_CALLBACKS.forEach((name, callback) -> callFunction("table_function_set_" + name + "_callback", builder.address(), callback));
+      FUNCTION_CALLBACKS.forEach((name, callback) ->
+          callFunction("table_function_set_" + name + "_callback", builder.address(), callback));
       callFunction("connection_register_table_function", connection, builder.address());
     }
   }
 
   /** Returns a callback that reports an exception through its last argument, the error slot. */
   private static long createGuardedCallback(int argumentCount, DuckDb.Callback callback) {
-    return createCallback(argumentCount, arguments -> {
-      try {
-        callback.handleCall(arguments);
-      } catch (Throwable e) {
-        DuckDb.reportError(arguments[argumentCount - 1], e.toString());
-      }
-    });
+    return createCallback(
+        argumentCount,
+        arguments -> {
+          try {
+            callback.handleCall(arguments);
+          } catch (Throwable e) {
+            DuckDb.reportError(arguments[argumentCount - 1], e.toString());
+          }
+        });
   }
 
   private static void transferObject(String setter, long owner, Object object) {
     long objectId = LAST_OBJECT_ID.incrementAndGet();
     try (Arena arena = Arena.ofConfined()) {
-      callFunction(setter, owner, arena.allocateFrom(ValueLayout.JAVA_LONG, objectId, RELEASE_OBJECT, 0).address());
+      callFunction(
+          setter,
+          owner,
+          arena.allocateFrom(ValueLayout.JAVA_LONG, objectId, RELEASE_OBJECT, 0).address());
     }
     OBJECTS.put(objectId, object);
   }
@@ -105,13 +124,21 @@ final class TableCallbacks {
   /** Replaces an unqualified name that DuckDB's catalog lacks with a call of {@code read_table}. */
   private static void resolveName(long[] arguments) {
     long info = arguments[0];
-    try (Arena arena = Arena.ofConfined(); Handle name = createHandle("qname", "replacement_scan_get_name", info)) {
+    try (Arena arena = Arena.ofConfined();
+        Handle name = createHandle("qname", "replacement_scan_get_name", info)) {
       if (getLong("qname_get_part_count", name.address()) != 1) {
         return;
       }
       String tableName = DuckDb.getString("qname_get_part", name.address(), 0);
-      try (Handle function = createHandle("qname", "qname_create", DuckDb.allocateViews(arena, TableFunction.READ_TABLE.getSqlName()), 1);
-          Handle argument = DuckDb.createValue(getLong("context_get_factory", arguments[1]), "VARCHAR", tableName)) {
+      try (Handle function =
+              createHandle(
+                  "qname",
+                  "qname_create",
+                  DuckDb.allocateViews(arena, TableFunction.READ_TABLE.getSqlName()),
+                  1);
+          Handle argument =
+              DuckDb.createValue(
+                  getLong("context_get_factory", arguments[1]), "VARCHAR", tableName)) {
         callFunction("replacement_scan_set_function_name", info, function.address());
         callFunction("replacement_scan_add_argument", info, argument.address());
       }
@@ -121,10 +148,12 @@ final class TableCallbacks {
   private static void bindCall(long[] arguments) {
     long callInfo = arguments[0];
     long tableInfo = arguments[1];
-    TableFunction function = getObject(TableFunction.class, "function_bind_get_user_data", callInfo);
+    TableFunction function =
+        getObject(TableFunction.class, "function_bind_get_user_data", callInfo);
     List<@Nullable Object> values = new ArrayList<>();
     for (ColumnType type : function.getParameterTypes()) {
-      try (Handle value = createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
+      try (Handle value =
+          createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
         values.add(SqlTypes.readValue(type, value.address()));
       }
     }
@@ -133,8 +162,12 @@ final class TableCallbacks {
       RowSource source = query.getCatalog().createSource(function, values, query.isSchemaOnly());
       declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), source.getColumns());
       callFunction("table_function_bind_set_cardinality", tableInfo, source.estimateRowCount(), 0);
-      callFunction("table_function_bind_set_order_preservation", tableInfo, source.isOrdered() ? INSERTION_ORDER : NO_ORDER);
-      transferObject("function_bind_set_bind_data", callInfo, new BoundCall(query, source, new ArrayList<>()));
+      callFunction(
+          "table_function_bind_set_order_preservation",
+          tableInfo,
+          source.isOrdered() ? INSERTION_ORDER : NO_ORDER);
+      transferObject(
+          "function_bind_set_bind_data", callInfo, new BoundCall(query, source, new ArrayList<>()));
     });
   }
 
@@ -147,12 +180,20 @@ final class TableCallbacks {
     try (Arena arena = Arena.ofConfined()) {
       for (ColumnDefinition column : columns) {
         String name = column.name();
-        for (int suffix = 1; declaredNames.contains(name) || (suffix > 1 && originalNames.contains(name)); suffix++) {
+        for (int suffix = 1;
+            declaredNames.contains(name) || (suffix > 1 && originalNames.contains(name));
+            suffix++) {
           name = column.name() + "_" + suffix;
         }
         declaredNames.add(name);
-        Handle type = types.computeIfAbsent(column.type(), key -> DuckDb.createType(factory, SqlTypes.getTypeName(key)));
-        callFunction("table_function_bind_add_result_column", tableInfo, DuckDb.allocateViews(arena, name), type.address());
+        Handle type =
+            types.computeIfAbsent(
+                column.type(), key -> DuckDb.createType(factory, SqlTypes.getTypeName(key)));
+        callFunction(
+            "table_function_bind_add_result_column",
+            tableInfo,
+            DuckDb.allocateViews(arena, name),
+            type.address());
       }
     } finally {
       types.values().forEach(Handle::close);
@@ -160,31 +201,53 @@ final class TableCallbacks {
   }
 
   private static void collectFilters(long[] arguments) {
-    BoundCall call = getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
-    call.filters().addAll(new FilterTranslator(arguments[0], call.source().getColumns()).translatePredicates());
+    BoundCall call =
+        getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
+    call.filters()
+        .addAll(
+            new FilterTranslator(arguments[0], call.source().getColumns()).translatePredicates());
   }
 
   private static void startScan(long[] arguments) {
     long info = arguments[0];
     BoundCall call = getObject(BoundCall.class, "table_function_init_global_get_bind_data", info);
-    List<Integer> columnIndexes = LongStream.range(0, getLong("table_function_init_global_get_column_count", info))
-        .mapToObj(index -> Math.toIntExact(getLong("table_function_init_global_get_column_index", info, index)))
-        .toList();
+    List<Integer> columnIndexes =
+        LongStream.range(0, getLong("table_function_init_global_get_column_count", info))
+            .mapToObj(index ->
+                Math.toIntExact(
+                    getLong("table_function_init_global_get_column_index", info, index)))
+            .toList();
     List<ColumnDefinition> columns = call.source().getColumns();
-    call.query().runStep(() -> {
-      List<RowSource.Split> splits = call.query().isSchemaOnly() ? List.of() : call.source().createSplits(columnIndexes, call.filters());
-      callFunction("table_function_init_global_set_max_threads", info, Math.max(1, splits.size()));
-      transferObject("table_function_init_global_set_global_state", info, new TableScan(call.query(), columnIndexes.stream().map(index -> columns.get(index).type()).toList(), splits));
-    });
+    call.query()
+        .runStep(() -> {
+          List<RowSource.Split> splits =
+              call.query().isSchemaOnly()
+                  ? List.of()
+                  : call.source().createSplits(columnIndexes, call.filters());
+          callFunction(
+              "table_function_init_global_set_max_threads", info, Math.max(1, splits.size()));
+          transferObject(
+              "table_function_init_global_set_global_state",
+              info,
+              new TableScan(
+                  call.query(),
+                  columnIndexes.stream().map(index -> columns.get(index).type()).toList(),
+                  splits));
+        });
   }
 
   private static void createCursor(long[] arguments) {
-    TableScan scan = getObject(TableScan.class, "table_function_init_local_get_global_state", arguments[0]);
+    TableScan scan =
+        getObject(TableScan.class, "table_function_init_local_get_global_state", arguments[0]);
     transferObject("table_function_init_local_set_local_state", arguments[0], scan.createCursor());
   }
 
   private static void writeChunk(long[] arguments) {
-    TableScan.Cursor cursor = getObject(TableScan.Cursor.class, "table_function_exec_get_local_state", arguments[0]);
-    cursor.getQuery().runStep(() -> cursor.writeChunk(getLong("table_function_exec_get_output_chunk", arguments[0])));
+    TableScan.Cursor cursor =
+        getObject(TableScan.Cursor.class, "table_function_exec_get_local_state", arguments[0]);
+    cursor
+        .getQuery()
+        .runStep(
+            () -> cursor.writeChunk(getLong("table_function_exec_get_output_chunk", arguments[0])));
   }
 }

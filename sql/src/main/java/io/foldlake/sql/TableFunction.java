@@ -1,11 +1,12 @@
 package io.foldlake.sql;
 
-import io.foldlake.format.ColumnType;
-import java.util.List;
-import java.util.Locale;
 import static io.foldlake.sql.SqlTypes.BIGINT;
 import static io.foldlake.sql.SqlTypes.INSTANT;
 import static io.foldlake.sql.SqlTypes.STRING;
+
+import io.foldlake.format.ColumnType;
+import java.util.List;
+import java.util.Locale;
 
 /** The table functions of docs/sql.md. All but {@code tables} first take the name of a table. */
 enum TableFunction {

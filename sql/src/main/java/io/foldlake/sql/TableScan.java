@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+
 /** One execution of a {@link RowSource}, whose splits DuckDB's threads claim one at a time. */
 final class TableScan {
   private final Query query;
@@ -49,9 +50,17 @@ final class TableScan {
           batches = split.openSplit();
         }
       }
-      int rowCount = (int) Math.min(batch.rowCount() - nextRow, DuckDb.getLong("data_chunk_get_capacity", chunk));
+      int rowCount =
+          (int)
+              Math.min(
+                  batch.rowCount() - nextRow, DuckDb.getLong("data_chunk_get_capacity", chunk));
       for (int index = 0; index < types.size(); index++) {
-        VectorWriter.writeRows(types.get(index), batch.columns().get(index), nextRow, rowCount, DuckDb.getLong("data_chunk_get_vector", chunk, index));
+        VectorWriter.writeRows(
+            types.get(index),
+            batch.columns().get(index),
+            nextRow,
+            rowCount,
+            DuckDb.getLong("data_chunk_get_vector", chunk, index));
       }
       nextRow += rowCount;
     }

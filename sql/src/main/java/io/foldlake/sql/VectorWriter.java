@@ -1,5 +1,11 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.DuckDb.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
@@ -10,11 +16,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import static io.foldlake.sql.DuckDb.MEMORY;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 /** Copies rows of a column into the buffers of a DuckDB vector. */
 final class VectorWriter {
@@ -22,23 +23,34 @@ final class VectorWriter {
   private static final int STRING_BYTES = 16;
 
   private static final int MAX_INLINE_BYTES = 12;
-  private static final VarHandle LITTLE_ENDIAN = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle BIG_ENDIAN = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LITTLE_ENDIAN =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle BIG_ENDIAN =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private VectorWriter() {}
 
-  /** Fills {@code vector} with {@code rowCount} rows, starting at {@code from}, a multiple of 64. */
+  /**
+   * Fills {@code vector} with {@code rowCount} rows, starting at {@code from}, a multiple of 64.
+   */
   static void writeRows(ColumnType type, Column column, int from, int rowCount, long vector) {
     DuckDb.callFunction("vector_set_size", vector, rowCount);
     long target = DuckDb.getLong("vector_get_data_mutable", vector);
     switch (column) {
       case LongColumn longs -> writeLongs(type, longs.values(), from, rowCount, target);
-      case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL -> writeWideDecimals(bytes, from, rowCount, target);
+      case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL ->
+          writeWideDecimals(bytes, from, rowCount, target);
       case BytesColumn bytes -> writeStrings(bytes, from, rowCount, vector, target);
     }
     long[] validity = column.validity();
     if (validity != null) {
-      MemorySegment.copy(validity, from / Long.SIZE, MEMORY, JAVA_LONG_UNALIGNED, DuckDb.getLong("vector_flat_get_validity_mutable", vector), Math.ceilDiv(rowCount, Long.SIZE));
+      MemorySegment.copy(
+          validity,
+          from / Long.SIZE,
+          MEMORY,
+          JAVA_LONG_UNALIGNED,
+          DuckDb.getLong("vector_flat_get_validity_mutable", vector),
+          Math.ceilDiv(rowCount, Long.SIZE));
     }
   }
 
@@ -47,12 +59,14 @@ final class VectorWriter {
       case BOOLEAN, INT8 -> Byte.BYTES;
       case INT16 -> Short.BYTES;
       case INT32, FLOAT, DATE -> Integer.BYTES;
-      case DECIMAL -> type.precision() <= 4 ? Short.BYTES : type.precision() <= 9 ? Integer.BYTES : Long.BYTES;
+      case DECIMAL ->
+          type.precision() <= 4 ? Short.BYTES : type.precision() <= 9 ? Integer.BYTES : Long.BYTES;
       default -> Long.BYTES;
     };
   }
 
-  private static void writeLongs(ColumnType type, long[] values, int from, int rowCount, long target) {
+  private static void writeLongs(
+      ColumnType type, long[] values, int from, int rowCount, long target) {
     int valueBytes = getValueBytes(type);
     long unitFactor = SqlTypes.getUnitFactor(type);
     if (valueBytes == Byte.BYTES) {
@@ -61,11 +75,13 @@ final class VectorWriter {
       }
     } else if (valueBytes == Short.BYTES) {
       for (int row = 0; row < rowCount; row++) {
-        MEMORY.set(JAVA_SHORT_UNALIGNED, target + (long) row * Short.BYTES, (short) values[from + row]);
+        MEMORY.set(
+            JAVA_SHORT_UNALIGNED, target + (long) row * Short.BYTES, (short) values[from + row]);
       }
     } else if (valueBytes == Integer.BYTES) {
       for (int row = 0; row < rowCount; row++) {
-        MEMORY.set(JAVA_INT_UNALIGNED, target + (long) row * Integer.BYTES, (int) values[from + row]);
+        MEMORY.set(
+            JAVA_INT_UNALIGNED, target + (long) row * Integer.BYTES, (int) values[from + row]);
       }
     } else if (unitFactor == 1) {
       MemorySegment.copy(values, from, MEMORY, JAVA_LONG_UNALIGNED, target, rowCount);
@@ -74,7 +90,9 @@ final class VectorWriter {
       for (int row = 0; row < rowCount; row++) {
         long value = values[from + row];
         if (value > maxValue || value < -maxValue) {
-          throw FoldlakeException.invalidArgument("timestamp value=%d with scale=%d is outside the range of TIMESTAMPTZ", value, type.scale());
+          throw FoldlakeException.invalidArgument(
+              "timestamp value=%d with scale=%d is outside the range of TIMESTAMPTZ",
+              value, type.scale());
         }
         MEMORY.set(JAVA_LONG_UNALIGNED, target + (long) row * Long.BYTES, value * unitFactor);
       }
@@ -86,12 +104,19 @@ final class VectorWriter {
       int offset = column.offsets()[from + row];
       boolean isNull = column.isNull(from + row);
       long address = target + (long) row * ColumnValues.DECIMAL_BYTES;
-      MEMORY.set(JAVA_LONG_UNALIGNED, address, isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset + Long.BYTES));
-      MEMORY.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset));
+      MEMORY.set(
+          JAVA_LONG_UNALIGNED,
+          address,
+          isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset + Long.BYTES));
+      MEMORY.set(
+          JAVA_LONG_UNALIGNED,
+          address + Long.BYTES,
+          isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset));
     }
   }
 
-  private static void writeStrings(BytesColumn column, int from, int rowCount, long vector, long target) {
+  private static void writeStrings(
+      BytesColumn column, int from, int rowCount, long vector, long target) {
     int[] offsets = column.offsets();
     byte[] data = column.data();
     int firstOffset = offsets[from];
@@ -102,16 +127,19 @@ final class VectorWriter {
     long content = 0;
     if (lengthBits < 0) {
       int contentBytes = offsets[from + rowCount] - firstOffset;
-      content = DuckDb.getLong("arena_allocate", DuckDb.getLong("vector_get_arena", vector), contentBytes);
+      content =
+          DuckDb.getLong(
+              "arena_allocate", DuckDb.getLong("vector_get_arena", vector), contentBytes);
       MemorySegment.copy(data, firstOffset, MEMORY, JAVA_BYTE, content, contentBytes);
     }
     for (int row = 0; row < rowCount; row++) {
       int offset = offsets[from + row];
       int length = offsets[from + row + 1] - offset;
       long prefix = readPaddedBytes(data, offset, Math.min(length, Integer.BYTES));
-      long suffix = length > MAX_INLINE_BYTES
-          ? content + offset - firstOffset
-          : readPaddedBytes(data, offset + Integer.BYTES, Math.max(0, length - Integer.BYTES));
+      long suffix =
+          length > MAX_INLINE_BYTES
+              ? content + offset - firstOffset
+              : readPaddedBytes(data, offset + Integer.BYTES, Math.max(0, length - Integer.BYTES));
       long address = target + (long) row * STRING_BYTES;
       MEMORY.set(JAVA_LONG_UNALIGNED, address, (prefix << Integer.SIZE) | length);
       MEMORY.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, suffix);

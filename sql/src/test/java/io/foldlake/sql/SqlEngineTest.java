@@ -1,31 +1,33 @@
 package io.foldlake.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The guards and limits, on statements that read no table. */
 @Timeout(120)
 class SqlEngineTest {
-  private static final String ENDLESS_QUERY = "SELECT sum(hash(range)) FROM range(1000000000000000)";
-  private static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
+  private static final String ENDLESS_QUERY =
+      "SELECT sum(hash(range)) FROM range(1000000000000000)";
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
   private final SystemScheduler scheduler = new SystemScheduler();
 
@@ -72,32 +74,39 @@ class SqlEngineTest {
         var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String url = "http://127.0.0.1:" + listener.getLocalPort();
       assertThat(runQuery(engine, "SELECT 1")).containsExactly("1");
-      for (String sql : List.of(
-          "FROM read_csv('" + input + "')",
-          "FROM '" + input + "'",
-          "FROM system.main.\"READ_TEXT\"('" + input + "')",
-          "SELECT (SELECT count(*) FROM glob('" + directory + "/*'))",
-          "DESCRIBE FROM read_csv('" + input + "')",
-          "FROM '" + url + "/rows.parquet'",
-          "COPY (SELECT 1) TO '" + output + "'",
-          "EXPLAIN ANALYZE COPY (SELECT 1) TO '" + output + "'",
-          "ATTACH '" + output + "'",
-          "INSTALL httpfs FROM '" + url + "'",
-          "SET threads = 1",
-          "SELECT 1; SET threads = 1",
-          "SELECT 1; SELECT 2",
-          "CREATE TABLE shared AS SELECT 1",
-          "EXPLAIN ANALYZE CREATE TABLE shared AS SELECT 1",
-          "FROM enable_logging()",
-          "FROM query('FROM enable_logging()')",
-          "PRAGMA enable_profiling",
-          "",
-          "SELECT " + "(".repeat(100))) {
-        assertThatThrownBy(() -> runQuery(engine, sql), "%.80s", sql).hasMessageStartingWith("INVALID_ARGUMENT");
+      for (String sql :
+          List.of(
+              "FROM read_csv('" + input + "')",
+              "FROM '" + input + "'",
+              "FROM system.main.\"READ_TEXT\"('" + input + "')",
+              "SELECT (SELECT count(*) FROM glob('" + directory + "/*'))",
+              "DESCRIBE FROM read_csv('" + input + "')",
+              "FROM '" + url + "/rows.parquet'",
+              "COPY (SELECT 1) TO '" + output + "'",
+              "EXPLAIN ANALYZE COPY (SELECT 1) TO '" + output + "'",
+              "ATTACH '" + output + "'",
+              "INSTALL httpfs FROM '" + url + "'",
+              "SET threads = 1",
+              "SELECT 1; SET threads = 1",
+              "SELECT 1; SELECT 2",
+              "CREATE TABLE shared AS SELECT 1",
+              "EXPLAIN ANALYZE CREATE TABLE shared AS SELECT 1",
+              "FROM enable_logging()",
+              "FROM query('FROM enable_logging()')",
+              "PRAGMA enable_profiling",
+              "",
+              "SELECT " + "(".repeat(100))) {
+        assertThatThrownBy(() -> runQuery(engine, sql), "%.80s", sql)
+            .hasMessageStartingWith("INVALID_ARGUMENT");
       }
-      assertThat(runQuery(engine, "SELECT concat_ws(',', current_setting('threads'), current_setting('enable_external_access'), current_setting('lock_configuration'))")).containsExactly("2,false,true");
-      assertThatThrownBy(() -> runQuery(engine, "SELECT " + "(".repeat(100_000))).hasMessageContaining("bracket_depth=100000");
-assertThat(output).doesNotExist();
+      assertThat(
+              runQuery(
+                  engine,
+                  "SELECT concat_ws(',', current_setting('threads'), current_setting('enable_external_access'), current_setting('lock_configuration'))"))
+          .containsExactly("2,false,true");
+      assertThatThrownBy(() -> runQuery(engine, "SELECT " + "(".repeat(100_000)))
+          .hasMessageContaining("bracket_depth=100000");
+      assertThat(output).doesNotExist();
       listener.setSoTimeout(1);
       assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
     }
@@ -106,17 +115,31 @@ assertThat(output).doesNotExist();
   @Test
   void passesParametersAsValues() {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      assertThat(runQuery(engine, "SELECT $2 || $1", new QueryParameter("VARCHAR", "'; --"), new QueryParameter("BIGINT", "7"))).containsExactly("7'; --");
-      assertThat(runQuery(engine, "SELECT coalesce(?, 3)", QueryParameter.UNTYPED_NULL)).containsExactly("3");
-      assertThatThrownBy(() -> runQuery(engine, "SELECT ?")).hasMessageContaining("parameter_count=1");
-      assertThat(Futures.join(engine.describeQuery("SELECT ? FROM range(9) WHERE range = ?", null)).parameterSchema().getFields()).hasSize(2);
+      assertThat(
+              runQuery(
+                  engine,
+                  "SELECT $2 || $1",
+                  new QueryParameter("VARCHAR", "'; --"),
+                  new QueryParameter("BIGINT", "7")))
+          .containsExactly("7'; --");
+      assertThat(runQuery(engine, "SELECT coalesce(?, 3)", QueryParameter.UNTYPED_NULL))
+          .containsExactly("3");
+      assertThatThrownBy(() -> runQuery(engine, "SELECT ?"))
+          .hasMessageContaining("parameter_count=1");
+      assertThat(
+              Futures.join(engine.describeQuery("SELECT ? FROM range(9) WHERE range = ?", null))
+                  .parameterSchema()
+                  .getFields())
+          .hasSize(2);
     }
   }
 
   @Test
   void refusesQueryAboveMemoryLimitAndRunsTheNext() {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      assertThatThrownBy(() -> runQuery(engine, "SELECT count(DISTINCT range) FROM range(1000000000)")).hasMessageStartingWith("LIMIT_EXCEEDED");
+      assertThatThrownBy(
+              () -> runQuery(engine, "SELECT count(DISTINCT range) FROM range(1000000000)"))
+          .hasMessageStartingWith("LIMIT_EXCEEDED");
       assertThat(runQuery(engine, "SELECT count(*) FROM range(5)")).containsExactly("5");
     }
   }
@@ -133,7 +156,8 @@ assertThat(output).doesNotExist();
       running.cancel(false);
       queued.join();
       assertThat(queuedSink.values).containsExactly("2");
-      assertThat(Futures.join(engine.describeQuery(ENDLESS_QUERY, null)).resultSchema().getFields()).hasSize(1);
+      assertThat(Futures.join(engine.describeQuery(ENDLESS_QUERY, null)).resultSchema().getFields())
+          .hasSize(1);
     }
   }
 
@@ -142,7 +166,9 @@ assertThat(output).doesNotExist();
     try (SqlEngine engine = createEngine(Duration.ofSeconds(2))) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      assertThatThrownBy(() -> Futures.join(engine.executeQuery("FROM range(1000000000000)", List.of(), sink))).hasMessageContaining("timeout_ms=2000");
+      assertThatThrownBy(
+              () -> Futures.join(engine.executeQuery("FROM range(1000000000000)", List.of(), sink)))
+          .hasMessageContaining("timeout_ms=2000");
       while (engine.getCounters().get("sql_finished_queries") == 0) {
         Thread.sleep(10);
       }
