@@ -19,17 +19,20 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +59,7 @@ final class FakeTable {
   final AtomicInteger scannedBatchCount = new AtomicInteger();
   final AtomicLong readBytes = new AtomicLong();
   final List<CompletableFuture<Long>> waiters = new CopyOnWriteArrayList<>();
+  private final Map<Long, BitSet> skippedRows = new ConcurrentHashMap<>();
   private final List<ByteBuffer> changelogFiles = new CopyOnWriteArrayList<>();
 
   /** Returns rows with ascending ids and incompressible values. */
@@ -75,8 +79,21 @@ final class FakeTable {
    * file's size.
    */
   synchronized int publishSnapshot(RowBatch rows) {
+    return publishFile(rows, changelogFiles.size() + 1L);
+  }
+
+  /**
+   * Adds a snapshot whose file was written early, and has the changes of {@code rows} except {@code
+   * skipped}.
+   */
+  synchronized void publishEarlySnapshot(RowBatch rows, BitSet skipped) {
+    skippedRows.put(changelogFiles.size() + 1L, skipped);
+    publishFile(rows, ChangelogWriter.UNKNOWN_SNAPSHOT_ID);
+  }
+
+  private int publishFile(RowBatch rows, long storedSnapshotId) {
     int count = rows.rowCount();
-    ChangelogWriter writer = new ChangelogWriter(SCHEMA, changelogFiles.size() + 1L);
+    ChangelogWriter writer = new ChangelogWriter(SCHEMA, storedSnapshotId);
     int[] buckets = IntStream.range(0, count).map(row -> row * BUCKET_COUNT / count).toArray();
     writer.appendChanges(
         List.of(rows),
@@ -98,14 +115,24 @@ final class FakeTable {
         createStub(
             TableHandle.class,
             Map.of(
-                "getTableId", _ -> "0123",
-                "getDefinition", _ -> definition,
-                "beginCommit", _ -> beginCommit(),
-                "openSnapshot", _ -> openSnapshot(),
-                "readHead", _ -> readHead(),
-                "awaitSnapshotAfter", arguments -> awaitSnapshotAfter((Long) arguments[0]),
-                "getChangelogFiles", arguments -> List.of(describeFile((Long) arguments[0])),
-                "openChangelogFile", arguments -> openFile((Long) arguments[0])));
+                "getTableId",
+                _ -> "0123",
+                "getDefinition",
+                _ -> definition,
+                "beginCommit",
+                _ -> beginCommit(),
+                "openSnapshot",
+                _ -> openSnapshot(),
+                "readHead",
+                _ -> readHead(),
+                "awaitSnapshotAfter",
+                arguments -> awaitSnapshotAfter((Long) arguments[0]),
+                "getChangelogFiles",
+                arguments -> List.of(describeFile((Long) arguments[0])),
+                "readSkippedRows",
+                arguments -> skippedRows.get((Long) arguments[0]),
+                "openChangelogFile",
+                arguments -> openFile((Long) arguments[0])));
     return createStub(TableService.class, Map.of("openTable", _ -> handle));
   }
 
@@ -139,11 +166,15 @@ final class FakeTable {
 
   private ChangelogFile describeFile(long snapshotId) {
     int sizeBytes = changelogFiles.get((int) snapshotId - 1).remaining();
-    return ChangelogFile.of(
-        new ObjectRef(ObjectRef.Kind.CHANGELOG, 0, 0, snapshotId, sizeBytes),
-        0,
-        BUCKET_COUNT - 1,
-        0);
+    ChangelogFile file =
+        ChangelogFile.of(
+            new ObjectRef(ObjectRef.Kind.CHANGELOG, 0, 0, snapshotId, sizeBytes),
+            0,
+            BUCKET_COUNT - 1,
+            0);
+    return skippedRows.containsKey(snapshotId)
+        ? file.withSkippedRows(new PositionList(file.file(), 0, 0))
+        : file;
   }
 
   private RangeReader openFile(long snapshotId) {

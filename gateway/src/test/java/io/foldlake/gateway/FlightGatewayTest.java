@@ -12,6 +12,7 @@ import io.foldlake.sql.SqlLimits;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -160,6 +161,26 @@ class FlightGatewayTest {
     for (FlightStream reader : readers) {
       reader.close();
     }
+  }
+
+  @Test
+  void omitsSkippedRowsOfEarlyFileAndSetsItsSnapshotId() throws Exception {
+    BitSet skipped = new BitSet();
+    skipped.set(0, 5500);
+    skipped.set(11_000);
+    table.publishEarlySnapshot(FakeTable.generateRows(12_000, 800), skipped);
+    List<Long> ids = new ArrayList<>();
+    try (FlightStream reader =
+        openStream("{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':1}")) {
+      while (reader.next()) {
+        for (int row = 0; row < reader.getRoot().getRowCount(); row++) {
+          ids.add(((BigIntVector) reader.getRoot().getVector("id")).get(row));
+          assertThat(reader.getRoot().getVector("_snapshot_id").getObject(row)).isEqualTo(1L);
+        }
+      }
+    }
+    assertThat(ids)
+        .isEqualTo(LongStream.range(5500, 12_000).filter(id -> id != 11_000).boxed().toList());
   }
 
   @Test

@@ -25,9 +25,12 @@ import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
+import io.foldlake.table.prepare.EarlyChunk;
+import io.foldlake.table.prepare.EarlyCommit;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,6 +46,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -168,9 +172,45 @@ final class ModelTable {
     return new Attempt(history.size(), commits, engine.finishPrepare(base, chunks));
   }
 
+  /** Prepares one commit against the head, in at most {@code chunkCount} early chunks. */
+  List<EarlyChunk> prepareEarlyChunks(TableEngine engine, List<Write> writes, int chunkCount) {
+    return writes.stream()
+        .collect(
+            Collectors.groupingBy(
+                write -> keyRanks[write.key()] * chunkCount / keyCount,
+                TreeMap::new,
+                Collectors.toList()))
+        .values()
+        .stream()
+        .map(chunk ->
+            engine.prepareEarlyChunk(
+                createFullBase(),
+                List.of(new CommitRows(buildChanges(chunk), new int[chunk.size()]))))
+        .toList();
+  }
+
+  List<EarlyChunk> advanceChunks(List<EarlyChunk> chunks) {
+    return chunks.stream()
+        .map(chunk -> chunk.advanceBase(createFullBase().buckets(), epoch))
+        .toList();
+  }
+
+  Attempt finishEarlyAttempt(TableEngine engine, List<Write> writes, List<EarlyChunk> chunks) {
+    return new Attempt(
+        history.size(),
+        List.of(writes),
+        engine.finishEarlyPrepare(createFullBase(), advanceChunks(chunks)));
+  }
+
+  private PrepareBase createFullBase() {
+    SortedMap<Integer, BucketState> buckets = new TreeMap<>();
+    getHead().buckets().forEach(state -> buckets.put(state.bucket(), state));
+    return new PrepareBase(definition, history.size(), epoch, buckets);
+  }
+
   /**
-   * Publishes an attempt after checking its changelog, whose changes it returns by key in the form
-   * "+I value".
+   * * Publishes an attempt after checking its changelog, whose changes it returns by key in the
+   * form "+I value".
    */
   Map<Integer, List<String>> publishAttempt(Attempt attempt) {
     assertThat(attempt.snapshotId()).isEqualTo(history.size());
@@ -348,7 +388,15 @@ final class ModelTable {
       ByteBuffer content = store.readObject(file.file().getName(TABLE_ID));
       assertThat(content.remaining()).isEqualTo(file.file().sizeBytes());
       ChangelogReader reader = ChangelogReader.wrapFile(content);
-      assertThat(reader.getSnapshotId()).isEqualTo(attempt.snapshotId());
+      PositionList skipped = file.skippedRows();
+      assertThat(reader.getSnapshotId()).isEqualTo(skipped == null ? attempt.snapshotId() : 0);
+      BitSet skippedRows =
+          skipped == null
+              ? new BitSet()
+              : EarlyCommit.decodeSkippedRows(
+                  file,
+                  store.readRange(
+                      skipped.file().getName(TABLE_ID), skipped.offset(), skipped.length()));
       int changeCount = 0;
       for (int batchIndex = 0; batchIndex < reader.getBatchCount(); batchIndex++) {
         io.foldlake.changelog.ChangelogBatch batch = reader.readBatch(batchIndex);
@@ -356,6 +404,9 @@ final class ModelTable {
         int[] commitIndexes = batch.decodeCommitIndexes();
         List<Write> rows = parseRows(batch.decodeRows(columns));
         for (int row = 0; row < rows.size(); row++) {
+          if (skippedRows.get(changeCount + row)) {
+            continue;
+          }
           Write write = rows.get(row);
           assertThat(keyBuckets[write.key()]).isBetween(file.firstBucket(), file.lastBucket());
           changes

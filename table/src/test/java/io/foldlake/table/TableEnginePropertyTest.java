@@ -12,6 +12,7 @@ import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.prepare.EarlyChunk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,8 @@ final class TableEnginePropertyTest {
     private final TableEngine[] engines = new TableEngine[2];
     private final List<CompactionTask> tasks = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
+    private List<Write> earlyWrites = List.of();
+    private List<EarlyChunk> earlyChunks = List.of();
     private long nextValue = 1;
     private int nextKey;
     private int ownerIndex;
@@ -84,7 +87,9 @@ final class TableEnginePropertyTest {
       table.store.putListener = this::disturbPut;
       for (int step = 0; step < STEP_COUNT; step++) {
         int action = random.nextInt(100);
-        if (action < 55) {
+        if (action < 12) {
+          ignoreInjectedFailure(this::advanceEarlyCommit);
+        } else if (action < 55) {
           commitRandomWrites();
         } else if (action < 85) {
           runRandomTask();
@@ -126,6 +131,28 @@ final class TableEnginePropertyTest {
       if (isInTask && random.nextInt(3) == 0) {
         isInTask = false;
         commitRandomWrites();
+      }
+    }
+
+    /** Starts, advances or publishes a commit that is prepared while others are published. */
+    private void advanceEarlyCommit() {
+      if (earlyChunks.isEmpty()) {
+        earlyWrites =
+            IntStream.range(0, keyCount)
+                .mapToObj(_ ->
+                    new Write(
+                        random.nextInt(keyCount),
+                        random.nextInt(100) < deletePercent ? null : nextValue++))
+                .toList();
+        earlyChunks = table.prepareEarlyChunks(engines[ownerIndex], earlyWrites, choose(1, 3));
+      } else if (random.nextBoolean()) {
+        earlyChunks = table.advanceChunks(earlyChunks);
+      } else if (table.getHead().buckets().stream()
+          .allMatch(bucket -> bucket.runs().size() < table.definition.options().maxSortedRuns())) {
+        table.publishAttempt(
+            table.finishEarlyAttempt(engines[ownerIndex], earlyWrites, earlyChunks));
+        earlyChunks = List.of();
+        table.checkVersion(engines[random.nextInt(2)], table.getHead());
       }
     }
 

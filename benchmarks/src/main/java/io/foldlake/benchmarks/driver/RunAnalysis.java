@@ -161,7 +161,12 @@ final class RunAnalysis {
 
   private void addVerification(Report report, List<String> wrongAnswers) {
     List<String> debtGrowth =
-        CompactionDebt.findGrowth(monitor.meanSortedRunCount, monitor.deletedFraction, start, end);
+        CompactionDebt.findGrowth(
+            monitor.meanSortedRunCount,
+            monitor.maxSortedRunCount,
+            monitor.deletedFraction,
+            start,
+            end);
     Digest finalDigest = result.finalRows().getDigest(Projection.FULL_ROW);
     report.putValue("total_change_count", LongStream.of(result.changeCounts()).sum());
     report.putValue("final_row_count", finalDigest.rowCount());

@@ -23,7 +23,11 @@ public final class CompactionDebt {
 
   /** Returns the reasons to say that debt grew between the two seconds; none if it is stable. */
   public static List<String> findGrowth(
-      SampleSeries meanRunCount, SampleSeries deletedFraction, int startSecond, int endSecond) {
+      SampleSeries meanRunCount,
+      SampleSeries maxRunCount,
+      SampleSeries deletedFraction,
+      int startSecond,
+      int endSecond) {
     double middleStart = startSecond + (endSecond - startSecond) / 3.0;
     double lastStart = endSecond - (endSecond - startSecond) / 3.0;
     double middleRuns = meanRunCount.getMean(middleStart, lastStart);
@@ -41,6 +45,15 @@ public final class CompactionDebt {
               "Sorted runs per bucket are not stable: middle_third=%.1f last_third=%.1f",
               middleRuns,
               lastRuns));
+    }
+    // Admission bounds the runs by delaying commits, so that debt shows in the worst bucket first.
+    double lastMaxRuns = maxRunCount.getMean(lastStart, endSecond);
+    if (hasTrend && reasons.isEmpty() && lastMaxRuns >= THROTTLING_RUN_COUNT) {
+      reasons.add(
+          String.format(
+              Locale.ROOT,
+              "Commits to the bucket with the most sorted runs are delayed: last_third=%.1f",
+              lastMaxRuns));
     }
     if (hasTrend && lastDeleted > MAX_DELETED_FRACTION && lastDeleted > middleDeleted + 0.05) {
       reasons.add(

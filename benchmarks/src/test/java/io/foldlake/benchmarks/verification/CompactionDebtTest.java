@@ -26,6 +26,16 @@ class CompactionDebtTest {
         .contains("deleted fraction");
   }
 
+  @Test
+  void rejectsOneDelayedBucketBehindLowMean() {
+    assertThat(
+            CompactionDebt.findGrowth(
+                createConstantSeries(15), createConstantSeries(28), createConstantSeries(0), 0, 60))
+        .singleElement()
+        .asString()
+        .contains("delayed");
+  }
+
   private static List<String> findGrowth(
       DoubleUnaryOperator runCount, DoubleUnaryOperator deletedFraction) {
     SampleSeries runCounts = new SampleSeries();
@@ -34,6 +44,12 @@ class CompactionDebtTest {
       runCounts.addSample(second, runCount.applyAsDouble(second));
       deletedFractions.addSample(second, deletedFraction.applyAsDouble(second));
     }
-    return CompactionDebt.findGrowth(runCounts, deletedFractions, 0, 60);
+    return CompactionDebt.findGrowth(runCounts, runCounts, deletedFractions, 0, 60);
+  }
+
+  private static SampleSeries createConstantSeries(double value) {
+    SampleSeries series = new SampleSeries();
+    series.addSample(0, value);
+    return series;
   }
 }

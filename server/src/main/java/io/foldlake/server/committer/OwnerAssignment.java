@@ -1,5 +1,7 @@
 package io.foldlake.server.committer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -10,8 +12,10 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -43,6 +47,7 @@ final class OwnerAssignment {
   private final long bytesPerOwner;
   private final SortedMap<String, Long> excludedUntilNanos = new TreeMap<>();
   private final Map<String, Integer> fetchFailureCounts = new HashMap<>();
+  private final ReturningWorkers returningWorkers = new ReturningWorkers();
   private @Nullable Inputs inputs;
   private List<String> bucketOwners = List.of();
   private SortedMap<String, BitSet> bucketsByOwner = new TreeMap<>();
@@ -51,7 +56,11 @@ final class OwnerAssignment {
   private int slowPrepareCount;
   private long nextSizeCheckNanos;
 
-  private record Inputs(ClusterView view, List<String> excludedNodeIds, int ownerCount) {}
+  private record Inputs(
+      ClusterView view,
+      List<String> excludedNodeIds,
+      Map<String, Integer> returnSteps,
+      int ownerCount) {}
 
   OwnerAssignment(ServerContext context, LocalTable table, long bytesPerOwner) {
     this.context = context;
@@ -77,7 +86,12 @@ final class OwnerAssignment {
     long nowNanos = context.scheduler().getNanoTime();
     ClusterView view = context.membership().getView();
     view.suspectedNodeIds().forEach(this::excludeWorker);
-    excludedUntilNanos.values().removeIf(untilNanos -> nowNanos - untilNanos >= 0);
+    for (String nodeId : List.copyOf(excludedUntilNanos.keySet())) {
+      if (nowNanos - requireNonNull(excludedUntilNanos.get(nodeId)) >= 0) {
+        excludedUntilNanos.remove(nodeId);
+        returningWorkers.recordReturn(nodeId, nowNanos);
+      }
+    }
     if (nowNanos - nextSizeCheckNanos >= 0) {
       nextSizeCheckNanos = nowNanos + SIZE_CHECK_INTERVAL_NANOS;
       long sizeBytes =
@@ -88,10 +102,23 @@ final class OwnerAssignment {
               .sum();
       addOwners(sizeBytes);
     }
-    Inputs newInputs = new Inputs(view, List.copyOf(excludedUntilNanos.keySet()), ownerCount);
+    Inputs newInputs =
+        new Inputs(
+            view,
+            List.copyOf(excludedUntilNanos.keySet()),
+            returningWorkers.updateSteps(nowNanos),
+            ownerCount);
     if (!newInputs.equals(inputs)) {
       inputs = newInputs;
-      setBucketOwners(computeOwners(view));
+      Set<String> availableWorkers =
+          new HashSet<>(OwnerPlacement.rankWorkers(view, table.tableId()));
+      availableWorkers.removeAll(excludedUntilNanos.keySet());
+      setBucketOwners(
+          ReturningWorkers.limitMoves(
+              bucketOwners,
+              computeOwners(view),
+              newInputs.returnSteps(),
+              availableWorkers::contains));
     }
   }
 
@@ -118,7 +145,8 @@ final class OwnerAssignment {
     OwnerAssignment copy = new OwnerAssignment(context, table, bytesPerOwner);
     copy.ownerCount = ownerCount;
     copy.excludedUntilNanos.putAll(excludedUntilNanos);
-    copy.updateAssignment(head);
+    copy.bucketOwners = bucketOwners;
+    copy.bucketsByOwner = bucketsByOwner;
     return copy;
   }
 
