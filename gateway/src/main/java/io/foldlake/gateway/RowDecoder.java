@@ -12,6 +12,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.HeapGuard;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -141,6 +142,7 @@ final class RowDecoder {
     int rowCount = maxRowCount;
     for (int from = 0; from < rows.rowCount(); ) {
       rowCount = Math.min(rowCount, rows.rowCount() - from);
+      HeapGuard.awaitMemory(rowBytes * rowCount);
       ChangeBatch changes = decodeRange(rows.arrays(), from, rowCount);
       if (changes != null) {
         if (changes.rows().rowCount() > 0) {

@@ -37,6 +37,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private final ClusterMembership membership;
+  private Runnable heapGovernorStart = () -> {};
 
   /**
    * Starts the node without waiting for other nodes. Releases everything if a part fails to start.
@@ -109,6 +110,12 @@ public final class Node implements AutoCloseable {
     TableServer tableServer =
         addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
     statistics.addCounters(tableServer::getCounters);
+    heapGovernorStart =
+        () -> {
+          var heap = new ProcessHeap();
+          heap.attachGovernor(
+              new HeapGovernor(heap, context.scheduler(), tableServer::resizeCaches));
+        };
     if (hasRole(NodeRole.GATEWAY)) {
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());
       FlightGateway gateway =
@@ -122,6 +129,13 @@ public final class Node implements AutoCloseable {
                   statistics));
       statistics.addCounters(gateway::getCounters);
     }
+  }
+
+  /**
+   * Adapts the caches and large reads to the heap. Only for a node that is alone in its process.
+   */
+  void governHeap() {
+    heapGovernorStart.run();
   }
 
   private <T extends AutoCloseable> T addComponent(T component) {

@@ -28,6 +28,17 @@ public interface Disk {
     return openFile(path);
   }
 
+  /**
+   * Reads concurrently, past the operating system's cache, as many of {@code reads} as it can. It
+   * fills their targets and leaves the others unchanged.
+   */
+  default void readUncached(List<RangeRead> reads) {}
+
+  /** Returns about how much of this disk the operating system can cache. */
+  default long getCacheableBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Renames a file atomically, replacing {@code targetPath} if it exists. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
@@ -44,6 +55,9 @@ public interface Disk {
   long getFreeBytes() throws IOException;
 
   long getCapacityBytes() throws IOException;
+
+  /** A range of a file from {@link #openRandomAccessFile}, in multiples of 4,096 bytes. */
+  record RangeRead(InputFile file, long offset, ByteBuffer target) {}
 
   /** A file that one task writes sequentially. Closing it does not sync it. */
   interface OutputFile extends Closeable {

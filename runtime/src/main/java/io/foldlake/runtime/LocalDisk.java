@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A {@link Disk} on the local file system. */
 public final class LocalDisk implements Disk {
@@ -60,7 +61,30 @@ public final class LocalDisk implements Disk {
   public InputFile openRandomAccessFile(String path) throws IOException {
     FileInputStream stream = new FileInputStream(root.resolve(path).toFile());
     FileAdvice.adviseRange(stream.getFD(), 0, 0, FileAdvice.RANDOM);
-    return new AdvisedFile(new ChannelFile(stream.getChannel()), stream.getFD());
+    return new AdvisedFile(
+        new ChannelFile(stream.getChannel()),
+        stream.getFD(),
+        new DirectReader.DirectFile(root.resolve(path)));
+  }
+
+  @Override
+  public void readUncached(List<RangeRead> reads) {
+    if (!reads.isEmpty()) {
+      DirectReader.readRanges(reads, read -> ((AdvisedFile) read.file()).directFile());
+    }
+  }
+
+  @Override
+  public long getCacheableBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
+      return lines
+          .filter(line -> line.startsWith("MemAvailable:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
+    } catch (IOException e) {
+      return Long.MAX_VALUE;
+    }
   }
 
   @Override
@@ -124,7 +148,9 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record AdvisedFile(ChannelFile file, FileDescriptor descriptor) implements InputFile {
+  private record AdvisedFile(
+      ChannelFile file, FileDescriptor descriptor, DirectReader.DirectFile directFile)
+      implements InputFile {
     @Override
     public int read(ByteBuffer target, long offset) throws IOException {
       return file.read(target, offset);
@@ -137,6 +163,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void close() throws IOException {
+      directFile.closeFile();
       file.close();
     }
   }

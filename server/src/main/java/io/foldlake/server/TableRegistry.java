@@ -61,8 +61,8 @@ public final class TableRegistry {
                 id, state.tableName(), definition, log, engine, new BucketStateCache(log)));
   }
 
-  Map<String, Long> getCacheCounters() {
-    return memory.getCounters();
+  TableMemory getMemory() {
+    return memory;
   }
 
   /** Releases the tables that were dropped, and returns their ids. Blocks. */

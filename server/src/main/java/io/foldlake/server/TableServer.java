@@ -50,8 +50,13 @@ public final class TableServer implements AutoCloseable {
 
   public Map<String, Long> getCounters() {
     Map<String, Long> counts = counters.getCounts();
-    counts.putAll(registry.getCacheCounters());
+    counts.putAll(registry.getMemory().getCounters());
     return counts;
+  }
+
+  /** Limits the caches of rows and pages to {@code fraction} of their capacity. */
+  public void resizeCaches(double fraction) {
+    registry.getMemory().resizeCaches(fraction);
   }
 
   private void releaseDroppedTables() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class UploadReceiver {
   private static final int MAX_CONCURRENT_WRITE_COUNT = 32;
   private static final int MAX_UPLOAD_COUNT = 2048;
-  private static final long MAX_QUEUED_BYTES = 256L << 20;
+  private static final long MAX_QUEUED_BYTES =
+      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 6);
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final Scheduler scheduler;

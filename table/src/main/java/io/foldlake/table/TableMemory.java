@@ -19,6 +19,7 @@ public final class TableMemory {
   private static final int OPEN_FILE_PERCENT = 7;
   private static final int POSITION_PERCENT = 6;
 
+  private final long percentBytes;
   private final SliceStore.Caches sliceCaches;
   private final BoundedCache<PositionList, DeletedPositions> positions;
 
@@ -33,7 +34,7 @@ public final class TableMemory {
   }
 
   private TableMemory(long capacityBytes, LongFunction<PageCache> pageCacheFactory) {
-    long percentBytes = capacityBytes / 100;
+    percentBytes = capacityBytes / 100;
     sliceCaches =
         new SliceStore.Caches(
             new BoundedCache<>(RESIDENT_FILE_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
@@ -55,9 +56,18 @@ public final class TableMemory {
         + positions.getSizeBytes();
   }
 
+  /** Limits the caches of rows and pages to {@code fraction} of their capacity. */
+  public void resizeCaches(double fraction) {
+    sliceCaches
+        .residentFiles()
+        .setCapacityBytes((long) (fraction * RESIDENT_FILE_PERCENT * percentBytes));
+    sliceCaches.pages().setCapacityBytes((long) (fraction * PAGE_PERCENT * percentBytes));
+  }
+
   public Map<String, Long> getCounters() {
     Map<String, Long> counters = new TreeMap<>(sliceCaches.pages().getCounters());
     counters.put("cache_used_bytes", getUsedBytes());
+    counters.put("page_cache_capacity_bytes", sliceCaches.pages().getCapacityBytes());
     return counters;
   }
 

@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import com.github.luben.zstd.Zstd;
 import io.foldlake.format.Bytes;
+import io.foldlake.runtime.HeapGuard;
 import java.util.List;
 
 /**
@@ -90,6 +91,7 @@ final class BlockParser {
         Zstd.getFrameContentSize(input.getData(), input.getPosition(), input.getRemainingBytes()),
         length,
         length);
+    HeapGuard.awaitMemory(length);
     byte[] data = Bytes.allocatePadded(length);
     long result =
         Zstd.decompressByteArray(

@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import io.foldlake.format.Bytes;
 import io.foldlake.format.RangeReader;
+import io.foldlake.runtime.HeapGuard;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -115,11 +116,14 @@ final class BlockStore {
     }
     int[] offsets = new int[readCount];
     int[] lengths = new int[readCount];
+    long totalBytes = 0;
     for (int read = 0; read < readCount; read++) {
       offsets[read] = blockOffsets[firstBlocks[read]];
       // The directory follows the last block, so the padding is always within the file.
       lengths[read] = blockOffsets[endBlocks[read]] - offsets[read] + Bytes.PADDING_BYTES;
+      totalBytes += lengths[read];
     }
+    HeapGuard.awaitMemory(totalBytes);
     List<ByteBuffer> buffers = reader.readRanges(offsets, lengths);
     for (int read = 0; read < readCount; read++) {
       ByteBuffer buffer = buffers.get(read);

@@ -137,12 +137,20 @@ public final class DataFile {
   }
 
   /**
-   * Starts the local disk reads that {@link #findKeys} would wait for, given the same arguments.
-   * Reads that many files start together cost a quarter of the CPU time of single ones.
+   * Adds to {@code prefetch} the local disk reads that {@link #findKeys} would wait for, given the
+   * same arguments.
    */
   public void prefetchKeys(
-      KeyColumn keys, long[] hashes, int[] keyIndexes, int from, int to, int fromRow, int toRow) {
-    positionReader.prefetchKeys(keys, hashes, keyIndexes, from, to, new RowRange(fromRow, toRow));
+      RowPrefetch prefetch,
+      KeyColumn keys,
+      long[] hashes,
+      int[] keyIndexes,
+      int from,
+      int to,
+      int fromRow,
+      int toRow) {
+    positionReader.prefetchKeys(
+        prefetch, keys, hashes, keyIndexes, from, to, new RowRange(fromRow, toRow));
   }
 
   /**

@@ -108,8 +108,8 @@ public final class PageCache {
   }
 
   final @Nullable RowFileCache rowFiles;
-  private final long capacityBytes;
   private final LinkedHashSet<Section> sections = new LinkedHashSet<>();
+  private long capacityBytes;
   private long usedBytes;
   private volatile long pinnedBytes;
 
@@ -133,8 +133,13 @@ public final class PageCache {
     rowFiles = new RowFileCache(this, disk, scheduler);
   }
 
-  public long getCapacityBytes() {
+  public synchronized long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  public synchronized void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+    evictSections();
   }
 
   /** Returns the bytes that are cached, or reserved for admitted sections. */

@@ -35,7 +35,7 @@ final class PositionReader {
     this.store = store;
     keyIndex = store.keyIndex;
     RowFileCache rowFiles = store.cache.rowFiles;
-    rowFileEntry = rowFiles == null ? null : rowFiles.new Entry(store, keyIndex.keySchema);
+    rowFileEntry = rowFiles == null ? null : rowFiles.new Entry(store);
   }
 
   /** As {@link DataFile#findKeys}, for a range that is not empty. */
@@ -66,13 +66,19 @@ final class PositionReader {
 
   /** As {@link DataFile#prefetchKeys}. */
   void prefetchKeys(
-      KeyColumn keys, long[] hashes, int[] keyIndexes, int from, int to, RowRange range) {
+      RowPrefetch prefetch,
+      KeyColumn keys,
+      long[] hashes,
+      int[] keyIndexes,
+      int from,
+      int to,
+      RowRange range) {
     RowFile rowFile = rowFileEntry == null ? null : rowFileEntry.getFile();
     if (rowFile != null && !store.pageSection.isAdmitted() && !isDense(to - from)) {
       NonBlocking.checkBlockingAllowed();
       int[] passed = new int[to - from];
       int passedCount = filterKeys(hashes, keyIndexes, from, to, passed);
-      rowFile.prefetchBlocks(rowFile.selectBlocks(keys, passed, passedCount, range));
+      prefetch.addBlocks(rowFile, rowFile.selectBlocks(keys, passed, passedCount, range));
     }
   }
 

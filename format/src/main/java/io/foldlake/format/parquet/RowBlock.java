@@ -40,6 +40,10 @@ final class RowBlock {
     return (int) crc.getValue() + fileId * 0x9E3779B1 + firstPage;
   }
 
+  int getSizeBytes() {
+    return data.length;
+  }
+
   static byte computeTag(long keyHash) {
     return (byte) (keyHash >>> 32);
   }

@@ -42,15 +42,15 @@ final class RowFile {
   final int fileId;
   final Index index;
   final Disk.InputFile input;
+  final HeldBlocks heldBlocks;
   private final BlockStore store;
-  private final TableSchema keySchema;
 
-  RowFile(int fileId, Index index, Disk.InputFile input, BlockStore store, TableSchema keySchema) {
+  RowFile(int fileId, Index index, Disk.InputFile input, BlockStore store, HeldBlocks heldBlocks) {
     this.fileId = fileId;
     this.index = index;
     this.input = input;
     this.store = store;
-    this.keySchema = keySchema;
+    this.heldBlocks = heldBlocks;
   }
 
   /** As {@link KeyIndex#findRows}. The arrays are unchanged after an exception. */
@@ -63,9 +63,9 @@ final class RowFile {
       int[] foundRows)
       throws IOException {
     int[] blockIndexes = selectBlocks(keys, keyIndexes, keyCount, range);
-    if (keyCount > 1) {
-      prefetchBlocks(blockIndexes);
-    }
+    RowPrefetch prefetch = new RowPrefetch();
+    prefetch.addBlocks(this, blockIndexes);
+    prefetch.loadBlocks();
     RowBlock[] keyBlocks = readBlocks(blockIndexes);
     int[] candidateKeys = new int[2 * keyCount];
     int[] candidateRows = new int[candidateKeys.length];
@@ -90,6 +90,7 @@ final class RowFile {
     if (count == 0) {
       return 0;
     }
+    TableSchema keySchema = store.keyIndex.keySchema;
     KeyColumn storedKeys =
         KeyColumn.encodeKeys(
             keySchema, decodeRows(keySchema.columns(), candidateBlocks, candidateRows, count));
@@ -110,8 +111,14 @@ final class RowFile {
       blockIndexes[position - from] =
           index.findBlock(Objects.checkIndex(rows[position], store.directory.rowCount()));
     }
-    return decodeRows(
-        columns, readBlocks(blockIndexes), Arrays.copyOfRange(rows, from, to), to - from);
+    RowBlock[] blocks = readBlocks(blockIndexes);
+    // A search reads the tombstone flags of its matches before anybody reads their rows.
+    if (!columns.equals(List.of(DataFile.TOMBSTONE_COLUMN))) {
+      for (int block : blockIndexes) {
+        heldBlocks.removeBlock(getBlockId(block));
+      }
+    }
+    return decodeRows(columns, blocks, Arrays.copyOfRange(rows, from, to), to - from);
   }
 
   /** Returns for each key the last block of {@code range} whose first key is not greater. */
@@ -133,18 +140,36 @@ final class RowFile {
     return blockIndexes;
   }
 
-  /** Starts the reads of blocks, so that the disk serves them concurrently. */
-  void prefetchBlocks(int[] blockIndexes) {
-    int previous = -1;
-    for (int block : blockIndexes) {
-      if (block != previous) {
-        input.prefetch((long) RowBlock.PAGE_BYTES * index.firstPages[block], getBlockBytes(block));
-      }
-      previous = block;
-    }
+  boolean isHeld(int block) {
+    return heldBlocks.findBlock(getBlockId(block)) != null;
   }
 
-  private int getBlockBytes(int block) {
+  void adviseBlock(int block) {
+    input.prefetch((long) RowBlock.PAGE_BYTES * index.firstPages[block], getBlockBytes(block));
+  }
+
+  Disk.RangeRead describeRead(int block) {
+    int length = getBlockBytes(block);
+    return new Disk.RangeRead(
+        input,
+        (long) RowBlock.PAGE_BYTES * index.firstPages[block],
+        ByteBuffer.wrap(Bytes.allocatePadded(length), 0, length));
+  }
+
+  /**
+   * Keeps the target of {@link #describeRead}. Returns whether it was intact and there was room.
+   */
+  boolean holdBlock(int block, ByteBuffer target) {
+    RowBlock parsed = parseBlock(block, target);
+    return parsed != null && heldBlocks.addBlock(getBlockId(block), parsed);
+  }
+
+  private long getBlockId(int block) {
+    // Long.hashCode is the XOR of both halves, so the file's half is spread.
+    return (long) (fileId * 0x9E3779B1) << 32 | block;
+  }
+
+  int getBlockBytes(int block) {
     return RowBlock.PAGE_BYTES * (index.firstPages[block + 1] - index.firstPages[block]);
   }
 
@@ -160,14 +185,29 @@ final class RowFile {
   }
 
   private RowBlock readBlock(int block) throws IOException {
-    int length = getBlockBytes(block);
-    int firstPage = index.firstPages[block];
-    byte[] data = Bytes.allocatePadded(length);
-    if (input.read(ByteBuffer.wrap(data, 0, length), (long) RowBlock.PAGE_BYTES * firstPage)
-            != length
-        || Bytes.getInt(data, 0) != RowBlock.computeChecksum(data, 0, length, fileId, firstPage)) {
+    RowBlock held = heldBlocks.findBlock(getBlockId(block));
+    if (held != null) {
+      return held;
+    }
+    Disk.RangeRead read = describeRead(block);
+    input.read(read.target(), read.offset());
+    RowBlock parsed = parseBlock(block, read.target());
+    if (parsed == null) {
       throw new IOException(
           "block=%d is truncated or does not match its checksum".formatted(block));
+    }
+    heldBlocks.addBlock(getBlockId(block), parsed);
+    return parsed;
+  }
+
+  /** Returns null unless {@code target} was filled with an intact block. */
+  @SuppressWarnings("ByteBufferBackingArray") // describeRead wraps a whole array.
+  private @Nullable RowBlock parseBlock(int block, ByteBuffer target) {
+    byte[] data = target.array();
+    if (target.hasRemaining()
+        || Bytes.getInt(data, 0)
+            != RowBlock.computeChecksum(data, 0, target.limit(), fileId, index.firstPages[block])) {
+      return null;
     }
     int firstRow = index.firstRows[block];
     return new RowBlock(

@@ -2,7 +2,6 @@ package io.foldlake.format.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
@@ -34,6 +33,7 @@ final class RowFileCache {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+  private static final int HELD_SWEEP_COUNT = 3;
   private static final int MAX_BUILDER_COUNT = 2;
   private static final int MAX_FILE_COUNT = 8192;
   private static final int MAX_MEAN_ROW_BYTES = 16 << 10;
@@ -44,6 +44,7 @@ final class RowFileCache {
   private final PageCache pages;
   private final Disk disk;
   private final Scheduler scheduler;
+  private final HeldBlocks heldBlocks;
   private final LinkedHashSet<Entry> requestedEntries = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> builtEntries = new LinkedHashSet<>();
   private final LongAdder hitCount = new LongAdder();
@@ -57,7 +58,6 @@ final class RowFileCache {
   /** The state of one data file, guarded by the cache. */
   final class Entry {
     private final BlockStore store;
-    private final TableSchema keySchema;
     private volatile @Nullable RowFile file;
     private volatile long lastUseNanos;
     private long windowStartNanos = scheduler.getNanoTime();
@@ -65,9 +65,8 @@ final class RowFileCache {
     private boolean isRequested;
     private boolean isReleased;
 
-    Entry(BlockStore store, TableSchema keySchema) {
+    Entry(BlockStore store) {
       this.store = store;
-      this.keySchema = keySchema;
     }
 
     @Nullable RowFile getFile() {
@@ -147,6 +146,7 @@ final class RowFileCache {
     this.pages = pages;
     this.disk = disk;
     this.scheduler = scheduler;
+    heldBlocks = new HeldBlocks(disk, pages.getCapacityBytes() / 4);
     try {
       for (String path : disk.list("")) {
         disk.delete(path);
@@ -193,10 +193,10 @@ final class RowFileCache {
     try {
       RowFile.Index index;
       try (Disk.OutputFile output = disk.createFile(getPath(fileId))) {
-        index = new RowFileWriter(entry.store, entry.keySchema, fileId).writeRows(output);
+        index = new RowFileWriter(entry.store, fileId).writeRows(output);
       }
       return new RowFile(
-          fileId, index, disk.openRandomAccessFile(getPath(fileId)), entry.store, entry.keySchema);
+          fileId, index, disk.openRandomAccessFile(getPath(fileId)), entry.store, heldBlocks);
     } catch (IOException | RuntimeException e) {
       // Usually the data file expired meanwhile. Its readers report any damage.
       LOG.debug("Cannot build the row file of data file={}", entry.store.fileName, e);
@@ -224,7 +224,9 @@ final class RowFileCache {
   /** Deletes idle copies, and the least recently used ones while the disk is below its reserve. */
   private void sweepFiles() {
     long spareBytes = readSpareBytes(1);
+    long cacheableBytes = disk.getCacheableBytes();
     synchronized (this) {
+      heldBlocks.shouldBypassCache = fileBytes / 2 > cacheableBytes;
       record Use(Entry entry, long idleNanos) {}
       long nowNanos = scheduler.getNanoTime();
       List<Use> uses = new ArrayList<>();
@@ -242,6 +244,7 @@ final class RowFileCache {
         }
       }
       isSweepScheduled = !builtEntries.isEmpty();
+      heldBlocks.sweepBlocks(isSweepScheduled ? HELD_SWEEP_COUNT : 0);
       if (isSweepScheduled) {
         scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
       }

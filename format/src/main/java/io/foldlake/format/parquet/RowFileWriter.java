@@ -47,9 +47,9 @@ final class RowFileWriter {
       long @Nullable [] validity,
       @Nullable BytesColumn bytes) {}
 
-  RowFileWriter(BlockStore store, TableSchema keySchema, int fileId) {
+  RowFileWriter(BlockStore store, int fileId) {
     this.store = store;
-    this.keySchema = keySchema;
+    keySchema = store.keyIndex.keySchema;
     this.fileId = fileId;
   }
 

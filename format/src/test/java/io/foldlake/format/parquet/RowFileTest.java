@@ -95,10 +95,12 @@ class RowFileTest {
     Disk disk = new LocalDisk(directory);
     RowFile.Index index;
     try (Disk.OutputFile output = disk.createFile("1.rows")) {
-      index = new RowFileWriter(store, store.keyIndex.keySchema, 1).writeRows(output);
+      index = new RowFileWriter(store, 1).writeRows(output);
     }
     try (Disk.InputFile input = disk.openRandomAccessFile("1.rows")) {
-      RowFile file = new RowFile(1, index, input, store, store.keyIndex.keySchema);
+      HeldBlocks heldBlocks = new HeldBlocks(disk, seed % 5 == 0 ? 20_000 : 1 << 30);
+      heldBlocks.shouldBypassCache = seed % 4 > 0;
+      RowFile file = new RowFile(1, index, input, store, heldBlocks);
       int rowCount = table.rows.rowCount();
       int[] rows = IntStream.range(0, rowCount).toArray();
       List<ColumnDefinition> columns = new ArrayList<>(table.schema.columns());

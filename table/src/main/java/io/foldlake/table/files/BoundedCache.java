@@ -18,7 +18,7 @@ public final class BoundedCache<K, V> {
 
   private record Entry<V>(Object owner, V value, long sizeBytes) {}
 
-  private final long capacityBytes;
+  private volatile long capacityBytes;
   private final LinkedHashMap<K, Entry<V>> entries;
   private final Consumer<V> removalListener;
   private long sizeBytes;
@@ -38,6 +38,11 @@ public final class BoundedCache<K, V> {
     return capacityBytes;
   }
 
+  public synchronized void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+    evictEntries();
+  }
+
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
@@ -55,6 +60,10 @@ public final class BoundedCache<K, V> {
     }
     entries.put(key, new Entry<>(owner, value, valueBytes));
     sizeBytes += valueBytes;
+    evictEntries();
+  }
+
+  private void evictEntries() {
     while (sizeBytes > capacityBytes) {
       releaseEntry(entries.pollFirstEntry().getValue());
     }

@@ -5,6 +5,7 @@ import io.foldlake.format.KeyColumn;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
+import io.foldlake.format.parquet.RowPrefetch;
 import io.foldlake.table.files.KeyBounds;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.files.ResidentFile;
@@ -102,7 +103,9 @@ public final class KeySearch {
     for (int runIndex = runs.size() - 1; runIndex >= 0 && pendingCount > 0; runIndex--) {
       List<Slice> slices = runs.get(runIndex).slices();
       if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
-        slices.forEach(this::prefetchSlice);
+        RowPrefetch prefetch = new RowPrefetch();
+        slices.forEach(slice -> prefetchSlice(prefetch, slice));
+        prefetch.loadBlocks();
       }
       int foundCount = 0;
       for (Slice slice : slices) {
@@ -114,12 +117,13 @@ public final class KeySearch {
     }
   }
 
-  private void prefetchSlice(Slice slice) {
+  private void prefetchSlice(RowPrefetch prefetch, Slice slice) {
     int from = KeyBounds.findRangeStart(slice, keys, pendingKeyIndexes, 0, pendingCount);
     int to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, pendingCount);
     DataFile file = from == to ? null : store.findOpenFile(slice.file());
     if (file != null) {
       file.prefetchKeys(
+          prefetch,
           keys,
           hashes,
           pendingKeyIndexes,

@@ -1,0 +1,119 @@
+package io.foldlake.node;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.DoubleConsumer;
+
+/**
+ * Shrinks the caches while the heap is nearly full, and holds back large allocations that would
+ * exhaust it. Thread-safe. See journal/memory-limit.md.
+ */
+final class HeapGovernor {
+  /** With more live data than this, the concurrent collector cannot keep up with bursts. */
+  private static final double MAX_LIVE_FRACTION = 0.6;
+
+  private static final double MIN_CACHE_FRACTION = 0.2;
+  private static final double SHRINK_FACTOR = 0.75;
+  private static final double GROWTH_STEP = 0.05;
+
+  private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Loaded bytes are decoded and encoded again, within about {@link #GRANT_NANOS}. */
+  private static final int COPY_COUNT = 3;
+
+  private static final long GRANT_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MAX_RESERVE_BYTES = 384 << 20;
+  private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The heap, which tests replace. */
+  interface Heap {
+    long getCapacityBytes();
+
+    /** Returns the bytes in use outside the young generation, garbage included. */
+    long getTenuredBytes();
+
+    void collectGarbage();
+  }
+
+  private record Grant(long expiryNanos, long sizeBytes) {}
+
+  private final Heap heap;
+  private final Scheduler scheduler;
+  private final DoubleConsumer cacheResizer;
+  private final ArrayDeque<Grant> grants = new ArrayDeque<>();
+  private double cacheFraction = 1;
+  private long lastResizeNanos;
+  private long lastCollectionNanos;
+
+  /** {@code cacheResizer} receives the fraction of their capacity that the caches may use. */
+  HeapGovernor(Heap heap, Scheduler scheduler, DoubleConsumer cacheResizer) {
+    this.heap = heap;
+    this.scheduler = scheduler;
+    this.cacheResizer = cacheResizer;
+    lastCollectionNanos = scheduler.getNanoTime() - COLLECTION_INTERVAL_NANOS;
+  }
+
+  /** Called after each collection. Only a full one shows how much of the heap is live. */
+  synchronized void resizeCaches(boolean wasFullCollection) {
+    if (wasFullCollection && heap.getTenuredBytes() > MAX_LIVE_FRACTION * heap.getCapacityBytes()) {
+      setCacheFraction(cacheFraction * SHRINK_FACTOR);
+    } else if (cacheFraction < 1
+        && scheduler.getNanoTime() - lastResizeNanos >= GROWTH_INTERVAL_NANOS) {
+      setCacheFraction(cacheFraction + GROWTH_STEP);
+    }
+  }
+
+  private void setCacheFraction(double fraction) {
+    lastResizeNanos = scheduler.getNanoTime();
+    cacheFraction = Math.clamp(fraction, MIN_CACHE_FRACTION, 1);
+    cacheResizer.accept(cacheFraction);
+  }
+
+  /** As {@link HeapGuard#awaitMemory}. */
+  void awaitMemory(long sizeBytes) {
+    long startNanos = scheduler.getNanoTime();
+    // The largest request must be able to pass on an otherwise empty heap.
+    long neededBytes = Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3);
+    while (!tryGrant(neededBytes)) {
+      if (scheduler.getNanoTime() - startNanos > ADMISSION_TIMEOUT.toNanos()) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the node's heap of capacity_bytes=%d had no room for size_bytes=%d within timeout=%d ms; retry with fewer concurrent requests for large rows"
+                .formatted(heap.getCapacityBytes(), sizeBytes, ADMISSION_TIMEOUT.toMillis()));
+      }
+      if (shouldCollect(neededBytes)) {
+        heap.collectGarbage();
+      } else {
+        scheduler.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private synchronized boolean tryGrant(long neededBytes) {
+    long nowNanos = scheduler.getNanoTime();
+    grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
+    return neededBytes + grants.stream().mapToLong(Grant::sizeBytes).sum() <= getSpareBytes()
+        && grants.add(new Grant(nowNanos + GRANT_NANOS, neededBytes));
+  }
+
+  /** Garbage stays while every task waits, since only allocation starts a collection. */
+  private synchronized boolean shouldCollect(long neededBytes) {
+    long nowNanos = scheduler.getNanoTime();
+    if (neededBytes <= getSpareBytes()
+        || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
+      return false;
+    }
+    lastCollectionNanos = nowNanos;
+    return true;
+  }
+
+  private long getSpareBytes() {
+    long capacityBytes = heap.getCapacityBytes();
+    return capacityBytes - Math.min(capacityBytes / 4, MAX_RESERVE_BYTES) - heap.getTenuredBytes();
+  }
+}

@@ -1,0 +1,79 @@
+package io.foldlake.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.SystemScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HeapGovernorTest {
+  private static final long MIB = 1 << 20;
+
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final List<Double> cacheFractions = new ArrayList<>();
+  private long liveBytes;
+  private long garbageBytes;
+
+  private final HeapGovernor governor =
+      new HeapGovernor(
+          new HeapGovernor.Heap() {
+            @Override
+            public long getCapacityBytes() {
+              return 1000 * MIB;
+            }
+
+            @Override
+            public long getTenuredBytes() {
+              return liveBytes + garbageBytes;
+            }
+
+            @Override
+            public void collectGarbage() {
+              garbageBytes = 0;
+            }
+          },
+          scheduler,
+          cacheFractions::add);
+
+  @AfterEach
+  void closeScheduler() {
+    scheduler.close();
+  }
+
+  @Test
+  void shrinksCachesOnlyForLiveData() {
+    liveBytes = 500 * MIB;
+    governor.resizeCaches(true);
+    garbageBytes = 450 * MIB;
+    governor.resizeCaches(false);
+    assertThat(cacheFractions).isEmpty();
+
+    liveBytes = 800 * MIB;
+    garbageBytes = 0;
+    for (int collection = 0; collection < 10; collection++) {
+      governor.resizeCaches(true);
+    }
+    assertThat(cacheFractions).startsWith(0.75, 0.5625).endsWith(0.2, 0.2);
+  }
+
+  @Test
+  void collectsGarbageToAdmitALargeRead() {
+    garbageBytes = 900 * MIB;
+    governor.awaitMemory(32 * MIB);
+    assertThat(garbageBytes).isZero();
+  }
+
+  @Test
+  void refusesALargeReadWhileLiveDataFillsTheHeap() {
+    liveBytes = 700 * MIB;
+    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB))
+        .isInstanceOfSatisfying(
+            FoldlakeException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BACKPRESSURE));
+  }
+}
