@@ -50,3 +50,12 @@ Both ran one JVM per core on 14 virtual machines of 8 cores.
 The other 10 were timeouts of the same disk checks in runs with a drain. A code change alters what a seed does, so the
 fixes are shown by the directed test and by a second full run, not by the same seeds.
 
+**Run 2**, commit da3e2c2: 100,640 seeds, no failure, about 8.0 million snapshots and 1.2 million faults, in 10 minutes.
+
+A seed costs about 0.4 s of one core once the JIT has finished, which takes the first minutes of a run. The profile is
+flat: message encoding and decoding take about 12% and object name parsing 6%. The simulated directory sync now visits
+only changed entries; it was 4% of the profile, and its gain was not timed. The new checks lengthen a run, mostly by
+waiting for the scrubber.
+
+A scenario runs under one fixed schedule, which any change to server code reshuffles. To see whether they depend on it,
+the 25 cases ran under 30 other seeds each. One of 750 failed, in the test: it read changes without reading the head first.

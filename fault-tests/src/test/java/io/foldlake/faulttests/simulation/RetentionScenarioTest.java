@@ -103,7 +103,10 @@ class RetentionScenarioTest {
           RangeReader openFile =
               scenario.callTable(
                   gateway,
-                  table -> table.openChangelogFile(1, table.getChangelogFiles(1).getFirst()));
+                  table -> {
+                    table.readHead();
+                    return table.openChangelogFile(1, table.getChangelogFiles(1).getFirst());
+                  });
           scenario.callCoordinator(
               (coordinator, tableId) -> coordinator.setConsumer(tableId, "reader", 5));
           scenario.sleepSeconds(4);
@@ -111,19 +114,15 @@ class RetentionScenarioTest {
           assertFailure(
               ErrorCode.SNAPSHOT_EXPIRED,
               () -> scenario.cluster.callGateway(gateway, _ -> openFile.readRange(0, 1)));
-          assertFailure(
-              ErrorCode.SNAPSHOT_EXPIRED,
-              () -> scenario.queryTable(table -> TABLE.readChanges(table, 3)));
+          assertFailure(ErrorCode.SNAPSHOT_EXPIRED, () -> scenario.readSnapshotChanges(3));
           assertFailure(
               ErrorCode.SNAPSHOT_EXPIRED,
               () ->
                   scenario.callCoordinator(
                       (coordinator, tableId) -> coordinator.setConsumer(tableId, "late", 2)));
           assertFailure(ErrorCode.SNAPSHOT_EXPIRED, () -> scenario.scanRows(6L));
-          assertFailure(
-              ErrorCode.SNAPSHOT_NOT_FOUND,
-              () -> scenario.queryTable(table -> TABLE.readChanges(table, 51)));
-          List<History.Change> changes = scenario.queryTable(table -> TABLE.readChanges(table, 6));
+          assertFailure(ErrorCode.SNAPSHOT_NOT_FOUND, () -> scenario.readSnapshotChanges(51));
+          List<History.Change> changes = scenario.readSnapshotChanges(6);
           assertThat(changes).extracting(History.Change::key).containsExactly(6L);
         });
   }

@@ -220,11 +220,7 @@ final class Scenario {
   List<String> readChanges() {
     for (long headSnapshotId = readState().headSnapshotId(); states.size() <= headSnapshotId; ) {
       Map<Long, String> state = new TreeMap<>(states.getLast());
-      for (History.Change change :
-          queryTable(table -> {
-            table.readHead();
-            return TABLE.readChanges(table, states.size());
-          })) {
+      for (History.Change change : readSnapshotChanges(states.size())) {
         if (change.kind() == ChangelogWriter.DELETE
             || change.kind() == ChangelogWriter.UPDATE_BEFORE) {
           assertThat(state.remove(change.key()))
@@ -241,6 +237,14 @@ final class Scenario {
       states.add(state);
     }
     return changes;
+  }
+
+  /** Reads the head first, as a gateway does before it serves changes. */
+  List<History.Change> readSnapshotChanges(long snapshotId) {
+    return queryTable(table -> {
+      table.readHead();
+      return TABLE.readChanges(table, snapshotId);
+    });
   }
 
   Map<Long, String> scanRows(Long snapshotId) {
