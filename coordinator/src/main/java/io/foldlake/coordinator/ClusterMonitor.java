@@ -11,6 +11,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,12 @@ final class ClusterMonitor {
   private static final int HEARTBEAT_TICKS = 4;
   private static final int SUSPICION_TICKS = 12;
 
+  /** The timeout while saturated nodes keep sending late heartbeats; see journal/overload.md. */
+  private static final int OVERLOAD_SUSPICION_TICKS = 50;
+
+  private static final int OVERLOAD_WINDOW_TICKS = 300;
+  private static final int OVERLOAD_LATE_HEARTBEAT_COUNT = 5;
+
   /** The previous leader has already been silent for an election timeout. */
   private static final int PREVIOUS_LEADER_SUSPICION_TICKS = 3;
 
@@ -50,6 +57,7 @@ final class ClusterMonitor {
 
   private static final class NodeState {
     long suspicionTick;
+    long heartbeatTick;
     boolean hasSentHeartbeat;
     long clockOffsetMillis;
     @Nullable HeldHeartbeat heldHeartbeat;
@@ -63,6 +71,7 @@ final class ClusterMonitor {
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
   private final Map<Long, ViewDelta> deltasByKnownVersion = new HashMap<>();
   private final List<HeldHeartbeat> dueHeartbeats = new ArrayList<>();
+  private final ArrayDeque<Long> lateHeartbeatTicks = new ArrayDeque<>();
   private ClusterView view;
   private long viewVersion = ViewDelta.NO_VERSION;
   private long suspicionVersion;
@@ -97,7 +106,8 @@ final class ClusterMonitor {
         dueHeartbeats.add(held);
         return held.response();
       }
-      node.suspicionTick = tick + SUSPICION_TICKS;
+      node.suspicionTick = tick + chooseSuspicionTicks(node);
+      node.heartbeatTick = tick;
       node.hasSentHeartbeat = true;
       node.clockOffsetMillis = heartbeat.wallClockMillis() - getMonotonicMillis();
       node.storage = heartbeat.storage();
@@ -182,6 +192,19 @@ final class ClusterMonitor {
     if (2 * offsets.length > nodes.size() - suspectedNodeIds.size()) {
       medianClockOffsetMillis = offsets[(offsets.length - 1) / 2];
     }
+  }
+
+  /** Notes whether a node's heartbeat is late, and returns how long to wait for its next one. */
+  private int chooseSuspicionTicks(NodeState node) {
+    long silentTicks = tick - node.heartbeatTick;
+    if (node.hasSentHeartbeat && silentTicks >= SUSPICION_TICKS && silentTicks < OVERLOAD_SUSPICION_TICKS) {
+      lateHeartbeatTicks.addLast(tick);
+    }
+    while (lateHeartbeatTicks.size() > OVERLOAD_LATE_HEARTBEAT_COUNT
+        || (!lateHeartbeatTicks.isEmpty() && tick - lateHeartbeatTicks.getFirst() > OVERLOAD_WINDOW_TICKS)) {
+      lateHeartbeatTicks.removeFirst();
+    }
+    return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT ? OVERLOAD_SUSPICION_TICKS : SUSPICION_TICKS;
   }
 
   private long getMonotonicMillis() {

@@ -21,7 +21,7 @@ final class CoordinatorProtocol {
    * #PROBE_HOLD_TIME}.
    */
   static final RpcMethod<Empty, ProbeResponse> FIND_LEADER =
-      new RpcMethod<>("coordinator.findLeader", Empty.class, ProbeResponse.class);
+      new RpcMethod<>("coordinator.findLeader", Empty.class, ProbeResponse.class, true);
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
@@ -40,7 +40,7 @@ final class CoordinatorProtocol {
 
   /** A long poll: answered when the view changes, and otherwise after the heartbeat interval. */
   static final RpcMethod<Heartbeat, ViewUpdate> HEARTBEAT =
-      new RpcMethod<>("coordinator.heartbeat", Heartbeat.class, ViewUpdate.class);
+      new RpcMethod<>("coordinator.heartbeat", Heartbeat.class, ViewUpdate.class, true);
 
   static final Duration PROBE_HOLD_TIME = Duration.ofMillis(300);
 

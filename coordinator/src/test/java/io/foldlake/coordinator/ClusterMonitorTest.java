@@ -65,6 +65,21 @@ class ClusterMonitorTest {
   }
 
   @Test
+  void waits50TicksOnlyWhileManyHeartbeatsAreLate() {
+    ClusterMonitor monitor = createMonitor(1, null);
+    for (int round = 0; round < 5; round++) {
+      var _ = sendHeartbeat(monitor, "n0");
+      assertThat(advanceTicks(monitor, 12)).containsExactly("n0");
+    }
+    var _ = sendHeartbeat(monitor, "n0");
+    assertThat(advanceTicks(monitor, 49)).isEmpty();
+    assertThat(advanceTicks(monitor, 1)).containsExactly("n0");
+    advanceTicks(monitor, 250);
+    var _ = sendHeartbeat(monitor, "n0");
+    assertThat(advanceTicks(monitor, 12)).containsExactly("n0");
+  }
+
+  @Test
   void inheritsSuspicionsOnlyOfNodesThatItHasNotHeard() {
     ClusterMonitor monitor = createMonitor(3, null);
     var _ = sendHeartbeat(monitor, "n1");

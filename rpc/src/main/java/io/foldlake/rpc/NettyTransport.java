@@ -59,6 +59,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final long maxQueuedBytes;
   private final HandlerRegistry handlers;
   private final EventLoopGroup eventLoops;
+  private final EventLoop urgentLoop;
+  private final Map<String, Peer> urgentPeersByAddress = new ConcurrentHashMap<>();
   private final String localAddress;
   private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
@@ -82,6 +84,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
             IO_THREAD_COUNT,
             new DefaultThreadFactory("transport", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    urgentLoop =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("transport-urgent", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()).next();
+    urgentLoop.execute(() -> {});
     // Start the threads now: one that a background thread started would inherit its priority.
     eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
     ChannelFuture binding =
@@ -105,6 +113,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      urgentLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new UncheckedIOException(
           "cannot listen on host=%s port=%d: %s".formatted(host, port, binding.cause()),
           new IOException(binding.cause()));
@@ -193,7 +202,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
             OutboundMessage.Kind.REQUEST,
             lastCallId.incrementAndGet(),
             MessageCodec.encodeMessage(call.method().name(), request));
-    Peer peer = peersByAddress.computeIfAbsent(call.address(), Peer::new);
+    Peer peer = call.method().isUrgent()
+ ? urgentPeersByAddress.computeIfAbsent(call.address(), address -> new Peer(address, urgentLoop))
+ : peersByAddress.computeIfAbsent(call.address(), address -> new Peer(address, eventLoops.next()));
     peer.eventLoop.execute(() -> {
       try {
         peer.getConnection().startCall(call, message);
@@ -223,18 +234,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Closes all sockets, which fails the pending remote calls. */
   @Override
   public void close() {
+    urgentLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 
   /** The current connection to one address. Confined to {@link #eventLoop}. */
   private final class Peer {
-    final EventLoop eventLoop = eventLoops.next();
+    final EventLoop eventLoop;
     private final String host;
     private final int port;
     private final SendQuota quota = new SendQuota(maxQueuedBytes);
     private @Nullable ClientConnection connection;
 
-    Peer(String address) {
+    Peer(String address, EventLoop eventLoop) {
+      this.eventLoop = eventLoop;
       int separatorIndex = address.lastIndexOf(':');
       host = address.substring(0, separatorIndex);
       port = Integer.parseInt(address.substring(separatorIndex + 1));

@@ -121,7 +121,7 @@ final class TableLoader {
     int maxInFlightCount =
         isByBucket
             ? Math.clamp(
-                Math.ceilDiv(2 * table.getBucketCount(), threadCount * driverId.count()), 2, 8)
+                Math.ceilDiv(3 * table.getBucketCount() / 2, threadCount * driverId.count()), 2, 8)
             : 2;
     return runThreads(
         "preload",

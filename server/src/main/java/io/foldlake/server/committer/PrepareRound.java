@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.runtime.Futures;
+import io.foldlake.server.GracePeriod;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.KeyPosition;
@@ -59,6 +60,7 @@ final class PrepareRound {
     final long requestId;
     final int reassignmentCount;
     final CompletableFuture<OwnerProtocol.PrepareResponse> response;
+    final GracePeriod gracePeriod;
     long lastProbeNanos;
     int probeFailureCount;
     @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
@@ -68,7 +70,9 @@ final class PrepareRound {
         BitSet buckets,
         long requestId,
         int reassignmentCount,
-        CompletableFuture<OwnerProtocol.PrepareResponse> response) {
+        CompletableFuture<OwnerProtocol.PrepareResponse> response,
+        GracePeriod gracePeriod) {
+      this.gracePeriod = gracePeriod;
       this.nodeId = nodeId;
       this.buckets = buckets;
       this.requestId = requestId;
@@ -161,7 +165,7 @@ final class PrepareRound {
               new OwnerProtocol.ProbeRequest(call.requestId),
               PROBE_TIMEOUT);
     }
-    return call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId);
+    return call.gracePeriod.hasExpired(call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId), nowNanos);
   }
 
   private void reassignBuckets(OwnerCall call, Throwable failure) {
@@ -212,7 +216,7 @@ final class PrepareRound {
             buckets,
             requestId,
             reassignmentCount,
-            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT));
+            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT), new GracePeriod(request.computeSizeBytes()));
     call.lastProbeNanos = context.scheduler().getNanoTime();
     calls.add(call);
   }

@@ -47,7 +47,12 @@ public final class OwnerProtocol {
       long epoch,
       List<StageGroup> stageGroups,
       List<SizeSample> samples,
-      @Nullable LargeCommitRound largeCommit) {}
+      @Nullable LargeCommitRound largeCommit) {
+    /** Returns the estimated staged size of the rows. */
+    public long computeSizeBytes() {
+      return samples.stream().mapToLong(SizeSample::sizeBytes).sum();
+    }
+  }
 
   /**
    * One round of a large commit. An owner keeps the work of a round for the next, and returns a

@@ -1,0 +1,32 @@
+package io.foldlake.server;
+
+import java.time.Duration;
+
+/**
+ * Delays giving up on a peer that seems to have failed, in proportion to the work that would be lost.
+ * Large prepares saturate small machines, whose answers then come late. Not thread-safe.
+ */
+public final class GracePeriod {
+  private static final long NANOS_PER_BYTE = 150;
+
+  /** A prepare of up to this size is repeated at once. */
+  private static final long FREE_BYTES = 4L << 20;
+
+  private static final long MAX_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final long durationNanos;
+  private boolean isRunning;
+  private long startNanos;
+
+  /** {@code workBytes} is the staged size of one owner's prepare. */
+  public GracePeriod(long workBytes) {
+    durationNanos = Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, 0, MAX_NANOS);
+  }
+
+  /** Records an observation, and returns whether the peer has seemed failed for the whole period. */
+  public boolean hasExpired(boolean seemsFailed, long nowNanos) {
+    startNanos = isRunning ? startNanos : nowNanos;
+    isRunning = seemsFailed;
+    return seemsFailed && nowNanos - startNanos >= durationNanos;
+  }
+}
