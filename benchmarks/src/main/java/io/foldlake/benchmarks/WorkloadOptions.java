@@ -71,6 +71,12 @@ final class WorkloadOptions {
   private @Nullable Long scanIntervalSeconds;
 
   @Option(
+      names = "--hot-bucket",
+      paramLabel = "PERCENT",
+      description = "The share of updates, deletes and lookups that is moved into one bucket.")
+  private @Nullable Long hotBucketPercent;
+
+  @Option(
       names = "--seed",
       paramLabel = "N",
       description = "Seed of the rows and the traffic. Default: a new one.")
@@ -111,14 +117,16 @@ final class WorkloadOptions {
     Workload workload =
         profile.createWorkload(
             sizes, selectValue("--seed", seed, Traffic.drawSeed(), 0, Long.MAX_VALUE), warmup);
-    return workload.withScanInterval(
-        (int)
-            selectValue(
-                "--scan-interval",
-                scanIntervalSeconds,
-                workload.schedule().scanIntervalSeconds(),
-                1,
-                sizes.durationSeconds()));
+    return workload
+        .withHotBucket((int) selectValue("--hot-bucket", hotBucketPercent, 0, 0, 100))
+        .withScanInterval(
+            (int)
+                selectValue(
+                    "--scan-interval",
+                    scanIntervalSeconds,
+                    workload.schedule().scanIntervalSeconds(),
+                    1,
+                    sizes.durationSeconds()));
   }
 
   static void checkRange(String option, long value, long min, long max) {

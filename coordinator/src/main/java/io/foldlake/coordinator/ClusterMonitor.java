@@ -197,14 +197,19 @@ final class ClusterMonitor {
   /** Notes whether a node's heartbeat is late, and returns how long to wait for its next one. */
   private int chooseSuspicionTicks(NodeState node) {
     long silentTicks = tick - node.heartbeatTick;
-    if (node.hasSentHeartbeat && silentTicks >= SUSPICION_TICKS && silentTicks < OVERLOAD_SUSPICION_TICKS) {
+    if (node.hasSentHeartbeat
+        && silentTicks >= SUSPICION_TICKS
+        && silentTicks < OVERLOAD_SUSPICION_TICKS) {
       lateHeartbeatTicks.addLast(tick);
     }
     while (lateHeartbeatTicks.size() > OVERLOAD_LATE_HEARTBEAT_COUNT
-        || (!lateHeartbeatTicks.isEmpty() && tick - lateHeartbeatTicks.getFirst() > OVERLOAD_WINDOW_TICKS)) {
+        || (!lateHeartbeatTicks.isEmpty()
+            && tick - lateHeartbeatTicks.getFirst() > OVERLOAD_WINDOW_TICKS)) {
       lateHeartbeatTicks.removeFirst();
     }
-    return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT ? OVERLOAD_SUSPICION_TICKS : SUSPICION_TICKS;
+    return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT
+        ? OVERLOAD_SUSPICION_TICKS
+        : SUSPICION_TICKS;
   }
 
   private long getMonotonicMillis() {

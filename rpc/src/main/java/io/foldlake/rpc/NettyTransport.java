@@ -86,9 +86,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     urgentLoop =
         new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory("transport-urgent", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()).next();
+                1,
+                new DefaultThreadFactory("transport-urgent", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+            .next();
     urgentLoop.execute(() -> {});
     // Start the threads now: one that a background thread started would inherit its priority.
     eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
@@ -202,9 +203,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
             OutboundMessage.Kind.REQUEST,
             lastCallId.incrementAndGet(),
             MessageCodec.encodeMessage(call.method().name(), request));
-    Peer peer = call.method().isUrgent()
- ? urgentPeersByAddress.computeIfAbsent(call.address(), address -> new Peer(address, urgentLoop))
- : peersByAddress.computeIfAbsent(call.address(), address -> new Peer(address, eventLoops.next()));
+    Peer peer =
+        call.method().isUrgent()
+            ? urgentPeersByAddress.computeIfAbsent(
+                call.address(), address -> new Peer(address, urgentLoop))
+            : peersByAddress.computeIfAbsent(
+                call.address(), address -> new Peer(address, eventLoops.next()));
     peer.eventLoop.execute(() -> {
       try {
         peer.getConnection().startCall(call, message);

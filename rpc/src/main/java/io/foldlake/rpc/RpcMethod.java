@@ -7,7 +7,8 @@ package io.foldlake.rpc;
  *
  * @param isUrgent whether the caller uses a connection and an I/O thread that carry no bulk data
  */
-public record RpcMethod<Q, R>(String name, Class<Q> requestType, Class<R> responseType, boolean isUrgent) {
+public record RpcMethod<Q, R>(
+    String name, Class<Q> requestType, Class<R> responseType, boolean isUrgent) {
   public RpcMethod(String name, Class<Q> requestType, Class<R> responseType) {
     this(name, requestType, responseType, false);
   }

@@ -3,8 +3,8 @@ package io.foldlake.server;
 import java.time.Duration;
 
 /**
- * Delays giving up on a peer that seems to have failed, in proportion to the work that would be lost.
- * Large prepares saturate small machines, whose answers then come late. Not thread-safe.
+ * Delays giving up on a peer that seems to have failed, in proportion to the work that would be
+ * lost. Large prepares saturate small machines, whose answers then come late. Not thread-safe.
  */
 public final class GracePeriod {
   private static final long NANOS_PER_BYTE = 150;
@@ -23,7 +23,9 @@ public final class GracePeriod {
     durationNanos = Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, 0, MAX_NANOS);
   }
 
-  /** Records an observation, and returns whether the peer has seemed failed for the whole period. */
+  /**
+   * Records an observation, and returns whether the peer has seemed failed for the whole period.
+   */
   public boolean hasExpired(boolean seemsFailed, long nowNanos) {
     startNanos = isRunning ? startNanos : nowNanos;
     isRunning = seemsFailed;

@@ -75,6 +75,14 @@ public final class ChangeGenerator {
 
   /** Draws a key from the distribution of updates and deletes. */
   public long drawKey() {
+    long drawnKey = drawSkewedKey();
+    Traffic.HotBucket hotBucket = traffic.hotBucket();
+    return hotBucket != null && reduceToRange(random.nextLong(), 100) < hotBucket.percent()
+        ? hotBucket.moveKey(drawnKey, firstInsertKey)
+        : drawnKey;
+  }
+
+  private long drawSkewedKey() {
     long percentile = reduceToRange(random.nextLong(), 100);
     if (percentile >= 80) {
       return reduceToRange(random.nextLong(), firstInsertKey + estimatedInsertCount);

@@ -32,6 +32,18 @@ public record Workload(
   /** The lookups, spread over connections, and the periodic scan. */
   public record Analysts(int connectionCount, int lookupsPerSecond, Projection scanProjection) {}
 
+  public Workload withHotBucket(int percent) {
+    Traffic skewed =
+        new Traffic(
+            traffic.seed(),
+            traffic.rowCount(),
+            traffic.changesPerSecond(),
+            traffic.skew(),
+            percent == 0 ? null : new Traffic.HotBucket(percent, bucketCount));
+    return new Workload(
+        profile, skewed, bucketCount, compactPreload, writerCount, readers, analysts, schedule);
+  }
+
   public Workload withScanInterval(int intervalSeconds) {
     return new Workload(
         profile,

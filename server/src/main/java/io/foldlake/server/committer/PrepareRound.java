@@ -165,7 +165,9 @@ final class PrepareRound {
               new OwnerProtocol.ProbeRequest(call.requestId),
               PROBE_TIMEOUT);
     }
-    return call.gracePeriod.hasExpired(call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId), nowNanos);
+    return call.gracePeriod.hasExpired(
+        call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId),
+        nowNanos);
   }
 
   private void reassignBuckets(OwnerCall call, Throwable failure) {
@@ -216,7 +218,8 @@ final class PrepareRound {
             buckets,
             requestId,
             reassignmentCount,
-            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT), new GracePeriod(request.computeSizeBytes()));
+            context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
+            new GracePeriod(request.computeSizeBytes()));
     call.lastProbeNanos = context.scheduler().getNanoTime();
     calls.add(call);
   }

@@ -6,8 +6,8 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.runtime.Futures;
-import io.foldlake.server.LocalTable;
 import io.foldlake.server.GracePeriod;
+import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
@@ -269,7 +269,12 @@ final class Preparer {
   private List<TableEngine.CommitRows> fetchRows(
       OwnerProtocol.PrepareRequest request, BitSet buckets, Chunk chunk) {
     long startNanos = context.scheduler().getNanoTime();
-    Duration timeout = FETCH_TIMEOUT.plusNanos(Math.max(chunk.sizeBytes(), Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes())) * FETCH_NANOS_PER_BYTE);
+    Duration timeout =
+        FETCH_TIMEOUT.plusNanos(
+            Math.max(
+                    chunk.sizeBytes(),
+                    Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()))
+                * FETCH_NANOS_PER_BYTE);
     List<CompletableFuture<StagingProtocol.FetchResponse>> responses =
         request.stageGroups().stream()
             .map(group ->
@@ -283,7 +288,8 @@ final class Preparer {
     List<TableEngine.CommitRows> rows = new ArrayList<>();
     for (int index = 0; index < responses.size(); index++) {
       OwnerProtocol.StageGroup group = request.stageGroups().get(index);
-      StagingProtocol.FetchResponse response = awaitResponse(group, responses.get(index), new GracePeriod(request.computeSizeBytes()));
+      StagingProtocol.FetchResponse response =
+          awaitResponse(group, responses.get(index), new GracePeriod(request.computeSizeBytes()));
       if (response.rows() != null) {
         int[] commitIndexes = new int[response.rows().rowCount()];
         for (int commit = 0, row = 0;
@@ -307,11 +313,15 @@ final class Preparer {
   }
 
   private StagingProtocol.FetchResponse awaitResponse(
-      OwnerProtocol.StageGroup group, CompletableFuture<StagingProtocol.FetchResponse> future, GracePeriod gracePeriod) {
+      OwnerProtocol.StageGroup group,
+      CompletableFuture<StagingProtocol.FetchResponse> future,
+      GracePeriod gracePeriod) {
     boolean isDone;
     do {
       isDone = context.scheduler().await(future, SUSPICION_CHECK_INTERVAL);
-    } while (!isDone && !gracePeriod.hasExpired(context.isSuspected(group.gatewayNodeId()), context.scheduler().getNanoTime()));
+    } while (!isDone
+        && !gracePeriod.hasExpired(
+            context.isSuspected(group.gatewayNodeId()), context.scheduler().getNanoTime()));
     if (!isDone || future.isCompletedExceptionally()) {
       throw new StageLostException(Arrays.stream(group.stageIds()).boxed().toList(), true);
     }
