@@ -249,7 +249,7 @@ final class Preparer {
   }
 
   private static int countPermits(long chunkBytes, int maxKibibytes) {
-    return Math.clamp(chunkBytes * CHUNK_MEMORY_FACTOR >> 10, 1, maxKibibytes);
+    return Math.clamp((chunkBytes * CHUNK_MEMORY_FACTOR) >> 10, 1, maxKibibytes);
   }
 
   private <R> R runWithEarlyMemory(long chunkBytes, Supplier<R> task) {
