@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import uuid
 from collections.abc import Sequence
 from typing import Any
 
@@ -29,6 +30,7 @@ class Table:
         self.schema: pa.Schema = pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
         self.key_schema: pa.Schema = pa.schema(map(self.schema.field, description["primary_key"]))
         self._idle_writers: list[Writer] = []
+        self._consumer_versions: dict[str, int] = {}
 
     def upsert_rows(self, rows: Rows) -> CommitResult:
         """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes."""
@@ -85,7 +87,7 @@ class Table:
 
     def set_consumer(self, consumer: str, snapshot_id: int) -> None:
         """Store a position. The table keeps the changelog after it."""
-        self._run_action("set_consumer", has_effect=True, consumer=consumer, snapshot_id=snapshot_id)
+        self._update_consumer("set_consumer", consumer, snapshot_id)
 
     def list_consumers(self) -> dict[str, int]:
         """Return the position of each consumer."""
@@ -94,7 +96,7 @@ class Table:
         }
 
     def delete_consumer(self, consumer: str) -> None:
-        self._run_action("delete_consumer", has_effect=True, consumer=consumer)
+        self._update_consumer("delete_consumer", consumer, None)
 
     def create_tag(self, tag: str, snapshot_id: int | None = None) -> int:
         """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
@@ -107,12 +109,21 @@ class Table:
         return {item["tag"]: item["snapshot_id"] for item in self._run_action("list_tags")["tags"]}
 
     def delete_tag(self, tag: str) -> None:
-        self._run_action("delete_tag", has_effect=True, tag=tag)
+        # Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
+        if (snapshot_id := self.list_tags().get(tag)) is not None:
+            self._run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
 
     def restore_table(self, *, snapshot_id: int | None = None, tag: str | None = None) -> int:
         """Commit the difference to an earlier snapshot, and return the id of the new snapshot."""
         restored_id = self._resolve_snapshot(snapshot_id, tag)
-        return int(self._run_action("restore_table", has_effect=True, snapshot_id=restored_id)["snapshot_id"])
+        reply = self._run_action(
+            "restore_table",
+            has_effect=True,
+            snapshot_id=restored_id,
+            base_snapshot_id=self.describe_table()["snapshot_id"],
+            writer_id=f"restore-{uuid.uuid4()}",
+        )
+        return int(reply["snapshot_id"])
 
     def describe_table(self) -> dict[str, Any]:
         """Return the reply of the action `describe_table`."""
@@ -128,6 +139,18 @@ class Table:
     def _run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
         request = {"table": self.name, "table_id": self.table_id, **fields}
         return self.pool.run_action(name, request, has_effect=has_effect)
+
+    def _update_consumer(self, action: str, consumer: str, snapshot_id: int | None) -> None:
+        """Update a consumer on condition of its version, so that a late attempt undoes nothing."""
+        fields: dict[str, Any] = {} if snapshot_id is None else {"snapshot_id": snapshot_id}
+        while True:
+            version = self._consumer_versions.get(consumer, 0)
+            reply = self._run_action(
+                action, has_effect=True, consumer=consumer, expected_version=version, **fields
+            )
+            self._consumer_versions[consumer] = reply["version"]
+            if reply["applied"]:
+                return
 
     def _take_writer(self) -> Writer:
         try:

@@ -170,7 +170,12 @@ public final class Table {
   }
 
   public void deleteTag(String tag) {
-    runAction("delete_tag", "tag", tag);
+    // Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
+    for (TagDescription description : listTags()) {
+      if (description.tag().equals(tag)) {
+        runAction("delete_tag", "tag", tag, "snapshot_id", description.snapshotId());
+      }
+    }
   }
 
   /**
@@ -183,7 +188,15 @@ public final class Table {
         UnaryCall.executeCall(
             getPool(),
             FlightMethod.DO_ACTION,
-            Gateway.encodeAction("restore_table", encodeRequest("snapshot_id", snapshotId)),
+            Gateway.encodeAction(
+                "restore_table",
+                encodeRequest(
+                    "snapshot_id",
+                    snapshotId,
+                    "base_snapshot_id",
+                    describeTable().snapshotId(),
+                    "writer_id",
+                    "restore-" + UUID.randomUUID())),
             ErrorCode.SNAPSHOT_EXPIRED);
     return Json.convertValue(Gateway.parseActionResult(reply), RestoreResult.class);
   }

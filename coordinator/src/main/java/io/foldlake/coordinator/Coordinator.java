@@ -95,7 +95,8 @@ public interface Coordinator {
    */
   void createTag(String tableId, String tagName, long snapshotId);
 
-  void deleteTag(String tableId, String tagName);
+  /** With a {@code snapshotId}, deletes the tag only if it names that snapshot. */
+  void deleteTag(String tableId, String tagName, @Nullable Long snapshotId);
 
   ClusterStatus getClusterStatus();
 

@@ -163,8 +163,8 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public void deleteTag(String tableId, String tagName) {
-    submitCommand(new Command.DeleteTag(tableId, tagName));
+  public void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
+    submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId));
   }
 
   @Override

@@ -43,14 +43,26 @@ final class TagActions {
   }
 
   private Object deleteTag(JsonRequest request) {
-    String tag = request.allowFields("tag").getName("tag");
-    context.tables().getCoordinator().deleteTag(context.openTable(request).getTableId(), tag);
+    String tag = request.allowFields("tag", "snapshot_id").getName("tag");
+    context
+        .tables()
+        .getCoordinator()
+        .deleteTag(
+            context.openTable(request).getTableId(), tag, request.findSnapshotId("snapshot_id"));
     return Map.of();
   }
 
   private Object restoreTable(JsonRequest request) {
-    long snapshotId = request.allowFields("snapshot_id").getSnapshotId("snapshot_id");
-    TableRestore.Result result = TableRestore.restoreTable(context.openTable(request), snapshotId);
+    long snapshotId =
+        request
+            .allowFields("snapshot_id", "base_snapshot_id", "writer_id")
+            .getSnapshotId("snapshot_id");
+    TableRestore.Result result =
+        TableRestore.restoreTable(
+            context.openTable(request),
+            snapshotId,
+            request.findSnapshotId("base_snapshot_id"),
+            request.findName("writer_id"));
     return buildObject(
         "snapshot_id",
         result.snapshotId(),

@@ -195,6 +195,29 @@ class JavaClientTest extends RunningClusterTest {
   }
 
   @Test
+  void keepsLaterCommitAndTagWhenRestoreAndTagDeletionAreRepeated() throws IOException {
+    Table table = CounterTable.createTable(client, "late_restore", Map.of());
+    long first = commitRows(table, List.of(1, 1)).snapshotId();
+    long second = commitRows(table, List.of(1, 2)).snapshotId();
+    String restore =
+        "{'table':'late_restore','snapshot_id':%d,'base_snapshot_id':%d,'writer_id':'restore'}"
+            .formatted(first, second);
+    try (StockFlightClient late = new StockFlightClient(cluster.getEndpoint(1))) {
+      var reply = late.runAction("restore_table", restore);
+      commitRows(table, List.of(1, 3));
+      assertThat(late.runAction("restore_table", restore)).isEqualTo(reply);
+      assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(Map.of(1L, 3L));
+
+      table.createTag("moved", first);
+      table.deleteTag("moved");
+      table.createTag("moved", second);
+      late.runAction(
+          "delete_tag", "{'table':'late_restore','tag':'moved','snapshot_id':" + first + "}");
+      assertThat(table.getTaggedSnapshotId("moved")).isEqualTo(second);
+    }
+  }
+
+  @Test
   void reportsTypedErrors() {
     Table table = CounterTable.createTable(client, "errors", Map.of());
     assertErrorCode(

@@ -71,7 +71,8 @@ public sealed interface Command {
 
   record CreateTag(String tableId, String tagName, long snapshotId) implements TableCommand {}
 
-  record DeleteTag(String tableId, String tagName) implements TableCommand {}
+  record DeleteTag(String tableId, String tagName, @Nullable Long snapshotId)
+      implements TableCommand {}
 
   /** Adds or updates a node. A known node keeps its draining flag. */
   record RegisterNode(NodeInfo node) implements Command {}

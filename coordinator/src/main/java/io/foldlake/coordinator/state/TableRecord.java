@@ -137,7 +137,10 @@ final class TableRecord {
           }
           case Command.CreateTag create -> createTag(create);
           case Command.DeleteTag delete -> {
-            tags = replaceEntry(tags, delete.tagName(), null);
+            if (delete.snapshotId() == null
+                || delete.snapshotId().equals(tags.get(delete.tagName()))) {
+              tags = replaceEntry(tags, delete.tagName(), null);
+            }
             yield Outcome.APPLIED;
           }
         };

@@ -211,7 +211,7 @@ class CoordinatorStateTest {
       case 9 -> new Command.SetPin(tableId, name, number, 100);
       case 10 -> new Command.DeletePin(tableId, name);
       case 11 -> new Command.CreateTag(tableId, name, number);
-      case 12 -> new Command.DeleteTag(tableId, name);
+      case 12 -> new Command.DeleteTag(tableId, name, null);
       case 13 ->
           new Command.RegisterNode(
               new NodeInfo(name, "host:" + number, null, List.of(NodeRole.STORAGE), name, false));

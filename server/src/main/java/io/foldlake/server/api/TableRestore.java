@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Returns a table to an earlier snapshot by committing the difference. It is an ordinary commit, so
@@ -40,11 +41,19 @@ public final class TableRestore {
   /**
    * Blocks until the commit is published. Throws LIMIT_EXCEEDED if the difference is too large for
    * one commit.
+   *
+   * <p>The difference is taken from {@code baseSnapshotId}, or from the latest snapshot if it is
+   * null. With a {@code writerId} it is that writer's first commit, so repetitions with the same
+   * base are applied once.
    */
-  public static Result restoreTable(TableHandle table, long snapshotId) {
+  public static Result restoreTable(
+      TableHandle table,
+      long snapshotId,
+      @Nullable Long baseSnapshotId,
+      @Nullable String writerId) {
     try (SnapshotReader target = table.openSnapshot(snapshotId);
-        SnapshotReader base = table.openSnapshot(null);
-        CommitBuilder commit = table.beginCommit(null, 0)) {
+        SnapshotReader base = table.openSnapshot(baseSnapshotId);
+        CommitBuilder commit = table.beginCommit(writerId, writerId == null ? 0 : 1)) {
       TableRestore restore = new TableRestore(table, commit);
       for (BucketState bucket : base.getSnapshot().getBuckets()) {
         if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
