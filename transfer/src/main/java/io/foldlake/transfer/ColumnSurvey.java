@@ -86,6 +86,8 @@ final class ColumnSurvey {
       canBeDouble &=
           number.endsWith("NaN")
               || number.endsWith("Infinity")
+              || (number.length() <= MAX_DOUBLE_DIGIT_COUNT + 1
+                  && NumberText.isPlainNumber(number, true))
               || (new BigDecimal(number).stripTrailingZeros().precision() <= MAX_DOUBLE_DIGIT_COUNT
                   && Double.isFinite(Double.parseDouble(number)));
     }

@@ -32,7 +32,7 @@ public final class FileImport {
   private static final int MAX_BATCH_CHARACTERS = 4 << 20;
   private static final int FIELD_OVERHEAD_CHARACTERS = 4;
   private static final int CONVERTER_COUNT =
-      Math.min(6, Runtime.getRuntime().availableProcessors());
+      Math.min(4, Runtime.getRuntime().availableProcessors());
 
   private final FoldlakeClient client;
   private final String tableName;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A date, with a time and an offset if its text has them. */
 record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset offset) {
+  private static final String ISO_TEMPLATE = "0000-00-00T00:00:00.000000000";
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\.?,? )?";
   private static final String DATE =
       "([+-]?\\d{1,9}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]{1,2}(\\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]{1,2}(\\d{1,4})";
@@ -28,8 +29,12 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
    * century is not guessed.
    */
   static @Nullable TemporalText parseText(String text, DateOrder order) {
-    Matcher matcher = PATTERN.matcher(text);
     try {
+      TemporalText iso = parseIsoText(text);
+      if (iso != null) {
+        return iso;
+      }
+      Matcher matcher = PATTERN.matcher(text);
       LocalDate date =
           matcher.matches()
               ? parseDate(matcher.group(1), matcher.group(2), matcher.group(3), order)
@@ -55,6 +60,43 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
         && text.charAt(4) == '-'
         && Character.isDigit(text.charAt(1))
         && Character.isDigit(text.charAt(2));
+  }
+
+  /**
+   * Reads {@code yyyy-MM-dd[ HH:mm:ss[.fraction][Z]]} several times faster than the pattern, or
+   * returns null.
+   */
+  private static @Nullable TemporalText parseIsoText(String text) {
+    boolean isUtc = text.endsWith("Z");
+    int length = text.length() - (isUtc ? 1 : 0);
+    if (!(length == 10 && !isUtc)
+        && length != 19
+        && (length < 21 || length > ISO_TEMPLATE.length())) {
+      return null;
+    }
+    int[] fields = new int[7];
+    for (int index = 0, field = 0; index < length; index++) {
+      char character = text.charAt(index);
+      char expected = ISO_TEMPLATE.charAt(index);
+      if (expected == '0' && character >= '0' && character <= '9') {
+        fields[field] = 10 * fields[field] + character - '0';
+      } else if (expected != '0'
+          && (character == expected || (expected == 'T' && character == ' '))) {
+        field++;
+      } else {
+        return null;
+      }
+    }
+    LocalTime time =
+        length == 10
+            ? null
+            : LocalTime.of(
+                fields[3],
+                fields[4],
+                fields[5],
+                fields[6] * Math.powExact(10, Math.min(9, ISO_TEMPLATE.length() - length)));
+    return new TemporalText(
+        LocalDate.of(fields[0], fields[1], fields[2]), time, isUtc ? ZoneOffset.UTC : null);
   }
 
   private static @Nullable LocalDate parseDate(

@@ -1,5 +1,6 @@
 package io.foldlake.transfer;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
@@ -51,7 +52,9 @@ final class ValueParser {
 
   /** Returns whether the text stands for null in a column that is not a string or binary column. */
   static boolean isNullText(String text) {
-    return text.length() <= 4 && NULL_TEXTS.contains(text);
+    return text.length() <= 4
+        && (text.isEmpty() || !Character.isDigit(text.charAt(0)))
+        && NULL_TEXTS.contains(text);
   }
 
   /**
@@ -80,7 +83,7 @@ final class ValueParser {
                 row,
                 parseInteger(text, ((ArrowType.Int) vector.getField().getType()).getBitWidth()));
         case Float8Vector doubles ->
-            doubles.setSafe(row, checkRange(Double.parseDouble(parseNumber(text)), text));
+            doubles.setSafe(row, checkRange(JavaDoubleParser.parseDouble(parseNumber(text)), text));
         case Float4Vector floats ->
             floats.setSafe(row, (float) checkRange(Float.parseFloat(parseNumber(text)), text));
         case DecimalVector decimals ->
@@ -134,11 +137,14 @@ final class ValueParser {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw new ArithmeticException();
     }
+    boolean isDotDecimal =
+        options.decimalMark() == DecimalMark.DOT
+            || (options.decimalMark() == null && !canGroupDigitsByDot);
+    if (NumberText.isPlainNumber(text, isDotDecimal)) {
+      return text;
+    }
     DecimalMark mark =
-        options.decimalMark() == null
-                && !canGroupDigitsByDot
-                && text.indexOf(',') < 0
-                && text.indexOf('.') == text.lastIndexOf('.')
+        isDotDecimal && text.indexOf(',') < 0 && text.indexOf('.') == text.lastIndexOf('.')
             ? DecimalMark.DOT
             : options.decimalMark();
     return chooseReading(
