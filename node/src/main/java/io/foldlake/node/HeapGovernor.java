@@ -17,9 +17,9 @@ final class HeapGovernor {
 
   private static final double MIN_CACHE_FRACTION = 0.2;
   private static final double SHRINK_FACTOR = 0.75;
-  private static final double GROWTH_STEP = 0.05;
+  private static final double GROWTH_STEP = 0.1;
 
-  private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Loaded bytes are decoded and encoded again, within about {@link #GRANT_NANOS}. */
   private static final int COPY_COUNT = 3;

@@ -29,15 +29,17 @@ public record ServerSettings(
     Duration compactionDelay) {
   public static ServerSettings createDefault(long heapBytes, int coreCount) {
     long maxChunkBytes = Math.clamp(heapBytes / 96, 4L << 20, 32L << 20);
+    // A merge holds about four files' worth of rows, and messages and metadata need a fixed amount.
+    long sliceBytes = Math.clamp(heapBytes / 32, 4L << 20, SizeLimits.DEFAULT.sliceBytes());
     return new ServerSettings(
         coreCount,
-        heapBytes / 2,
+        Math.clamp(heapBytes - (288L << 20), heapBytes / 6, heapBytes / 2),
         Math.max(heapBytes / 10, 48L << 20),
         heapBytes * 3 / 20,
         maxChunkBytes,
         maxChunkBytes,
         128L << 20,
-        SizeLimits.DEFAULT,
+        new SizeLimits(sliceBytes, SizeLimits.DEFAULT.batchRowCount()),
         Duration.ofMinutes(2),
         Duration.ZERO);
   }

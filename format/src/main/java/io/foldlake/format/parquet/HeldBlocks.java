@@ -8,8 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks of all row files that a search has read and that its rows are about to be read from,
- * so that a row takes one disk read. Thread-safe.
+ * What was read from row files and is about to be used, so that a row takes one disk read: blocks
+ * between a prefetch and their search, and single rows between that search and their read.
+ * Thread-safe.
  */
 final class HeldBlocks {
   final Disk disk;
@@ -49,11 +50,13 @@ final class HeldBlocks {
     return true;
   }
 
-  void removeBlock(long blockId) {
+  @Nullable RowBlock removeBlock(long blockId) {
     Held removed = blocks.remove(blockId);
-    if (removed != null) {
-      usedBytes.addAndGet(-removed.block.getSizeBytes());
+    if (removed == null) {
+      return null;
     }
+    usedBytes.addAndGet(-removed.block.getSizeBytes());
+    return removed.block;
   }
 
   /**

@@ -29,7 +29,7 @@ final class RowBlock {
     columnStarts = new int[columnCount];
     for (int column = 0, start = CHECKSUM_BYTES + rowCount; column < columnCount; column++) {
       columnStarts[column] = start;
-      start = getContentStart(column) + Bytes.getInt(data, start + 1 + Long.BYTES);
+      start = getContentStart(column) + getContentBytes(column);
     }
   }
 
@@ -41,7 +41,7 @@ final class RowBlock {
   }
 
   int getSizeBytes() {
-    return data.length;
+    return 2 * Block.OBJECT_OVERHEAD_BYTES + data.length + Integer.BYTES * columnStarts.length;
   }
 
   static byte computeTag(long keyHash) {
@@ -56,6 +56,30 @@ final class RowBlock {
       row++;
     }
     return row;
+  }
+
+  /** Returns a block of only {@code row}, which has no checksum or tag. */
+  RowBlock extractRow(int row) {
+    int sizeBytes = CHECKSUM_BYTES + 1 + columnStarts.length * (COLUMN_HEADER_BYTES + 1);
+    for (int column = 0; column < columnStarts.length; column++) {
+      sizeBytes += getContentBytes(column) == 0 ? 0 : (int) getValue(column, row);
+    }
+    byte[] copy = Bytes.allocatePadded(sizeBytes);
+    for (int column = 0, start = CHECKSUM_BYTES + 1; column < columnStarts.length; column++) {
+      // With a bit width of 0, the base is the value.
+      long value = getValue(column, row);
+      int length = getContentBytes(column) == 0 ? 0 : (int) value;
+      boolean isNull = isNull(column, row);
+      copy[start] = (byte) (isNull ? HAS_NULLS : 0);
+      Bytes.putLong(copy, start + 1, value);
+      Bytes.putInt(copy, start + 1 + Long.BYTES, length);
+      start += COLUMN_HEADER_BYTES + (isNull ? 1 : 0);
+      if (length > 0) {
+        copyBytes(column, row, copy, start, length);
+        start += length;
+      }
+    }
+    return new RowBlock(copy, firstRow + row, 1, columnStarts.length);
   }
 
   boolean isNull(int column, int row) {
@@ -76,6 +100,10 @@ final class RowBlock {
         row * getBase(column)
             + BitPacking.sumValues(data, getValuesStart(column), getBitWidth(column), 0, row);
     System.arraycopy(data, getContentStart(column) + (int) offset, target, targetOffset, length);
+  }
+
+  private int getContentBytes(int column) {
+    return Bytes.getInt(data, columnStarts[column] + 1 + Long.BYTES);
   }
 
   private int getBitWidth(int column) {

@@ -62,11 +62,7 @@ final class RowFile {
       RowRange range,
       int[] foundRows)
       throws IOException {
-    int[] blockIndexes = selectBlocks(keys, keyIndexes, keyCount, range);
-    RowPrefetch prefetch = new RowPrefetch();
-    prefetch.addBlocks(this, blockIndexes);
-    prefetch.loadBlocks();
-    RowBlock[] keyBlocks = readBlocks(blockIndexes);
+    RowBlock[] keyBlocks = readBlocks(selectBlocks(keys, keyIndexes, keyCount, range));
     int[] candidateKeys = new int[2 * keyCount];
     int[] candidateRows = new int[candidateKeys.length];
     RowBlock[] candidateBlocks = new RowBlock[candidateKeys.length];
@@ -98,7 +94,10 @@ final class RowFile {
     for (int candidate = 0; candidate < count && foundCount < keyCount; candidate++) {
       if (keys.compareKey(candidateKeys[candidate], storedKeys, candidate) == 0) {
         keyIndexes[foundCount] = candidateKeys[candidate];
-        foundRows[foundCount++] = candidateRows[candidate];
+        int row = candidateRows[candidate];
+        foundRows[foundCount++] = row;
+        RowBlock block = candidateBlocks[candidate];
+        heldBlocks.addBlock(getHeldId(~row), block.extractRow(row - block.firstRow));
       }
     }
     return foundCount;
@@ -106,17 +105,28 @@ final class RowFile {
 
   RowBatch gatherRows(List<ColumnDefinition> columns, int[] rows, int from, int to)
       throws IOException {
-    int[] blockIndexes = new int[to - from];
-    for (int position = from; position < to; position++) {
-      blockIndexes[position - from] =
-          index.findBlock(Objects.checkIndex(rows[position], store.directory.rowCount()));
-    }
-    RowBlock[] blocks = readBlocks(blockIndexes);
     // A search reads the tombstone flags of its matches before anybody reads their rows.
-    if (!columns.equals(List.of(DataFile.TOMBSTONE_COLUMN))) {
-      for (int block : blockIndexes) {
-        heldBlocks.removeBlock(getBlockId(block));
+    boolean isLastRead = !columns.equals(List.of(DataFile.TOMBSTONE_COLUMN));
+    RowBlock[] blocks = new RowBlock[to - from];
+    int[] missingPositions = new int[blocks.length];
+    int[] missingBlocks = new int[blocks.length];
+    int missingCount = 0;
+    for (int position = 0; position < blocks.length; position++) {
+      int row = Objects.checkIndex(rows[from + position], store.directory.rowCount());
+      RowBlock held =
+          isLastRead
+              ? heldBlocks.removeBlock(getHeldId(~row))
+              : heldBlocks.findBlock(getHeldId(~row));
+      if (held != null) {
+        blocks[position] = held;
+      } else {
+        missingPositions[missingCount] = position;
+        missingBlocks[missingCount++] = index.findBlock(row);
       }
+    }
+    RowBlock[] loaded = readBlocks(Arrays.copyOf(missingBlocks, missingCount));
+    for (int missing = 0; missing < missingCount; missing++) {
+      blocks[missingPositions[missing]] = loaded[missing];
     }
     return decodeRows(columns, blocks, Arrays.copyOfRange(rows, from, to), to - from);
   }
@@ -141,7 +151,7 @@ final class RowFile {
   }
 
   boolean isHeld(int block) {
-    return heldBlocks.findBlock(getBlockId(block)) != null;
+    return heldBlocks.findBlock(getHeldId(block)) != null;
   }
 
   void adviseBlock(int block) {
@@ -161,12 +171,13 @@ final class RowFile {
    */
   boolean holdBlock(int block, ByteBuffer target) {
     RowBlock parsed = parseBlock(block, target);
-    return parsed != null && heldBlocks.addBlock(getBlockId(block), parsed);
+    return parsed != null && heldBlocks.addBlock(getHeldId(block), parsed);
   }
 
-  private long getBlockId(int block) {
+  /** {@code part} is the index of a block, or the complement of a row. */
+  private long getHeldId(int part) {
     // Long.hashCode is the XOR of both halves, so the file's half is spread.
-    return (long) (fileId * 0x9E3779B1) << 32 | block;
+    return (long) (fileId * 0x9E3779B1) << 32 | Integer.toUnsignedLong(part);
   }
 
   int getBlockBytes(int block) {
@@ -174,6 +185,11 @@ final class RowFile {
   }
 
   private RowBlock[] readBlocks(int[] blockIndexes) throws IOException {
+    if (blockIndexes.length > 1) {
+      RowPrefetch prefetch = new RowPrefetch();
+      prefetch.addBlocks(this, blockIndexes);
+      prefetch.loadBlocks();
+    }
     RowBlock[] blocks = new RowBlock[blockIndexes.length];
     for (int position = 0; position < blocks.length; position++) {
       blocks[position] =
@@ -185,7 +201,7 @@ final class RowFile {
   }
 
   private RowBlock readBlock(int block) throws IOException {
-    RowBlock held = heldBlocks.findBlock(getBlockId(block));
+    RowBlock held = heldBlocks.removeBlock(getHeldId(block));
     if (held != null) {
       return held;
     }
@@ -196,7 +212,6 @@ final class RowFile {
       throw new IOException(
           "block=%d is truncated or does not match its checksum".formatted(block));
     }
-    heldBlocks.addBlock(getBlockId(block), parsed);
     return parsed;
   }
 

@@ -1,5 +1,7 @@
 package io.foldlake.format.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * loads are independent, so that the processor overlaps their cache misses.
  */
 final class RowGatherer {
+  /** More rows load one column at a time, so that they do not hold most of a file at once. */
+  private static final int MAX_WHOLE_ROW_COUNT = 16;
+
   private final Projection projection;
   private final BlockSource blocks;
   private final int[] rows;
@@ -26,6 +31,7 @@ final class RowGatherer {
   private final DataPage[] pages;
   private final int[] valueIndexes;
   private int valueCount;
+  private @Nullable ColumnLayout currentLayout;
   private final long[] scratch;
 
   RowGatherer(BlockStore store, List<ColumnDefinition> columns, int[] rows, int from, int to) {
@@ -47,7 +53,10 @@ final class RowGatherer {
   }
 
   private void planReads(BitSet indexes) {
-    for (ColumnLayout column : projection.getStoredColumns()) {
+    for (ColumnLayout column :
+        rowCount > MAX_WHOLE_ROW_COUNT
+            ? List.of(requireNonNull(currentLayout))
+            : projection.getStoredColumns()) {
       for (int index = 0; index < rowCount; index++) {
         column.addBlocks(rows[from + index], rows[from + index] + 1, indexes);
       }
@@ -55,6 +64,7 @@ final class RowGatherer {
   }
 
   private Column gatherColumn(ColumnLayout layout) {
+    currentLayout = layout;
     long[] validity = locateValues(layout);
     if (layout.physicalType().isStoredAsLong()) {
       long[] values = new long[rowCount];

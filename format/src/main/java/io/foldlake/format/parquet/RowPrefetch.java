@@ -13,7 +13,7 @@ public final class RowPrefetch {
 
   private final List<Request> requests = new ArrayList<>();
 
-  /** Adds those of the ascending {@code blockIndexes} that are not in memory. */
+  /** Adds those of {@code blockIndexes} that are not in memory. */
   void addBlocks(RowFile file, int[] blockIndexes) {
     int previous = -1;
     for (int block : blockIndexes) {

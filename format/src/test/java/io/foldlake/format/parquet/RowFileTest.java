@@ -131,6 +131,13 @@ class RowFileTest {
       assertThat(Arrays.copyOf(foundRows, foundCount))
           .isEqualTo(Arrays.copyOf(keyIndexes, foundCount))
           .isEqualTo(IntStream.range(fromRow, toRow).toArray());
+
+      // The search left its rows in memory, as far as they fit.
+      RowBatch found = file.gatherRows(columns, rows, 0, rowCount);
+      for (int column = 0; column < columns.size(); column++) {
+        assertThat(listBits(found.columns().get(column)))
+            .isEqualTo(listBits(expected.columns().get(column)));
+      }
     }
   }
 
