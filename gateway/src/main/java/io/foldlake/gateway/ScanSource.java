@@ -139,18 +139,19 @@ final class ScanSource implements MessageSource {
     }
   }
 
+  /** Reads at a low priority: a scan runs on the bucket's owner, whose commits must not wait. */
   private PendingChunk startChunk(int bucket, Supplier<Iterator<RowBatch>> rows) {
     CompletableFuture<Chunk> result =
-        context
-            .scheduler()
-            .submit(() -> {
+        CompletableFuture.supplyAsync(
+            () -> {
               context.scanPermits().acquireUninterruptibly();
               try {
                 return isClosed ? new Chunk(List.of(), null) : readChunk(rows.get());
               } finally {
                 context.scanPermits().release();
               }
-            });
+            },
+            context.scheduler()::executeInBackground);
     var _ = result.whenComplete((_, _) -> chunkSignal.complete(null));
     return new PendingChunk(bucket, result);
   }

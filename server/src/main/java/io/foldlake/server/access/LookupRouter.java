@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupRouter {
   private static final Duration OWNER_TIMEOUT = Duration.ofMillis(200);
+
+  /** Opening the files of a large bucket costs a gateway far more than waiting for a busy owner. */
+  private static final Duration LARGE_BUCKET_OWNER_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final long LARGE_BUCKET_ROW_COUNT = 1_000_000;
+  private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final long OWNER_NANOS_PER_KEY = 200_000;
 
   private final ServerContext context;
@@ -68,6 +74,7 @@ final class LookupRouter {
 
   /** The keys for one node; {@code response} is null for those that the gateway looks up itself. */
   record Call(
+      String nodeId,
       int[] keyIndexes,
       RowBatch keyRows,
       @Nullable CompletableFuture<TableEngine.LookupResult> response) {}
@@ -84,12 +91,16 @@ final class LookupRouter {
   /** Does not block. */
   StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
+    Duration timeout =
+        snapshot.getBuckets().getFirst().liveRowCount() < LARGE_BUCKET_ROW_COUNT
+            ? OWNER_TIMEOUT
+            : LARGE_BUCKET_OWNER_TIMEOUT;
     partitionKeys(snapshot.getDefinition(), keyRows)
         .forEach((nodeId, part) -> {
           int[] keyIndexes = part.keyIndexes.build().toArray();
           RowBatch partKeys = keyRows.selectRows(keyIndexes, 0, keyIndexes.length);
           if (nodeId.equals(context.getLocalNodeId()) || context.isSuspected(nodeId)) {
-            calls.addFirst(new Call(keyIndexes, partKeys, null));
+            calls.addFirst(new Call(nodeId, keyIndexes, partKeys, null));
           } else {
             OwnerProtocol.LookupRequest request =
                 new OwnerProtocol.LookupRequest(
@@ -98,6 +109,7 @@ final class LookupRouter {
                     partKeys);
             calls.addLast(
                 new Call(
+                    nodeId,
                     keyIndexes,
                     partKeys,
                     context.callNode(
@@ -106,7 +118,7 @@ final class LookupRouter {
                             ? OwnerProtocol.LOOK_UP_INLINE
                             : OwnerProtocol.LOOK_UP,
                         request,
-                        OWNER_TIMEOUT.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
+                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
           }
         });
     return new StartedLookup(snapshot, keyRows.rowCount(), calls);
@@ -138,15 +150,21 @@ final class LookupRouter {
     return found;
   }
 
-  /** Waits for all calls at once, so that the thread is woken once. */
-  private static void awaitResponses(List<Call> calls) {
-    CompletableFuture.allOf(
+  /** Waits for all calls at once, so that the thread is woken once. Gives up suspected owners. */
+  private void awaitResponses(List<Call> calls) {
+    CompletableFuture<?> responses =
+        CompletableFuture.allOf(
             calls.stream()
                 .map(Call::response)
                 .filter(Objects::nonNull)
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> true)
-        .join();
+                .toArray(CompletableFuture<?>[]::new));
+    while (!context.scheduler().await(responses, SUSPICION_CHECK_INTERVAL)) {
+      for (Call call : calls) {
+        if (call.response() != null && context.isSuspected(call.nodeId())) {
+          call.response().cancel(false);
+        }
+      }
+    }
   }
 
   private TableEngine.LookupResult lookUpLocally(Snapshot snapshot, RowBatch keyRows) {
