@@ -1,5 +1,7 @@
 package io.foldlake.client;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,7 +27,13 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread reads; any thread can call {@link #cancelStream}.
  */
 final class ResumableStream implements AutoCloseable {
-  private static final int PREFETCH_MESSAGE_COUNT = 4;
+  /**
+ * Received messages are queued up to this size. The event loop requests each next message itself: when the reader
+ * did, a busy event loop limited a stream to a few messages for each of its iterations.
+ */
+private static final int PREFETCH_BYTES = 6 << 20;
+
+private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
   /** A message, or the end of the call if {@code message} is null. */
   private record Event(byte @Nullable [] message, @Nullable CallFailure failure) {}
@@ -36,7 +44,9 @@ final class ResumableStream implements AutoCloseable {
   private final BatchDecoder decoder;
   private final RetryPolicy retryPolicy;
 
-  /** Bounded by the number of requested messages. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+/** Bounded by {@link #PREFETCH_BYTES} and one message. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private volatile @Nullable GatewayCall call;
@@ -74,7 +84,9 @@ final class ResumableStream implements AutoCloseable {
               @Override
               public void handleMessage(GatewayCall source, byte[] message) {
                 source.setWaiting(false);
-                events.add(new Event(message, null));
+                long sizeBytes = queuedBytes.addAndGet((long) message.length + MESSAGE_OVERHEAD_BYTES);
+events.add(new Event(message, null));
+if (sizeBytes < PREFETCH_BYTES) { source.requestMessages(1); }
               }
 
               @Override
@@ -83,7 +95,7 @@ final class ResumableStream implements AutoCloseable {
               }
             });
     call = attempt;
-    attempt.requestMessages(PREFETCH_MESSAGE_COUNT);
+    attempt.requestMessages(1);
     attempt.sendMessage(
         Flight.Ticket.newBuilder()
             .setTicket(ByteString.copyFrom(ticketSupplier.apply(gateway)))
@@ -192,8 +204,10 @@ final class ResumableStream implements AutoCloseable {
       return null;
     }
     if (event.message() != null) {
-      attempt.requestMessages(1);
-      FlightMessage message = FlightMessage.parseMessage(event.message());
+      long sizeBytes = (long) event.message().length + MESSAGE_OVERHEAD_BYTES;
+long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
+if (remainingBytes < PREFETCH_BYTES && remainingBytes + sizeBytes >= PREFETCH_BYTES) { attempt.requestMessages(1); }
+FlightMessage message = FlightMessage.parseMessage(event.message());
       Schema schema = message.getSchema();
       if (schema == null) {
         return message;
