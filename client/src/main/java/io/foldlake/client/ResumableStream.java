@@ -1,7 +1,5 @@
 package io.foldlake.client;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.memory.BufferAllocator;
@@ -28,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResumableStream implements AutoCloseable {
   /**
- * Received messages are queued up to this size. The event loop requests each next message itself: when the reader
- * did, a busy event loop limited a stream to a few messages for each of its iterations.
- */
-private static final int PREFETCH_BYTES = 6 << 20;
+   * Received messages are queued up to this size. The event loop requests each next message itself:
+   * when the reader did, a busy event loop limited a stream to a few messages for each of its
+   * iterations.
+   */
+  private static final int PREFETCH_BYTES = 6 << 20;
 
-private static final int MESSAGE_OVERHEAD_BYTES = 1024;
+  private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
   /** A message, or the end of the call if {@code message} is null. */
   private record Event(byte @Nullable [] message, @Nullable CallFailure failure) {}
@@ -46,7 +46,7 @@ private static final int MESSAGE_OVERHEAD_BYTES = 1024;
 
   private final AtomicLong queuedBytes = new AtomicLong();
 
-/** Bounded by {@link #PREFETCH_BYTES} and one message. */
+  /** Bounded by {@link #PREFETCH_BYTES} and one message. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private volatile @Nullable GatewayCall call;
@@ -84,9 +84,12 @@ private static final int MESSAGE_OVERHEAD_BYTES = 1024;
               @Override
               public void handleMessage(GatewayCall source, byte[] message) {
                 source.setWaiting(false);
-                long sizeBytes = queuedBytes.addAndGet((long) message.length + MESSAGE_OVERHEAD_BYTES);
-events.add(new Event(message, null));
-if (sizeBytes < PREFETCH_BYTES) { source.requestMessages(1); }
+                long sizeBytes =
+                    queuedBytes.addAndGet((long) message.length + MESSAGE_OVERHEAD_BYTES);
+                events.add(new Event(message, null));
+                if (sizeBytes < PREFETCH_BYTES) {
+                  source.requestMessages(1);
+                }
               }
 
               @Override
@@ -205,9 +208,11 @@ if (sizeBytes < PREFETCH_BYTES) { source.requestMessages(1); }
     }
     if (event.message() != null) {
       long sizeBytes = (long) event.message().length + MESSAGE_OVERHEAD_BYTES;
-long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
-if (remainingBytes < PREFETCH_BYTES && remainingBytes + sizeBytes >= PREFETCH_BYTES) { attempt.requestMessages(1); }
-FlightMessage message = FlightMessage.parseMessage(event.message());
+      long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
+      if (remainingBytes < PREFETCH_BYTES && remainingBytes + sizeBytes >= PREFETCH_BYTES) {
+        attempt.requestMessages(1);
+      }
+      FlightMessage message = FlightMessage.parseMessage(event.message());
       Schema schema = message.getSchema();
       if (schema == null) {
         return message;

@@ -1,6 +1,5 @@
 package io.foldlake.node;
 
-
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -39,8 +38,8 @@ public final class JvmOptions {
                 "-Xmx" + formatSize(plan.heapBytes()),
                 "-XX:MaxDirectMemorySize=" + formatSize(plan.directBytes()),
                 "-XX:+UseCompactObjectHeaders",
-// Netty otherwise records a stack trace for one buffer in 128.
-"-Dio.netty.leakDetection.level=disabled",
+                // Netty otherwise records a stack trace for one buffer in 128.
+                "-Dio.netty.leakDetection.level=disabled",
                 // The counter compiler_cpu_ms reads the CPU time of these threads.
                 "-XX:-UseDynamicNumberOfCompilerThreads",
                 // A crash is a failure that the cluster handles; a task that died halfway is not.
