@@ -54,19 +54,12 @@ public final class JvmOptions {
     int coreCount = Runtime.getRuntime().availableProcessors();
     options.add(
         "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
-    // Inlining whole column loops into their callers doubled the compiler's work and gained
-    // nothing.
-    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    // Inlining whole column loops into their callers costs compile time and gains nothing.
+options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     options.addAll(
         plan.hasTableRole()
             ? deriveLargeHeapOptions(plan, coreCount)
             : List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m"));
-    // The first write to a page, inside a collection, lengthened pauses from 120 ms to 540 ms.
-    // Nodes
-    // that share a machine do without, since it commits their heaps at once and slows their start.
-    if (plan.hasTableRole() && config.memoryLimitBytes() > getMachineMemoryBytes() / 2) {
-      options.add("-XX:+AlwaysPreTouch");
-    }
     String extraOptions =
         Objects.requireNonNullElse(System.getenv(EXTRA_OPTIONS_VARIABLE), "").strip();
     if (!extraOptions.isEmpty()) {
@@ -83,7 +76,9 @@ public final class JvmOptions {
             List.of(
                 "-XX:+UseG1GC",
                 "-Xms" + formatSize(plan.heapBytes()),
-                "-XX:MaxGCPauseMillis=100",
+                // The first write to a page, inside a collection, lengthened a pause up to 540 ms.
+"-XX:+AlwaysPreTouch",
+"-XX:MaxGCPauseMillis=100",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
     if (supportsHugePages()) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParallelLoop {
   private static final Duration TASK_START_DELAY = Duration.ofMillis(2);
-  private static final int MAX_EXTRA_TASK_COUNT = 7;
+  private static final int MAX_TASK_COUNT = 8;
 
   private final int iterationCount;
   private final IntConsumer body;
@@ -40,15 +40,20 @@ public final class ParallelLoop {
       return;
     }
     ParallelLoop loop = new ParallelLoop(iterationCount, body);
-    Runnable cancelStart = scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler));
+    Runnable cancelStart = scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler, 1));
     loop.runRemainingIterations();
     cancelStart.run();
     Futures.join(loop.completion);
   }
 
-  private void startTasks(Scheduler scheduler) {
-    int taskCount = Math.min(MAX_EXTRA_TASK_COUNT, iterationCount - nextIndex.get());
-    for (int task = 1; task < taskCount; task++) {
+  /** The number of tasks doubles with each delay, so that a loop of a few milliseconds wakes few. */
+private void startTasks(Scheduler scheduler, int runningCount) {
+int remainingCount = iterationCount - nextIndex.get();
+if (remainingCount > runningCount && 2 * runningCount < MAX_TASK_COUNT) {
+  scheduler.schedule(TASK_START_DELAY, () -> startTasks(scheduler, 2 * runningCount));
+}
+int taskCount = Math.min(runningCount, remainingCount);
+for (int task = 1; task < taskCount; task++) {
       scheduler.execute(this::runRemainingIterations);
     }
     runRemainingIterations();

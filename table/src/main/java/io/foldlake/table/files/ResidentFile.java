@@ -1,4 +1,7 @@
 package io.foldlake.table.files;
+import java.util.List;
+import io.foldlake.format.PackedRows;
+import org.jspecify.annotations.Nullable;
 
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
@@ -17,14 +20,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * batch overlap, and a hash table gives the row of the others.
  */
 public final class ResidentFile {
-  private static final int ROWS_PER_FILTER_WORD = 4;
+  private static final int SLOTS_PER_ROW = 2;
+private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
   private static final int COLUMN_OVERHEAD_BYTES = 112;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final TableSchema schema;
   private final ChangeBatch content;
   private final KeyColumn keys;
-  private final int maxRowBytes;
+  private final @Nullable PackedRows packedRows;
   private final long[] filter;
 
   /** A used slot holds its row + 1 under {@code rowMask}, and bits of the key's hash above it. */
@@ -35,28 +39,29 @@ public final class ResidentFile {
   private final AtomicInteger releasedRowCount = new AtomicInteger();
 
   /** No key occurs twice in {@code content}; its deletes are the tombstones. */
-  ResidentFile(TableSchema schema, ChangeBatch content) {
-    this.schema = schema;
+  ResidentFile(TableSchema schema, ChangeBatch content, List<Slice> slices) { this.schema = schema;
     this.content = content;
     RowBatch rows = content.rows();
     keys = KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes()));
-    maxRowBytes = computeMaxRowBytes(rows);
-    filter = new long[rows.rowCount() / ROWS_PER_FILTER_WORD + 1];
-    slots = new int[2 * rows.rowCount() + 1];
+    packedRows = PackedRows.packRows(rows);
+    slots = new int[SLOTS_PER_ROW * rows.rowCount() + 1];
+filter = new long[(slots.length >>> SLOTS_PER_FILTER_WORD_SHIFT) + 1];
     rowMask = -1 >>> Integer.numberOfLeadingZeros(rows.rowCount());
     long[] hashes = keys.computeHashes();
-    for (int row = 0; row < hashes.length; row++) {
-      long hash = hashes[row];
-      filter[scaleHash(hash, filter.length)] |= computeFilterBits(hash);
-      int slot = scaleHash(hash, slots.length);
-      while (slots[slot] != 0) {
-        slot = slot + 1 == slots.length ? 0 : slot + 1;
-      }
-      slots[slot] = computeTag(hash) | (row + 1);
-    }
-  }
+    slices.forEach(slice -> indexSlice(slice, hashes));
+}
 
-  public RowBatch getRows() {
+private void indexSlice(Slice slice, long[] hashes) {
+for (int row = slice.firstRow(); row < slice.firstRow() + slice.rowCount(); row++) {
+  long hash = hashes[row];
+  int slot = getFirstSlot(hash, slice);
+  filter[slot >>> SLOTS_PER_FILTER_WORD_SHIFT] |= computeFilterBits(hash);
+  while (slots[slot] != 0) { slot = slot + 1 == slots.length ? 0 : slot + 1; }
+  slots[slot] = computeTag(hash) | (row + 1);
+}
+}
+
+public RowBatch getRows() {
     return content.rows();
   }
 
@@ -68,12 +73,10 @@ public final class ResidentFile {
     return keys;
   }
 
-  /** Returns an upper bound of the size of any one row. */
-  public int getMaxRowBytes() {
-    return maxRowBytes;
-  }
+  /** Returns the rows in the form that is fastest to read by position, unless one is too long. */
+public @Nullable PackedRows getPackedRows() { return packedRows; }
 
-  /** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
+/** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
   boolean releaseSlice(Slice slice) {
     return releasedRowCount.addAndGet(slice.rowCount()) >= keys.rowCount();
   }
@@ -87,7 +90,7 @@ public final class ResidentFile {
     return getRows().getSizeBytes()
         + (long) COLUMN_OVERHEAD_BYTES * (schema.columns().size() + 4)
         + (long) Long.BYTES * (keys.rowCount() + filter.length)
-        + (long) Integer.BYTES * slots.length
+        + (long) Integer.BYTES * slots.length + (packedRows == null ? 0 : packedRows.getSizeBytes())
         + (encodings == null ? 0 : encodings.getSizeBytes());
   }
 
@@ -109,18 +112,18 @@ public final class ResidentFile {
     for (int index = from; index < to; index++) {
       int keyIndex = keyIndexes[index];
       long hash = hashes[keyIndex];
-      long missingBits = computeFilterBits(hash) & ~filter[scaleHash(hash, filter.length)];
+      long missingBits = computeFilterBits(hash) & ~filter[getFirstSlot(hash, slice) >>> SLOTS_PER_FILTER_WORD_SHIFT];
       foundKeyIndexes[candidateCount] = keyIndex;
       candidateCount += Long.numberOfLeadingZeros(missingBits) >>> 6;
     }
     for (int index = 0; index < candidateCount; index++) {
-      foundRows[index] = slots[scaleHash(hashes[foundKeyIndexes[index]], slots.length)];
+      foundRows[index] = slots[getFirstSlot(hashes[foundKeyIndexes[index]], slice)];
     }
     int foundCount = 0;
     for (int index = 0; index < candidateCount; index++) {
       int keyIndex = foundKeyIndexes[index];
       int tag = computeTag(hashes[keyIndex]);
-      int slot = scaleHash(hashes[keyIndex], slots.length);
+      int slot = getFirstSlot(hashes[keyIndex], slice);
       for (int entry = foundRows[index]; entry != 0; entry = slots[slot]) {
         int row = (entry & rowMask) - 1;
         if ((entry & ~rowMask) == tag && keys.compareKey(row, probes, keyIndex) == 0) {
@@ -136,12 +139,15 @@ public final class ResidentFile {
     return foundCount;
   }
 
-  /** Maps a hash to {@code [0, size)} by its high half, which does not determine the bucket. */
-  private static int scaleHash(long hash, int size) {
-    return (int) (((hash >>> 32) * size) >>> 32);
-  }
+  /**
+ * Maps a hash, by its high half, which does not determine the bucket, to the part of the index that
+ * belongs to {@code slice}, so that the keys of one bucket share few cache lines.
+ */
+private static int getFirstSlot(long hash, Slice slice) {
+return SLOTS_PER_ROW * slice.firstRow() + (int) (((hash >>> 32) * SLOTS_PER_ROW * slice.rowCount()) >>> 32);
+}
 
-  private static long computeFilterBits(long hash) {
+private static long computeFilterBits(long hash) {
     return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 32));
   }
 
@@ -149,18 +155,4 @@ public final class ResidentFile {
     return (int) ((hash * HASH_MULTIPLIER) >>> 32) & ~rowMask;
   }
 
-  private static int computeMaxRowBytes(RowBatch rows) {
-    long sizeBytes = 0;
-    for (Column column : rows.columns()) {
-      int maxLength = 0;
-      if (column instanceof BytesColumn bytes) {
-        int[] offsets = bytes.offsets();
-        for (int row = 0; row < bytes.rowCount(); row++) {
-          maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
-        }
-      }
-      sizeBytes += (long) maxLength + Long.BYTES;
-    }
-    return Math.clamp(sizeBytes, 0, Integer.MAX_VALUE);
   }
-}

@@ -126,9 +126,9 @@ public final class SliceWriter {
                 pendingSlices.getLast().segment.bucket,
                 epoch,
                 encoded.content());
-    describeSlices(upload.file(), batches);
+    List<Slice> slices = describeSlices(upload.file(), batches);
     if (isResident) {
-      store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst()));
+      store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst(), slices));
     } else {
       store.cacheWrittenFile(upload.file(), encoded);
     }
@@ -138,7 +138,7 @@ public final class SliceWriter {
     uploads.addUpload(upload);
   }
 
-  private void describeSlices(ObjectRef file, List<ChangeBatch> batches) {
+  private List<Slice> describeSlices(ObjectRef file, List<ChangeBatch> batches) {
     RowBatch keyRows =
         RowBatch.concatenateBatches(
             batches.stream()
@@ -153,11 +153,11 @@ public final class SliceWriter {
     KeyColumn bounds =
         KeyColumn.encodeKeys(schema, keyRows.selectRows(boundRows, 0, boundRows.length));
     BitSet tombstones = concatenateDeletes(batches);
+List<Slice> slices = new ArrayList<>();
     for (int index = 0; index < pendingSlices.size(); index++) {
       PendingSlice pending = pendingSlices.get(index);
       int firstRow = boundRows[2 * index];
-      pending.segment.slices.add(
-          new Slice(
+      slices.add(new Slice(
               file,
               keyRows.rowCount(),
               firstRow,
@@ -166,8 +166,9 @@ public final class SliceWriter {
               pending.decodedBytes,
               KeyBounds.formatLowerBound(bounds.getKey(2 * index)),
               KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1))));
-      pending.segment.openSlice = null;
-    }
+      pending.segment.slices.add(slices.getLast());
+pending.segment.openSlice = null; }
+return slices;
   }
 
   private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
