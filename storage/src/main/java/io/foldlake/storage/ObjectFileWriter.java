@@ -21,7 +21,10 @@ final class ObjectFileWriter implements AutoCloseable {
   /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
   private static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
-  private final Disk disk;
+  /** Smaller objects tend to be read at once. See journal/storage-write-path.md. */
+private static final int MIN_UNCACHED_BYTES = Integer.getInteger("uncached", 4 << 20);
+
+private final Disk disk;
   private final String temporaryPath;
   private final String name;
   private final TransferBuffers buffers;
@@ -41,7 +44,7 @@ final class ObjectFileWriter implements AutoCloseable {
     this.buffers = buffers;
     format = new ObjectFormat(name);
     totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
-    file = disk.createFile(temporaryPath);
+    file = sizeBytes >= MIN_UNCACHED_BYTES ? disk.createUncachedFile(temporaryPath) : disk.createFile(temporaryPath);
   }
 
   String getName() {

@@ -85,7 +85,10 @@ final class Projection {
     return -1;
   }
 
-  /** Returns the requested columns that the file has. */
+  /** Returns the layout of each requested column, or null for one that the file lacks. */
+@Nullable ColumnLayout[] getLayouts() { return layouts; }
+
+/** Returns the requested columns that the file has. */
   List<ColumnLayout> getStoredColumns() {
     return Arrays.stream(layouts).filter(Objects::nonNull).toList();
   }

@@ -21,7 +21,10 @@ final class RowGatherer {
   /** More rows load one column at a time, so that they do not hold most of a file at once. */
   private static final int MAX_WHOLE_ROW_COUNT = 16;
 
-  private final Projection projection;
+  private static final int MAX_PREFETCHED_ROW_COUNT = 16;
+
+private final BlockStore store;
+private final Projection projection;
   private final BlockSource blocks;
   private final int[] rows;
   private final int from;
@@ -38,7 +41,8 @@ final class RowGatherer {
     for (int index = from; index < to; index++) {
       Objects.checkIndex(rows[index], store.directory.rowCount());
     }
-    this.rows = rows;
+    this.store = store;
+this.rows = rows;
     this.from = from;
     rowCount = to - from;
     projection = new Projection(store, columns);
@@ -49,8 +53,24 @@ final class RowGatherer {
   }
 
   RowBatch gatherRows() {
+if (rowCount <= MAX_PREFETCHED_ROW_COUNT && projection.getLayouts().length > 1) { prefetchRows(); }
     return projection.decodeRows(rowCount, this::gatherColumn);
   }
+
+  /** A few rows give one column too few misses to overlap, so those of all columns are taken first. */
+private void prefetchRows() {
+long sum = 0;
+for (int pass = 0; pass < 2; pass++) {
+ for (ColumnLayout layout : projection.getLayouts()) {
+  for (int index = from; layout != null && index < from + rowCount; index++) {
+    if (store.getCachedBlock(layout.getPageBlock(rows[index])) instanceof DataPage page) {
+      sum += pass == 0 ? page.bitWidth : page.prefetchRow(rows[index] & ((1 << layout.pageShift()) - 1));
+    }
+  }
+ }
+}
+blocks.prefetchSink = sum;
+}
 
   private void planReads(BitSet indexes) {
     for (ColumnLayout column :
