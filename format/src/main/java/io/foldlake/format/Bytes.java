@@ -18,13 +18,7 @@ public final class Bytes {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
-
-private Bytes() {}
-
-public static int getChar(byte[] data, int offset) { return (char) CHARS.get(data, offset); }
-
-public static void putChar(byte[] data, int offset, int value) { CHARS.set(data, offset, (char) value); }
+  private Bytes() {}
 
   public static long getLong(byte[] data, int offset) {
     return (long) LONGS.get(data, offset);

@@ -52,30 +52,7 @@ class RowBatchTest {
                 .toList());
   }
 
-  @ParameterizedTest
-@ValueSource(ints = {1, 5, 64, 129, 1000})
-void gathersPackedRows(int rowCount) {
-  RandomTable table = new RandomTable(rowCount, rowCount);
-  List<RowBatch> parts = IntStream.range(0, table.rows.rowCount())
-    .filter(row -> table.rows.getSizeBytes(row, row + 1) < PackedRows.MAX_ROW_BYTES / 2)
-    .boxed().gather(Gatherers.windowFixed(200))
-    .map(rows -> table.rows.selectRows(rows.stream().mapToInt(row -> row).toArray(), 0, rows.size())).toList();
-  List<PackedRows> packed = parts.stream().map(PackedRows::packRows).toList();
-  SplittableRandom random = new SplittableRandom(rowCount);
-  int[] sources = random.ints(300, 0, parts.size()).toArray();
-  int[] rows = Arrays.stream(sources).map(source -> random.nextInt(parts.get(source).rowCount())).toArray();
-  PackedRows[] rowSources = Arrays.stream(sources).mapToObj(packed::get).toArray(PackedRows[]::new);
-  assertThat(getRows(PackedRows.gatherRows(rowSources, rows, 290))).isEqualTo(getRows(RowBatch.gatherRows(parts, sources, rows, 290)));
-}
-
-@Test
-void doesNotPackLongRows() {
-  int length = PackedRows.MAX_ROW_BYTES;
-  Column column = new BytesColumn(2, new int[] {0, 1, 1 + length}, new byte[1 + length], null);
-  assertThat(PackedRows.packRows(new RowBatch(2, List.of(column)))).isNull();
-}
-
-@Test
+  @Test
 void encodesExtremeValuesBesideZeros() {
   long[] candidates = {0, 1, -1, 254, 255, 256, 1L << 56, Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE};
   for (long first : candidates) {

@@ -21,16 +21,7 @@ public interface Disk {
   /** Creates an empty file, or truncates an existing one. */
   OutputFile createFile(String path) throws IOException;
 
-  /** The alignment of the addresses and lengths that {@link #createUncachedFile} needs. */
-int UNCACHED_ALIGNMENT_BYTES = 4096;
-
-/**
- * As {@link #createFile}, but writes may bypass the page cache while they come from aligned direct
- * buffers.
- */
-default OutputFile createUncachedFile(String path) throws IOException { return createFile(path); }
-
-InputFile openFile(String path) throws IOException;
+  InputFile openFile(String path) throws IOException;
 
   /** Opens a file for small reads at random offsets, which read-ahead would only slow down. */
   default InputFile openRandomAccessFile(String path) throws IOException {

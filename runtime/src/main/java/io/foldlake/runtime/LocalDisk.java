@@ -1,5 +1,4 @@
 package io.foldlake.runtime;
-import com.sun.nio.file.ExtendedOpenOption;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -44,22 +43,8 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-public OutputFile createUncachedFile(String path) throws IOException {
-ChannelFile file = createChannelFile(path);
-try {
-  if (UNCACHED_ALIGNMENT_BYTES % fileStore.getBlockSize() == 0) {
-    return new UncachedFile(file, FileChannel.open(root.resolve(path), StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT));
-  }
-} catch (IOException | UnsupportedOperationException _) {
-  // The file system has no direct I/O.
-}
-return file;
-}
-
-@Override
-public OutputFile createFile(String path) throws IOException { return createChannelFile(path); }
-
-private ChannelFile createChannelFile(String path) throws IOException { return new ChannelFile(
+  public OutputFile createFile(String path) throws IOException {
+    return new ChannelFile(
         FileChannel.open(
             root.resolve(path),
             StandardOpenOption.CREATE,
@@ -183,31 +168,7 @@ private ChannelFile createChannelFile(String path) throws IOException { return n
     }
   }
 
-  /** Writes whole blocks with direct I/O, and everything from the first other write on without. */
-private record UncachedFile(ChannelFile file, FileChannel directChannel) implements OutputFile {
-@Override
-public void write(ByteBuffer source) throws IOException {
-  long offset = file.channel().position();
-  int alignedBytes = source.remaining() & -UNCACHED_ALIGNMENT_BYTES;
-  if (alignedBytes > 0 && offset % UNCACHED_ALIGNMENT_BYTES == 0 && source.isDirect()
-      && source.alignmentOffset(source.position(), UNCACHED_ALIGNMENT_BYTES) == 0) {
-    int writtenBytes = directChannel.write(source.slice(source.position(), alignedBytes), offset);
-    source.position(source.position() + writtenBytes);
-    file.channel().position(offset + writtenBytes);
-  }
-  file.write(source);
-}
-
-@Override
-public void sync() throws IOException { file.sync(); }
-
-@Override
-public void close() throws IOException {
-  try (file) { directChannel.close(); }
-}
-}
-
-private record ChannelFile(FileChannel channel) implements InputFile, OutputFile {
+  private record ChannelFile(FileChannel channel) implements InputFile, OutputFile {
     @Override
     public void write(ByteBuffer source) throws IOException {
       while (source.hasRemaining()) {

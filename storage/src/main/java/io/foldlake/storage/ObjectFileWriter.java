@@ -21,10 +21,7 @@ final class ObjectFileWriter implements AutoCloseable {
   /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
   private static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
-  /** Smaller objects tend to be read at once. See journal/storage-write-path.md. */
-private static final int MIN_UNCACHED_BYTES = Integer.getInteger("uncached", 4 << 20);
-
-private final Disk disk;
+  private final Disk disk;
   private final String temporaryPath;
   private final String name;
   private final TransferBuffers buffers;
@@ -44,7 +41,7 @@ private final Disk disk;
     this.buffers = buffers;
     format = new ObjectFormat(name);
     totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
-    file = sizeBytes >= MIN_UNCACHED_BYTES ? disk.createUncachedFile(temporaryPath) : disk.createFile(temporaryPath);
+    file = disk.createFile(temporaryPath);
   }
 
   String getName() {

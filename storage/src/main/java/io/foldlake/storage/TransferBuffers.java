@@ -1,5 +1,4 @@
 package io.foldlake.storage;
-import io.foldlake.runtime.Disk;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -32,7 +31,7 @@ final class TransferBuffers {
     try {
       return buffer != null
           ? buffer.clear()
-          : ByteBuffer.allocateDirect((BLOCK_COUNT + 1) * ObjectFormat.BLOCK_BYTES - 1).alignedSlice(Disk.UNCACHED_ALIGNMENT_BYTES);
+          : ByteBuffer.allocateDirect(BLOCK_COUNT * ObjectFormat.BLOCK_BYTES);
     } catch (OutOfMemoryError e) {
       permits.release();
       throw e;

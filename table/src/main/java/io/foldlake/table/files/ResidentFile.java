@@ -1,6 +1,6 @@
 package io.foldlake.table.files;
 import java.util.List;
-import io.foldlake.format.PackedRows;
+
 import org.jspecify.annotations.Nullable;
 
 import io.foldlake.format.BytesColumn;
@@ -28,7 +28,7 @@ private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
   private final TableSchema schema;
   private final ChangeBatch content;
   private final KeyColumn keys;
-  private final @Nullable PackedRows packedRows;
+  private final int maxRowBytes;
   private final long[] filter;
 
   /** A used slot holds its row + 1 under {@code rowMask}, and bits of the key's hash above it. */
@@ -43,7 +43,7 @@ private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
     this.content = content;
     RowBatch rows = content.rows();
     keys = KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes()));
-    packedRows = PackedRows.packRows(rows);
+    maxRowBytes = computeMaxRowBytes(rows);
     slots = new int[SLOTS_PER_ROW * rows.rowCount() + 1];
 filter = new long[(slots.length >>> SLOTS_PER_FILTER_WORD_SHIFT) + 1];
     rowMask = -1 >>> Integer.numberOfLeadingZeros(rows.rowCount());
@@ -73,8 +73,8 @@ public RowBatch getRows() {
     return keys;
   }
 
-  /** Returns the rows in the form that is fastest to read by position, unless one is too long. */
-public @Nullable PackedRows getPackedRows() { return packedRows; }
+  /** Returns an upper bound of the size of any one row. */
+public int getMaxRowBytes() { return maxRowBytes; }
 
 /** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
   boolean releaseSlice(Slice slice) {
@@ -90,7 +90,7 @@ public @Nullable PackedRows getPackedRows() { return packedRows; }
     return getRows().getSizeBytes()
         + (long) COLUMN_OVERHEAD_BYTES * (schema.columns().size() + 4)
         + (long) Long.BYTES * (keys.rowCount() + filter.length)
-        + (long) Integer.BYTES * slots.length + (packedRows == null ? 0 : packedRows.getSizeBytes())
+        + (long) Integer.BYTES * slots.length 
         + (encodings == null ? 0 : encodings.getSizeBytes());
   }
 
@@ -155,4 +155,19 @@ private static long computeFilterBits(long hash) {
     return (int) ((hash * HASH_MULTIPLIER) >>> 32) & ~rowMask;
   }
 
+  
+  private static int computeMaxRowBytes(RowBatch rows) {
+    long sizeBytes = 0;
+    for (Column column : rows.columns()) {
+      int maxLength = 0;
+      if (column instanceof BytesColumn bytes) {
+        int[] offsets = bytes.offsets();
+        for (int row = 0; row < bytes.rowCount(); row++) {
+          maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
+        }
+      }
+      sizeBytes += (long) maxLength + Long.BYTES;
+    }
+    return Math.clamp(sizeBytes, 0, Integer.MAX_VALUE);
   }
+}

@@ -51,7 +51,7 @@ public final class SliceStore {
    * buckets.
    */
   public long getMaxResidentRunBytes(int bucketCount) {
-    return caches.residentFiles().getCapacityBytes() / (8L * Math.max(1, bucketCount));
+    return caches.residentFiles().getCapacityBytes() / (4L * Math.max(1, bucketCount));
   }
 
   /** Returns the file of {@code slice} if it is in memory with the columns of {@code schema}. */

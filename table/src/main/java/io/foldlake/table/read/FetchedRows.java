@@ -1,5 +1,4 @@
 package io.foldlake.table.read;
-import io.foldlake.format.PackedRows;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,12 @@ public record FetchedRows(
     long sizeBytes) {
   public static final int ABSENT = -1;
 
+  /**
+   * A file in memory whose rows are all this small is not copied, and its rows count at their mean
+   * size.
+   */
+  private static final int MAX_ESTIMATED_ROW_BYTES = 4096;
+
   private record Read(SliceMatches matches, int from, int to, int sourceIndex) {}
 
   /** Returns the rows, or null if there are several keys and their rows exceed {@code maxBytes}. */
@@ -48,11 +53,7 @@ public record FetchedRows(
     RowBatch[] sources = new RowBatch[allMatches.size()];
     int sourceCount = 0;
     List<Read> reads = new ArrayList<>();
-    // Packed rows are gathered together, into one source.
-PackedRows[] packedSources = new PackedRows[toKey - fromKey];
-int[] packedRowIndexes = new int[toKey - fromKey];
-int packedSourceIndex = ABSENT;
-int packedCount = 0;
+    IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
     long estimatedBytes = 0;
     for (SliceMatches matches : allMatches) {
       int[] keyIndexes = matches.keyIndexes();
@@ -62,26 +63,25 @@ int packedCount = 0;
         continue;
       }
       ResidentFile resident = matches.resident();
-      PackedRows packed = resident == null ? null : resident.getPackedRows();
-if (packed == null) {
-  assignRows(keyIndexes, from, to, fromKey, sourceCount, 0, sourceIndexes, rowIndexes);
-  reads.add(new Read(matches, from, to, sourceCount++));
-  continue;
-}
-packedSourceIndex = packedSourceIndex == ABSENT ? sourceCount++ : packedSourceIndex;
-assignRows(keyIndexes, from, to, fromKey, packedSourceIndex, packedCount, sourceIndexes, rowIndexes);
-estimatedBytes += (long) packed.getMeanRowBytes() * (to - from);
-for (int index = from; index < to; index++) {
-  packedSources[packedCount] = packed;
-  packedRowIndexes[packedCount++] = matches.slice().firstRow() + matches.rows()[index];
-}
-}
-AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
-if (packedCount > 0 && estimatedBytes <= byteLimit) {
-  sources[packedSourceIndex] = PackedRows.gatherRows(packedSources, packedRowIndexes, packedCount);
-  sizeBytes.set(sources[packedSourceIndex].getSizeBytes());
-}
-ParallelLoop.runIterations(
+      boolean isShared = resident != null && resident.getMaxRowBytes() <= MAX_ESTIMATED_ROW_BYTES;
+      int sourceIndex = sourceCount;
+      if (isShared) {
+        Integer sharedIndex = sharedIndexes.putIfAbsent(resident, sourceCount);
+        sourceIndex = sharedIndex == null ? sourceCount++ : sharedIndex;
+        sources[sourceIndex] = requireNonNull(resident).getRows();
+        estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
+      } else {
+        reads.add(new Read(matches, from, to, sourceCount++));
+      }
+      int firstRow = matches.slice().firstRow();
+      for (int index = from; index < to; index++) {
+        sourceIndexes[keyIndexes[index] - fromKey] = sourceIndex;
+        rowIndexes[keyIndexes[index] - fromKey] =
+            isShared ? firstRow + matches.rows()[index] : index - from;
+      }
+    }
+    AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
+    ParallelLoop.runIterations(
         store.getScheduler(),
         reads.size(),
         index -> {
@@ -102,15 +102,7 @@ ParallelLoop.runIterations(
             sizeBytes.get());
   }
 
-  /** Gives the keys {@code keyIndexes[from, to)} consecutive rows of one source. */
-private static void assignRows(int[] keyIndexes, int from, int to, int fromKey, int sourceIndex, int firstRow, int[] sourceIndexes, int[] rowIndexes) {
-for (int index = from; index < to; index++) {
-  sourceIndexes[keyIndexes[index] - fromKey] = sourceIndex;
-  rowIndexes[keyIndexes[index] - fromKey] = firstRow + index - from;
-}
-}
-
-private static RowBatch readRows(SliceStore store, TableSchema schema, Read read) {
+  private static RowBatch readRows(SliceStore store, TableSchema schema, Read read) {
     SliceMatches matches = read.matches();
     int[] fileRows = new int[read.to() - read.from()];
     for (int index = 0; index < fileRows.length; index++) {
