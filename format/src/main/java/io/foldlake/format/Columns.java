@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** Loops that copy the rows of columns. */
 public final class Columns {
   private static final int PREFETCH_ROW_COUNT = 256;
-private static final int CACHE_LINE_BYTES = 64;
-private static final int MAX_PREFETCHED_COLUMN_BYTES = 4 << 20;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_COLUMN_BYTES = 4 << 20;
 
   private Columns() {}
 
@@ -50,18 +50,19 @@ private static final int MAX_PREFETCHED_COLUMN_BYTES = 4 << 20;
   private static BytesColumn selectBytes(
       BytesColumn column, int[] rowIndexes, int from, int rowCount, long @Nullable [] validity) {
     int[] sourceOffsets = column.offsets();
-int[] offsets = new int[rowCount + 1];
-long sizeBytes = 0;
+    int[] offsets = new int[rowCount + 1];
+    long sizeBytes = 0;
     for (int row = 0; row < rowCount; row++) {
       int sourceRow = rowIndexes[from + row];
       sizeBytes += sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
       offsets[row + 1] = (int) sizeBytes;
     }
     byte[] source = column.data();
-byte[] data = Bytes.allocatePadded(sizeBytes);
-if (sizeBytes >= sourceOffsets[column.rowCount()] / 2 && sizeBytes <= MAX_PREFETCHED_COLUMN_BYTES) {
-  data[0] = prefetchColumn(source, sourceOffsets[column.rowCount()]);
-}
+    byte[] data = Bytes.allocatePadded(sizeBytes);
+    if (sizeBytes >= sourceOffsets[column.rowCount()] / 2
+        && sizeBytes <= MAX_PREFETCHED_COLUMN_BYTES) {
+      data[0] = prefetchColumn(source, sourceOffsets[column.rowCount()]);
+    }
     for (int row = 0; row < rowCount; row++) {
       Bytes.copyValue(
           source,
@@ -74,13 +75,15 @@ if (sizeBytes >= sourceOffsets[column.rowCount()] / 2 && sizeBytes <= MAX_PREFET
   }
 
   /** Reading a column in order is several times as fast as missing each of its cache lines. */
-private static byte prefetchColumn(byte[] data, int sizeBytes) {
-int sum = 0;
-for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) { sum += data[offset]; }
-return (byte) sum;
-}
+  private static byte prefetchColumn(byte[] data, int sizeBytes) {
+    int sum = 0;
+    for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
+      sum += data[offset];
+    }
+    return (byte) sum;
+  }
 
-/** Returns the rows {@code [from, to)}. */
+  /** Returns the rows {@code [from, to)}. */
   public static Column sliceRows(Column column, int from, int to) {
     Objects.checkFromToIndex(from, to, column.rowCount());
     int rowCount = to - from;

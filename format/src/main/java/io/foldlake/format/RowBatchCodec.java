@@ -6,13 +6,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The transient encoding of a {@link RowBatch}, little-endian: a version byte, the row count and
  * the column count, then for each column a flag byte, the validity words if it has nulls, and
  * either the values or the lengths and the data.
  *
- * <p>Values and lengths are a 64-bit base, a byte for the width, and for each row a code of that many
- * bytes: 0 for the value 0, which nulls and deletes have, and else the value minus the base.
+ * <p>Values and lengths are a 64-bit base, a byte for the width, and for each row a code of that
+ * many bytes: 0 for the value 0, which nulls and deletes have, and else the value minus the base.
  */
 final class RowBatchCodec {
   private static final byte VERSION = 2;
@@ -36,7 +37,10 @@ final class RowBatchCodec {
     int wordCount = Bitmaps.getWordCount(rowCount);
     long maxSizeBytes = HEADER_BYTES + batch.getSizeBytes();
     for (Column column : batch.columns()) {
-      maxSizeBytes += 1 + NUMBERS_HEADER_BYTES + (column.validity() == null ? 0 : (long) wordCount * Long.BYTES);
+      maxSizeBytes +=
+          1
+              + NUMBERS_HEADER_BYTES
+              + (column.validity() == null ? 0 : (long) wordCount * Long.BYTES);
     }
     byte[] data = Bytes.allocatePadded(maxSizeBytes);
     RowBatchCodec output = new RowBatchCodec(data, 0, data.length);
@@ -52,9 +56,12 @@ final class RowBatchCodec {
 
   static RowBatch decodeBatch(ByteBuffer bytes) {
     ByteBuffer heapBytes =
-        bytes.hasArray() ? bytes : ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
+        bytes.hasArray()
+            ? bytes
+            : ByteBuffer.allocate(bytes.remaining()).put(bytes.duplicate()).flip();
     int start = heapBytes.arrayOffset() + heapBytes.position();
-    RowBatchCodec input = new RowBatchCodec(heapBytes.array(), start, start + heapBytes.remaining());
+    RowBatchCodec input =
+        new RowBatchCodec(heapBytes.array(), start, start + heapBytes.remaining());
     long version = input.readNumber(1);
     int rowCount = (int) input.readNumber(Integer.BYTES);
     int columnCount = (int) input.readNumber(Integer.BYTES);
@@ -72,7 +79,8 @@ final class RowBatchCodec {
   private void writeColumn(Column column, long[] lengths) {
     int rowCount = column.rowCount();
     long[] validity = column.validity();
-    writeNumber((column instanceof BytesColumn ? IS_BYTES : 0) | (validity == null ? 0 : HAS_NULLS), 1);
+    writeNumber(
+        (column instanceof BytesColumn ? IS_BYTES : 0) | (validity == null ? 0 : HAS_NULLS), 1);
     if (validity != null) {
       writeCodes(validity, Bitmaps.getWordCount(rowCount), 0, Long.BYTES);
     }
@@ -119,7 +127,8 @@ final class RowBatchCodec {
 
   private void writeCodes(long[] values, int count, long base, int width) {
     for (int row = 0; row < count; row++) {
-      Bytes.putLong(data, position + row * width, values[row] - (base & getNonzeroMask(values[row])));
+      Bytes.putLong(
+          data, position + row * width, values[row] - (base & getNonzeroMask(values[row])));
     }
     position += count * width;
   }
@@ -138,7 +147,9 @@ final class RowBatchCodec {
       throw createError("width=" + width);
     }
     long[] values = readCodes(rowCount, base, width);
-    return (flags & IS_BYTES) == 0 ? new LongColumn(rowCount, values, validity) : readBytes(values, validity);
+    return (flags & IS_BYTES) == 0
+        ? new LongColumn(rowCount, values, validity)
+        : readBytes(values, validity);
   }
 
   private BytesColumn readBytes(long[] lengths, long @Nullable [] validity) {

@@ -1,5 +1,4 @@
 package io.foldlake.format;
-import java.util.stream.Gatherers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -53,18 +52,21 @@ class RowBatchTest {
   }
 
   @Test
-void encodesExtremeValuesBesideZeros() {
-  long[] candidates = {0, 1, -1, 254, 255, 256, 1L << 56, Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE};
-  for (long first : candidates) {
-    for (long second : candidates) {
-      RowBatch rows = new RowBatch(3, List.of(new LongColumn(3, new long[] {first, 0, second}, null)));
-      assertThat(getRows(RowBatch.decodeBatch(rows.encodeBatch()))).isEqualTo(getRows(rows));
+  void encodesExtremeValuesBesideZeros() {
+    long[] candidates = {
+      0, 1, -1, 254, 255, 256, 1L << 56, Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE
+    };
+    for (long first : candidates) {
+      for (long second : candidates) {
+        RowBatch rows =
+            new RowBatch(3, List.of(new LongColumn(3, new long[] {first, 0, second}, null)));
+        assertThat(getRows(RowBatch.decodeBatch(rows.encodeBatch()))).isEqualTo(getRows(rows));
+      }
     }
   }
-}
 
-@Test
-void rejectsEveryTruncatedEncoding() {
+  @Test
+  void rejectsEveryTruncatedEncoding() {
     ByteBuffer encoded = new RandomTable(3, 5).rows.encodeBatch();
     for (int length = 0; length < encoded.remaining(); length++) {
       ByteBuffer truncated = encoded.slice(0, length);

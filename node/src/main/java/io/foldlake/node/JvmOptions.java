@@ -55,7 +55,7 @@ public final class JvmOptions {
     options.add(
         "-XX:CICompilerCount=" + (plan.hasTableRole() ? Math.clamp(coreCount / 2, 2, 4) : 2));
     // Inlining whole column loops into their callers costs compile time and gains nothing.
-options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     options.addAll(
         plan.hasTableRole()
             ? deriveLargeHeapOptions(plan, coreCount)
@@ -77,8 +77,8 @@ options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
                 "-XX:+UseG1GC",
                 "-Xms" + formatSize(plan.heapBytes()),
                 // The first write to a page, inside a collection, lengthened a pause up to 540 ms.
-"-XX:+AlwaysPreTouch",
-"-XX:MaxGCPauseMillis=100",
+                "-XX:+AlwaysPreTouch",
+                "-XX:MaxGCPauseMillis=100",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
     if (supportsHugePages()) {

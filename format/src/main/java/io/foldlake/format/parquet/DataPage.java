@@ -77,15 +77,22 @@ final class DataPage extends Block {
                 : 0);
   }
 
-  /** Loads the first cache lines that reading {@code row} needs, and returns a meaningless value. */
-long prefetchRow(int row) {
-  if (validityStart != ALL_VALID) { return getValidityBit(row); }
-  if (offsets != null) { return offsets[row]; }
-  long[] computed = anchors;
-  return data[valuesStart + ((row * bitWidth) >>> 3)] + (computed == null ? 0 : computed[(row + ANCHOR_INTERVAL / 2) >>> ANCHOR_SHIFT]);
-}
+  /**
+   * Loads the first cache lines that reading {@code row} needs, and returns a meaningless value.
+   */
+  long prefetchRow(int row) {
+    if (validityStart != ALL_VALID) {
+      return getValidityBit(row);
+    }
+    if (offsets != null) {
+      return offsets[row];
+    }
+    long[] computed = anchors;
+    return data[valuesStart + ((row * bitWidth) >>> 3)]
+        + (computed == null ? 0 : computed[(row + ANCHOR_INTERVAL / 2) >>> ANCHOR_SHIFT]);
+  }
 
-/** Returns the number of values before {@code row}. */
+  /** Returns the number of values before {@code row}. */
   int countValues(int row) {
     if (validityStart < 0) {
       return validityStart == ALL_VALID ? row : 0;

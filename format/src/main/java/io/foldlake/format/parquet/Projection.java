@@ -86,9 +86,11 @@ final class Projection {
   }
 
   /** Returns the layout of each requested column, or null for one that the file lacks. */
-@Nullable ColumnLayout[] getLayouts() { return layouts; }
+  @Nullable ColumnLayout[] getLayouts() {
+    return layouts;
+  }
 
-/** Returns the requested columns that the file has. */
+  /** Returns the requested columns that the file has. */
   List<ColumnLayout> getStoredColumns() {
     return Arrays.stream(layouts).filter(Objects::nonNull).toList();
   }

@@ -40,20 +40,23 @@ public final class ParallelLoop {
       return;
     }
     ParallelLoop loop = new ParallelLoop(iterationCount, body);
-    Runnable cancelStart = scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler, 1));
+    Runnable cancelStart =
+        scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler, 1));
     loop.runRemainingIterations();
     cancelStart.run();
     Futures.join(loop.completion);
   }
 
-  /** The number of tasks doubles with each delay, so that a loop of a few milliseconds wakes few. */
-private void startTasks(Scheduler scheduler, int runningCount) {
-int remainingCount = iterationCount - nextIndex.get();
-if (remainingCount > runningCount && 2 * runningCount < MAX_TASK_COUNT) {
-  scheduler.schedule(TASK_START_DELAY, () -> startTasks(scheduler, 2 * runningCount));
-}
-int taskCount = Math.min(runningCount, remainingCount);
-for (int task = 1; task < taskCount; task++) {
+  /**
+   * The number of tasks doubles with each delay, so that a loop of a few milliseconds wakes few.
+   */
+  private void startTasks(Scheduler scheduler, int runningCount) {
+    int remainingCount = iterationCount - nextIndex.get();
+    if (remainingCount > runningCount && 2 * runningCount < MAX_TASK_COUNT) {
+      scheduler.schedule(TASK_START_DELAY, () -> startTasks(scheduler, 2 * runningCount));
+    }
+    int taskCount = Math.min(runningCount, remainingCount);
+    for (int task = 1; task < taskCount; task++) {
       scheduler.execute(this::runRemainingIterations);
     }
     runRemainingIterations();

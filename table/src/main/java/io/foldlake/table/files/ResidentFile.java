@@ -1,7 +1,4 @@
 package io.foldlake.table.files;
-import java.util.List;
-
-import org.jspecify.annotations.Nullable;
 
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
@@ -11,6 +8,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.metadata.Slice;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -21,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ResidentFile {
   private static final int SLOTS_PER_ROW = 2;
-private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
+  private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
   private static final int COLUMN_OVERHEAD_BYTES = 112;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -39,29 +37,32 @@ private static final int SLOTS_PER_FILTER_WORD_SHIFT = 3;
   private final AtomicInteger releasedRowCount = new AtomicInteger();
 
   /** No key occurs twice in {@code content}; its deletes are the tombstones. */
-  ResidentFile(TableSchema schema, ChangeBatch content, List<Slice> slices) { this.schema = schema;
+  ResidentFile(TableSchema schema, ChangeBatch content, List<Slice> slices) {
+    this.schema = schema;
     this.content = content;
     RowBatch rows = content.rows();
     keys = KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes()));
     maxRowBytes = computeMaxRowBytes(rows);
     slots = new int[SLOTS_PER_ROW * rows.rowCount() + 1];
-filter = new long[(slots.length >>> SLOTS_PER_FILTER_WORD_SHIFT) + 1];
+    filter = new long[(slots.length >>> SLOTS_PER_FILTER_WORD_SHIFT) + 1];
     rowMask = -1 >>> Integer.numberOfLeadingZeros(rows.rowCount());
     long[] hashes = keys.computeHashes();
     slices.forEach(slice -> indexSlice(slice, hashes));
-}
+  }
 
-private void indexSlice(Slice slice, long[] hashes) {
-for (int row = slice.firstRow(); row < slice.firstRow() + slice.rowCount(); row++) {
-  long hash = hashes[row];
-  int slot = getFirstSlot(hash, slice);
-  filter[slot >>> SLOTS_PER_FILTER_WORD_SHIFT] |= computeFilterBits(hash);
-  while (slots[slot] != 0) { slot = slot + 1 == slots.length ? 0 : slot + 1; }
-  slots[slot] = computeTag(hash) | (row + 1);
-}
-}
+  private void indexSlice(Slice slice, long[] hashes) {
+    for (int row = slice.firstRow(); row < slice.firstRow() + slice.rowCount(); row++) {
+      long hash = hashes[row];
+      int slot = getFirstSlot(hash, slice);
+      filter[slot >>> SLOTS_PER_FILTER_WORD_SHIFT] |= computeFilterBits(hash);
+      while (slots[slot] != 0) {
+        slot = slot + 1 == slots.length ? 0 : slot + 1;
+      }
+      slots[slot] = computeTag(hash) | (row + 1);
+    }
+  }
 
-public RowBatch getRows() {
+  public RowBatch getRows() {
     return content.rows();
   }
 
@@ -74,9 +75,11 @@ public RowBatch getRows() {
   }
 
   /** Returns an upper bound of the size of any one row. */
-public int getMaxRowBytes() { return maxRowBytes; }
+  public int getMaxRowBytes() {
+    return maxRowBytes;
+  }
 
-/** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
+  /** Notes that {@code slice} is no longer live, and returns whether that holds for all slices. */
   boolean releaseSlice(Slice slice) {
     return releasedRowCount.addAndGet(slice.rowCount()) >= keys.rowCount();
   }
@@ -90,7 +93,7 @@ public int getMaxRowBytes() { return maxRowBytes; }
     return getRows().getSizeBytes()
         + (long) COLUMN_OVERHEAD_BYTES * (schema.columns().size() + 4)
         + (long) Long.BYTES * (keys.rowCount() + filter.length)
-        + (long) Integer.BYTES * slots.length 
+        + (long) Integer.BYTES * slots.length
         + (encodings == null ? 0 : encodings.getSizeBytes());
   }
 
@@ -112,7 +115,9 @@ public int getMaxRowBytes() { return maxRowBytes; }
     for (int index = from; index < to; index++) {
       int keyIndex = keyIndexes[index];
       long hash = hashes[keyIndex];
-      long missingBits = computeFilterBits(hash) & ~filter[getFirstSlot(hash, slice) >>> SLOTS_PER_FILTER_WORD_SHIFT];
+      long missingBits =
+          computeFilterBits(hash)
+              & ~filter[getFirstSlot(hash, slice) >>> SLOTS_PER_FILTER_WORD_SHIFT];
       foundKeyIndexes[candidateCount] = keyIndex;
       candidateCount += Long.numberOfLeadingZeros(missingBits) >>> 6;
     }
@@ -140,14 +145,15 @@ public int getMaxRowBytes() { return maxRowBytes; }
   }
 
   /**
- * Maps a hash, by its high half, which does not determine the bucket, to the part of the index that
- * belongs to {@code slice}, so that the keys of one bucket share few cache lines.
- */
-private static int getFirstSlot(long hash, Slice slice) {
-return SLOTS_PER_ROW * slice.firstRow() + (int) (((hash >>> 32) * SLOTS_PER_ROW * slice.rowCount()) >>> 32);
-}
+   * Maps a hash, by its high half, which does not determine the bucket, to the part of the index
+   * that belongs to {@code slice}, so that the keys of one bucket share few cache lines.
+   */
+  private static int getFirstSlot(long hash, Slice slice) {
+    return SLOTS_PER_ROW * slice.firstRow()
+        + (int) (((hash >>> 32) * SLOTS_PER_ROW * slice.rowCount()) >>> 32);
+  }
 
-private static long computeFilterBits(long hash) {
+  private static long computeFilterBits(long hash) {
     return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 32));
   }
 
@@ -155,7 +161,6 @@ private static long computeFilterBits(long hash) {
     return (int) ((hash * HASH_MULTIPLIER) >>> 32) & ~rowMask;
   }
 
-  
   private static int computeMaxRowBytes(RowBatch rows) {
     long sizeBytes = 0;
     for (Column column : rows.columns()) {

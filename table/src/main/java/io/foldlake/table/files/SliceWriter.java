@@ -153,11 +153,12 @@ public final class SliceWriter {
     KeyColumn bounds =
         KeyColumn.encodeKeys(schema, keyRows.selectRows(boundRows, 0, boundRows.length));
     BitSet tombstones = concatenateDeletes(batches);
-List<Slice> slices = new ArrayList<>();
+    List<Slice> slices = new ArrayList<>();
     for (int index = 0; index < pendingSlices.size(); index++) {
       PendingSlice pending = pendingSlices.get(index);
       int firstRow = boundRows[2 * index];
-      slices.add(new Slice(
+      slices.add(
+          new Slice(
               file,
               keyRows.rowCount(),
               firstRow,
@@ -167,8 +168,9 @@ List<Slice> slices = new ArrayList<>();
               KeyBounds.formatLowerBound(bounds.getKey(2 * index)),
               KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1))));
       pending.segment.slices.add(slices.getLast());
-pending.segment.openSlice = null; }
-return slices;
+      pending.segment.openSlice = null;
+    }
+    return slices;
   }
 
   private static ChangeBatch concatenateBatches(List<ChangeBatch> batches) {
