@@ -23,8 +23,8 @@ final class RowGatherer {
 
   private static final int MAX_PREFETCHED_ROW_COUNT = 16;
 
-private final BlockStore store;
-private final Projection projection;
+  private final BlockStore store;
+  private final Projection projection;
   private final BlockSource blocks;
   private final int[] rows;
   private final int from;
@@ -42,7 +42,7 @@ private final Projection projection;
       Objects.checkIndex(rows[index], store.directory.rowCount());
     }
     this.store = store;
-this.rows = rows;
+    this.rows = rows;
     this.from = from;
     rowCount = to - from;
     projection = new Projection(store, columns);
@@ -53,24 +53,31 @@ this.rows = rows;
   }
 
   RowBatch gatherRows() {
-if (rowCount <= MAX_PREFETCHED_ROW_COUNT && projection.getLayouts().length > 1) { prefetchRows(); }
+    if (rowCount <= MAX_PREFETCHED_ROW_COUNT && projection.getLayouts().length > 1) {
+      prefetchRows();
+    }
     return projection.decodeRows(rowCount, this::gatherColumn);
   }
 
-  /** A few rows give one column too few misses to overlap, so those of all columns are taken first. */
-private void prefetchRows() {
-long sum = 0;
-for (int pass = 0; pass < 2; pass++) {
- for (ColumnLayout layout : projection.getLayouts()) {
-  for (int index = from; layout != null && index < from + rowCount; index++) {
-    if (store.getCachedBlock(layout.getPageBlock(rows[index])) instanceof DataPage page) {
-      sum += pass == 0 ? page.bitWidth : page.prefetchRow(rows[index] & ((1 << layout.pageShift()) - 1));
+  /**
+   * A few rows give one column too few misses to overlap, so those of all columns are taken first.
+   */
+  private void prefetchRows() {
+    long sum = 0;
+    for (int pass = 0; pass < 2; pass++) {
+      for (ColumnLayout layout : projection.getLayouts()) {
+        for (int index = from; layout != null && index < from + rowCount; index++) {
+          if (store.getCachedBlock(layout.getPageBlock(rows[index])) instanceof DataPage page) {
+            sum +=
+                pass == 0
+                    ? page.bitWidth
+                    : page.prefetchRow(rows[index] & ((1 << layout.pageShift()) - 1));
+          }
+        }
+      }
     }
+    blocks.prefetchSink = sum;
   }
- }
-}
-blocks.prefetchSink = sum;
-}
 
   private void planReads(BitSet indexes) {
     for (ColumnLayout column :
