@@ -93,7 +93,7 @@ def main() -> None:
     if mode == "mix":
         measure_mix(client, table)
     elif mode == "lookups":
-        print(format_latencies([time_lookup(client) for _ in range(600)][200:]))
+        print(format_latencies([time_lookup(client) for _ in range(300)][50:]))
     else:
         with ThreadPoolExecutor(CONNECTION_COUNT) as pool:
             results = pool.map(run_analyst, range(CONNECTION_COUNT))

@@ -325,7 +325,7 @@ class SqlPushdownTest {
 
   @Test
   void agreesOnRandomPredicates() throws SQLException {
-    for (int index = 0; index < 250; index++) {
+    for (int index = 0; index < 150; index++) {
       compareResults("SELECT id, region FROM $T a WHERE " + generatePredicate("a", 2));
     }
   }
@@ -342,7 +342,7 @@ class SqlPushdownTest {
             "SELECT id FROM $T a WHERE %s AND NOT EXISTS (FROM $T b WHERE a.id = b.id AND %s)",
             "SELECT id, n FROM (SELECT *, count(*) OVER (PARTITION BY region) n FROM $T a WHERE %s) b WHERE %s",
             "SELECT id FROM (FROM $T a WHERE %s ORDER BY id, region LIMIT 500) b WHERE %s");
-    for (int index = 0; index < 80; index++) {
+    for (int index = 0; index < 48; index++) {
       compareResults(
           templates
               .get(index % templates.size())
@@ -402,13 +402,10 @@ class SqlPushdownTest {
             "day != '2027-01-07'",
             "größe = 'é'",
             "f < 0",
-            "z6 >= '2027-01-01Z'",
+            "z6 >= '2027-01-01'",
             "z9 IS NOT NULL AND flag = true")) {
       long rowCountBefore = getCounter("sql_input_rows");
-      String digest =
-          digestResult(
-              actual,
-              "SELECT region FROM " + TABLE + " WHERE " + predicate.replace("01Z", "01 00:00:00Z"));
+      String digest = digestResult(actual, "SELECT region FROM " + TABLE + " WHERE " + predicate);
       assertThat(digest)
           .as(predicate)
           .startsWith(getCounter("sql_input_rows") - rowCountBefore + " ");

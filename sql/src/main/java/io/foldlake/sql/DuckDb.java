@@ -41,6 +41,9 @@ final class DuckDb {
   private static final SymbolLookup LIBRARY = loadLibrary();
   private static final Map<String, MemorySegment> FUNCTIONS = new ConcurrentHashMap<>();
 
+  /** Creating a type runs the SQL parser. The names are those of the column types. */
+  private static final Map<String, Long> TYPES = new ConcurrentHashMap<>();
+
   /** By argument count; each takes the function's address and an array of the arguments. */
   private static final List<MethodHandle> INVOKERS =
       IntStream.rangeClosed(0, MAX_ARGUMENT_COUNT)
@@ -155,11 +158,16 @@ final class DuckDb {
     return views.address();
   }
 
-  static Handle createType(long factory, String typeName) {
-    try (Arena arena = Arena.ofConfined()) {
-      return createHandle(
-          "logical_type", "factory_create_type_from_text", factory, allocateViews(arena, typeName));
-    }
+  /** Returns a built-in logical type, which is kept until the process ends. */
+  static long getType(long factory, String typeName) {
+    return TYPES.computeIfAbsent(
+        typeName,
+        _ -> {
+          try (Arena arena = Arena.ofConfined()) {
+            return getLong(
+                "factory_create_type_from_text", factory, allocateViews(arena, typeName));
+          }
+        });
   }
 
   /** Returns the SQL name of a logical type. */
@@ -174,14 +182,14 @@ final class DuckDb {
 
   /** Returns the value of a type that has the text form {@code text}. */
   static Handle createValue(long factory, String typeName, @Nullable String text) {
-    try (Arena arena = Arena.ofConfined();
-        Handle type = createType(factory, typeName)) {
+    long type = getType(factory, typeName);
+    try (Arena arena = Arena.ofConfined()) {
       if (text == null) {
-        return createHandle("value", "value_create_null", factory, type.address());
+        return createHandle("value", "value_create_null", factory, type);
       }
       try (Handle string =
           createHandle("value", "value_create_varchar", factory, allocateViews(arena, text))) {
-        return createHandle("value", "value_cast", factory, string.address(), type.address());
+        return createHandle("value", "value_cast", factory, string.address(), type);
       }
     }
   }

@@ -93,7 +93,12 @@ final class QueryCatalog implements AutoCloseable {
     if (function == TableFunction.TABLES) {
       return SystemTable.listTables(service.getCoordinator().listTables());
     }
-    BoundTable table = resolveTable((String) getArgument(function, arguments, 0));
+    String tableName = (String) getArgument(function, arguments, 0);
+    if (isSchemaOnly && function == TableFunction.READ_TABLE) {
+      // The head is not needed, which saves a round trip to the coordinator.
+      return new SnapshotSource(this, openTable(tableName), 0, 0);
+    }
+    BoundTable table = resolveTable(tableName);
     TableState state = table.state();
     long latestId = state.headSnapshotId();
     return switch (function) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import java.util.Locale;
@@ -35,6 +37,14 @@ final class StatementGuard {
           .collect(Collectors.toCollection(TreeSet::new));
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  /** Each query is planned at least twice: once for its schema, and then for its rows. */
+  private static final Cache<String, Boolean> ADMITTED_STATEMENTS =
+      Caffeine.newBuilder()
+          .maximumWeight(1 << 20)
+          .<String, Boolean>weigher((sql, _) -> sql.length() + 100)
+          .executor(Runnable::run)
+          .build();
+
   private StatementGuard() {}
 
   /**
@@ -48,6 +58,14 @@ final class StatementGuard {
     if (SHOW_TABLES.matcher(sql).matches()) {
       return "FROM tables() ORDER BY table_name";
     }
+    if (ADMITTED_STATEMENTS.getIfPresent(sql) == null) {
+      checkStatement(session, sql);
+      ADMITTED_STATEMENTS.put(sql, true);
+    }
+    return sql;
+  }
+
+  private static void checkStatement(Session session, String sql) {
     int nestingDepth = session.measureNestingDepth(sql);
     if (nestingDepth > MAX_NESTING_DEPTH) {
       throw FoldlakeException.limitExceeded(
@@ -65,7 +83,6 @@ final class StatementGuard {
           "statement_count=%d; expected 1", tree.path("statements").size());
     }
     checkFunctions(tree);
-    return sql;
   }
 
   private static JsonNode parseQueries(Session session, String sql) {

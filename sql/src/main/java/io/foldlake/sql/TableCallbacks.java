@@ -13,7 +13,6 @@ import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,15 +74,14 @@ final class TableCallbacks {
       long signature = getLong("table_function_get_signature", builder.address());
       List<ColumnType> types = function.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
-        try (Handle type = DuckDb.createType(factory, SqlTypes.getTypeName(types.get(index)))) {
-          callFunction(
-              "function_signature_add_parameter",
-              signature,
-              DuckDb.allocateViews(arena, "argument_" + (index + 1)),
-              type.address(),
-              0,
-              POSITIONAL_PARAMETER);
-        }
+        long type = DuckDb.getType(factory, SqlTypes.getTypeName(types.get(index)));
+        callFunction(
+            "function_signature_add_parameter",
+            signature,
+            DuckDb.allocateViews(arena, "argument_" + (index + 1)),
+            type,
+            0,
+            POSITIONAL_PARAMETER);
       }
       transferObject("table_function_set_user_data", builder.address(), function);
       callFunction("table_function_set_projection_pushdown", builder.address(), 1);
@@ -176,7 +174,7 @@ final class TableCallbacks {
     Set<String> originalNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     columns.forEach(column -> originalNames.add(column.name()));
     Set<String> declaredNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    Map<ColumnType, Handle> types = new HashMap<>();
+
     try (Arena arena = Arena.ofConfined()) {
       for (ColumnDefinition column : columns) {
         String name = column.name();
@@ -186,17 +184,13 @@ final class TableCallbacks {
           name = column.name() + "_" + suffix;
         }
         declaredNames.add(name);
-        Handle type =
-            types.computeIfAbsent(
-                column.type(), key -> DuckDb.createType(factory, SqlTypes.getTypeName(key)));
+        long type = DuckDb.getType(factory, SqlTypes.getTypeName(column.type()));
         callFunction(
             "table_function_bind_add_result_column",
             tableInfo,
             DuckDb.allocateViews(arena, name),
-            type.address());
+            type);
       }
-    } finally {
-      types.values().forEach(Handle::close);
     }
   }
 
