@@ -60,8 +60,10 @@ and clients shared 8 cores with other work, at a machine load average of 80 to 1
 | Sum of medians | 748 | 557 |
 
 A key lookup took 25.5 ms at the median and 44 ms at p99 without load. In its CPU profile the guard was 39% of the query
-threads' time, and parsing type names 18%; both are now cached. A wall-clock profile under load showed it waiting for
-five coordinator reads, of which the one for the head in the schema call is gone. These gains were not timed separately.
+threads' time, and parsing type names 18%; both are now cached, after which one run gave 11.6 ms and 23 ms.
+A wall-clock profile under load showed it waiting for
+five coordinator reads, of which the one for the head in the schema call is gone. Old and new were not timed alternately,
+so part of that gain can be noise.
 
 The targets under load could not be judged on those cores. The full `host` rate saturated them without any SQL. At a
 fifth of it, lookups averaged over 60 ms, and only the first query of the mix finished its runs (177 ms against 197 ms).
