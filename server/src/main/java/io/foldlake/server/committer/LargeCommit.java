@@ -5,10 +5,13 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.Snapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The preparation of one large commit while other commits are published. A background task has the
@@ -16,6 +19,8 @@ import java.util.function.Supplier;
  * committer's task runs the last round, in a snapshot that holds only this commit.
  */
 final class LargeCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(LargeCommit.class);
+
   /** After a round this short, the last round is expected to be short as well. */
   private static final long SHORT_ROUND_NANOS = 2 * CommitQueue.GROUP_INTERVAL_NANOS;
 
@@ -92,13 +97,23 @@ final class LargeCommit {
   }
 
   private PrepareRound.Result runRound(Snapshot base, boolean isLast, BooleanSupplier isStopping) {
-    return new PrepareRound(
-            context,
-            assignment,
-            state,
-            base,
-            List.of(commit),
-            new OwnerProtocol.LargeCommitRound(preparationId, isLast))
-        .prepareBuckets(commit.getBuckets(), isStopping);
+    long startNanos = context.scheduler().getNanoTime();
+    PrepareRound.Result result =
+        new PrepareRound(
+                context,
+                assignment,
+                state,
+                base,
+                List.of(commit),
+                new OwnerProtocol.LargeCommitRound(preparationId, isLast))
+            .prepareBuckets(commit.getBuckets(), isStopping);
+    LOG.info(
+        "prepared a commit of sizeBytes={} against snapshotId={} of table={} in durationMillis={}; isLastRound={}",
+        commit.getDescriptor().sizeBytes(),
+        base.getSnapshotId(),
+        state.tableName(),
+        Duration.ofNanos(context.scheduler().getNanoTime() - startNanos).toMillis(),
+        isLast);
+    return result;
   }
 }
