@@ -1,0 +1,44 @@
+# Placing the buckets of one large table
+
+## Problem
+
+Nearly all bytes of a large table are in files of one bucket, which go to that bucket's placement group. A table of 256
+buckets therefore uses 256 of the 4,096 groups, and the even spread over all groups does not help it. With 3 billion rows a
+bucket replica has 0.73 GiB, and the small machines had 19.6 GiB above the reserve. The fullest disk decides what fits.
+
+## Replicas
+
+Computed with a separate implementation of the stored format, for 8 blocks of 256 groups (2 with 1,000 nodes). Each cell has
+the most replicas on one node, and then the replicas that move when a node leaves, as a multiple of those that it held.
+
+| Nodes (mean) | Plain rendezvous hashing | Bound 1.25 x mean | Bound 1.12 x mean | Bound 1.0 x mean |
+|---|---|---|---|---|
+| 16 (48) | 64; 1.00 | 60; 1.02 | 54; 1.09 | 50; 1.44 |
+| 56 (13.7) | 24; 1.00 | 18; 1.13 | 16; 1.41 | 14; 2.99 |
+| 128 (6) | 16; 1.00 | 8; 1.29 | 7; 1.74 | 7; 21.1 |
+| 1,000 (0.8) | 5; 1.00 | 1; 1.75 | 1; 1.75 | 1; 1.75 |
+
+1.12 was chosen. The 21.1 was a surprise: the bound is an integer, and at 128 nodes one node fewer raises it from 6 to 7. The
+same step from 1 to 2, near 860 nodes, would move a large share of all data for one lost node, so the bound is never below 8.
+
+The bound holds within aligned blocks. The group was `hash + key`, which starts a table anywhere; it is now `hash ^ key`, which
+keeps 256 buckets in one block and still spreads one-bucket tables over all groups. There is no lower bound: on 56 nodes, the
+emptiest disk held about 0.4 of the fullest.
+
+Placing every file on a random group of its owner would balance the disks as well. It was rejected because the next owner
+would have no local copy of anything.
+
+## Owners
+
+An owner that is no replica reads every before-image over the network, and each snapshot waits for it. The first assignment
+was greedy, and gave the buckets whose three replicas were all at their share to any worker. It is now a maximum matching by
+augmenting paths, which left no such bucket at 4, 16, 56, 64 and 1,000 workers (`OwnerPlacementTest`). A failed owner's buckets go
+to their other replicas even if that exceeds the share by one. The gain in latency was not measured by itself.
+
+Compaction keeps a slice of 4 MiB or more without rewriting it, so such a slice stayed for ever in the shared file that its
+first owner had placed near itself. A prepare now gives it a file of its own.
+
+## Growth
+
+A new table had one owner and doubled the count by its size, so a bulk load on 56 nodes spent about 70 s on too few of them.
+Waiting commits now count four times their size, and the same cluster reached all owners 11 s after the table's creation.
