@@ -120,6 +120,12 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private boolean preloadByBucket;
 
   @Option(
+      names = "--side-tables",
+      paramLabel = "N",
+      description = "Other tables that each take a commit of 100 rows a second.")
+  private int sideTableCount;
+
+  @Option(
       names = "--compare",
       description = "Alternate runs of Foldlake, Paimon and Fluss with the peer profile.")
   private boolean compare;
@@ -178,6 +184,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private void checkOptions() {
     WorkloadOptions.checkRange("--driver-count", driverCount, 1, 1000);
     WorkloadOptions.checkRange("--driver-index", driverIndex, 0, driverCount - 1L);
+    WorkloadOptions.checkRange("--side-tables", sideTableCount, 0, 1000);
     WorkloadOptions.checkRange("--runs", runCount, 1, 100);
     if (!List.of("text", "json").contains(format.toLowerCase(Locale.ROOT))) {
       throw FoldlakeException.invalidArgument("--format=%s must be text or json", format);
@@ -276,7 +283,8 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       @Nullable Path runDirectory,
       @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
-    Driver.Options options = new Driver.Options(keepTable, preloadByBucket, runDirectory);
+    Driver.Options options =
+        new Driver.Options(keepTable, preloadByBucket, sideTableCount, runDirectory);
     try (Connections connections = new Connections(gateways, pinEndpoints)) {
       if (workloadOptions.getProfile() == Profile.SHAPES) {
         return new ShapeBenchmark(connections, workload, nodeControl, this)

@@ -36,16 +36,21 @@ public final class Driver {
    *
    * @param keepTable whether the table stays, for a later run with the same seed
    * @param preloadByBucket whether each commit of the preload has the keys of one bucket
+   * @param sideTableCount the small tables that take commits during the traffic
    * @param outputDirectory where the time series is written, or null
    */
   public record Options(
-      boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
+      boolean keepTable,
+      boolean preloadByBucket,
+      int sideTableCount,
+      @Nullable Path outputDirectory) {}
 
   private record Setup(
       Workload workload,
       boolean tableExisted,
       boolean isPreloadIncomplete,
-      boolean isPreloadByBucket) {}
+      boolean isPreloadByBucket,
+      int sideTableCount) {}
 
   private final Connections connections;
   private final FoldlakeClient client;
@@ -104,7 +109,8 @@ public final class Driver {
         exists
             && client.openTable(workload.getTableName()).describeTable().rowCount()
                 < workload.traffic().rowCount(),
-        options.preloadByBucket());
+        options.preloadByBucket(),
+        options.sideTableCount());
   }
 
   private void dropTable(Table table) {
@@ -161,7 +167,11 @@ public final class Driver {
             table,
             connections,
             listGateways(cluster));
-    exchange.publishValue("result", runTraffic(traffic, table, loader, monitor));
+    try (SideTables sideTables =
+        new SideTables(
+            client, workload, driverId.selectIndexes(setup.sideTableCount()), violations)) {
+      exchange.publishValue("result", runTraffic(traffic, sideTables, table, loader, monitor));
+    }
     if (monitor != null) {
       DriverResult result =
           DriverResult.mergeResults(exchange.awaitValues("result", DriverResult.class));
@@ -187,7 +197,11 @@ public final class Driver {
    * it reached.
    */
   private DriverResult runTraffic(
-      TrafficRun traffic, Table table, TableLoader loader, @Nullable ClusterMonitor monitor)
+      TrafficRun traffic,
+      SideTables sideTables,
+      Table table,
+      TableLoader loader,
+      @Nullable ClusterMonitor monitor)
       throws IOException, InterruptedException {
     long clockOffsetMicros = exchange.measureClockOffset("start-clock");
     RunClock leaderClock =
@@ -205,7 +219,9 @@ public final class Driver {
     try (traffic) {
       listener.reportStep("Starting the traffic");
       traffic.startTraffic(clock, monitor, listener);
+      sideTables.startWriters(clock);
       boolean complete = runStep(traffic::awaitRequests);
+      runStep(() -> sideTables.finishWriters(listener::reportStep));
       if (!complete) {
         traffic.close();
       }
