@@ -38,6 +38,7 @@ final class SqlCommand extends ClientCommand {
     return 0;
   }
 
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
   private static boolean isTerminal() {
     java.io.Console console = System.console();
     return console != null && console.isTerminal();
