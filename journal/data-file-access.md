@@ -14,6 +14,8 @@ A before-image takes a key search and a read of one row from every column. The g
   needs about ten dependent reads of each key column, and separate code for each kind of key.
 - **Gather.** Several short passes per column, so that the misses of different rows overlap.
 
+Admission and eviction have since moved to whole files: see [cold-reads.md](cold-reads.md).
+
 ## Measurements
 
 `DataFileBenchmark` with `-Xms6g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages`: thread CPU time in ns a row, the

@@ -4,8 +4,10 @@ import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanSource implements MessageSource {
   private static final int PARALLEL_BUCKET_COUNT = 4;
   private static final int CHUNK_BYTES = 1 << 20;
+  private static final int READ_AHEAD_BYTES = 2 << 20;
 
   /** Batches below this size are concatenated, since each message has a fixed cost. */
   private static final int SMALL_BATCH_BYTES = 128 << 10;
@@ -57,12 +60,19 @@ final class ScanSource implements MessageSource {
     this.filters =
         FilterParser.parseFilters(
             schema, Objects.requireNonNullElse(request.findArray("filter"), List.of()));
-    this.unstartedBuckets = request.getBuckets(table.getDefinition().bucketCount()).iterator();
+    var buckets = request.getBuckets(table.getDefinition().bucketCount());
+    this.unstartedBuckets = buckets.iterator();
     this.matchingBuckets = KeyFilters.findBuckets(table.getDefinition(), filters);
     this.isOrdered = request.getFlag("ordered");
     boolean isCompressed = request.getFlag("compressed");
     this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
+      HeapGuard.awaitStreamMemory(
+          buckets.stream()
+              .filter(matchingBuckets::get)
+              .limit(PARALLEL_BUCKET_COUNT)
+              .mapToLong(this::estimateReadAheadBytes)
+              .sum());
       Map<String, String> metadata =
           Map.of(
               "snapshot_id",
@@ -82,6 +92,15 @@ final class ScanSource implements MessageSource {
       snapshot.close();
       throw e;
     }
+  }
+
+  private long estimateReadAheadBytes(int bucket) {
+    return Math.min(
+        READ_AHEAD_BYTES,
+        snapshot.getSnapshot().getBuckets().get(bucket).runs().stream()
+            .flatMap(run -> run.slices().stream())
+            .mapToLong(Slice::decodedBytes)
+            .sum());
   }
 
   @Override

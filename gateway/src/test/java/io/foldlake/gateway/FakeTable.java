@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import io.foldlake.table.metadata.BucketState;
+import java.util.Collections;
+
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.changelog.ChangelogWriter;
@@ -191,7 +194,7 @@ final class FakeTable {
     return createStub(
         SnapshotReader.class,
         Map.of(
-            "getSnapshot", _ -> createStub(Snapshot.class, Map.of("getSnapshotId", _ -> 1L)),
+            "getSnapshot", _ -> createStub(Snapshot.class, Map.of("getSnapshotId", _ -> 1L, "getBuckets", _ -> Collections.nCopies(BUCKET_COUNT, new BucketState(0, 0, 0, List.of())))),
             "scanBucket",
                 _ ->
                     Stream.generate(() -> rows)

@@ -25,6 +25,7 @@ final class HeapGovernor {
   private static final int COPY_COUNT = 3;
 
   private static final long GRANT_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long MIN_RESERVE_BYTES = 112 << 20;
   private static final long MAX_RESERVE_BYTES = 384 << 20;
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
@@ -83,7 +84,7 @@ final class HeapGovernor {
       if (scheduler.getNanoTime() - startNanos > ADMISSION_TIMEOUT.toNanos()) {
         throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
-            "the node's heap of capacity_bytes=%d had no room for size_bytes=%d within timeout=%d ms; retry with fewer concurrent requests for large rows"
+            "the node's heap of capacity_bytes=%d had no room for size_bytes=%d within timeout=%d ms; retry with fewer concurrent scans or requests for large rows"
                 .formatted(heap.getCapacityBytes(), sizeBytes, ADMISSION_TIMEOUT.toMillis()));
       }
       if (shouldCollect(neededBytes)) {
@@ -114,6 +115,8 @@ final class HeapGovernor {
 
   private long getSpareBytes() {
     long capacityBytes = heap.getCapacityBytes();
-    return capacityBytes - Math.min(capacityBytes / 4, MAX_RESERVE_BYTES) - heap.getTenuredBytes();
+    return capacityBytes
+        - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+        - heap.getTenuredBytes();
   }
 }

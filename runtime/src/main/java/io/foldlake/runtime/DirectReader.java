@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +51,11 @@ final class DirectReader {
   private static final Queue<Context> IDLE_CONTEXTS = new ConcurrentLinkedQueue<>();
   private static final AtomicInteger CONTEXT_COUNT = new AtomicInteger();
 
-  /** Keeps a descriptor from being closed, and its number reused, while a request names it. */
-  private static final ReadWriteLock DESCRIPTOR_LOCK = new ReentrantReadWriteLock();
+  /**
+   * Keeps a descriptor from being closed, and its number reused, while a request names it.
+   * Concurrent submissions would also spin on the lock of the device's queue.
+   */
+  private static final ReentrantLock DESCRIPTOR_LOCK = new ReentrantLock();
 
   private DirectReader() {}
 
@@ -81,7 +83,7 @@ final class DirectReader {
     }
 
     void closeFile() {
-      DESCRIPTOR_LOCK.writeLock().lock();
+      DESCRIPTOR_LOCK.lock();
       try {
         synchronized (this) {
           if (descriptor >= 0) {
@@ -91,7 +93,7 @@ final class DirectReader {
           canOpen = false;
         }
       } finally {
-        DESCRIPTOR_LOCK.writeLock().unlock();
+        DESCRIPTOR_LOCK.unlock();
       }
     }
   }
@@ -115,7 +117,7 @@ final class DirectReader {
     for (int from = 0; from < reads.size(); ) {
       int requestCount = 0;
       long submittedCount;
-      DESCRIPTOR_LOCK.readLock().lock();
+      DESCRIPTOR_LOCK.lock();
       try {
         for (long usedBytes = 0; from < reads.size(); from++) {
           Disk.RangeRead read = reads.get(from);
@@ -144,7 +146,7 @@ final class DirectReader {
         submittedCount =
             callKernel(SYS_IO_SUBMIT, context.id, requestCount, context.pointers.address(), 0);
       } finally {
-        DESCRIPTOR_LOCK.readLock().unlock();
+        DESCRIPTOR_LOCK.unlock();
       }
       if (!collectEvents(context, submittedCount, reads)) {
         // The kernel can still write to the buffer, so the context is not used again.
@@ -170,7 +172,11 @@ final class DirectReader {
         if (context.events.get(ValueLayout.JAVA_LONG, event * EVENT_BYTES + EVENT_RESULT)
             == target.remaining()) {
           MemorySegment.copy(
-              context.buffer, (int) tag, MemorySegment.ofBuffer(target), 0, target.remaining());
+              context.buffer,
+              tag & 0xFFFFFFFFL,
+              MemorySegment.ofBuffer(target),
+              0,
+              target.remaining());
           target.position(target.limit());
         }
       }

@@ -25,8 +25,13 @@ public final class HeapGuard {
    */
   public static void awaitMemory(long sizeBytes) {
     if (sizeBytes >= MIN_GUARDED_BYTES) {
-      NonBlocking.checkBlockingAllowed();
-      admission.accept(sizeBytes);
+      awaitStreamMemory(sizeBytes);
     }
+  }
+
+  /** As {@link #awaitMemory}, for any size: clients decide how many streams are open. */
+  public static void awaitStreamMemory(long sizeBytes) {
+    NonBlocking.checkBlockingAllowed();
+    admission.accept(sizeBytes);
   }
 }

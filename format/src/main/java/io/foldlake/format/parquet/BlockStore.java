@@ -156,6 +156,7 @@ final class BlockStore {
   }
 
   /** Caches the segments of a {@link FileOutput} without copying them. */
+  @SuppressWarnings("ByteBufferBackingArray") // Only the identity and length of the array are used.
   void cacheContent(List<ByteBuffer> segments) {
     pageSection.admitWrittenContent();
     filterSection.admitWrittenContent();

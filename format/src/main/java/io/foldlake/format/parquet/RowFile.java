@@ -177,7 +177,7 @@ final class RowFile {
   /** {@code part} is the index of a block, or the complement of a row. */
   private long getHeldId(int part) {
     // Long.hashCode is the XOR of both halves, so the file's half is spread.
-    return (long) (fileId * 0x9E3779B1) << 32 | Integer.toUnsignedLong(part);
+    return (fileId * 0x9E3779B1L) << 32 | Integer.toUnsignedLong(part);
   }
 
   int getBlockBytes(int block) {
