@@ -1,8 +1,5 @@
 package io.foldlake.gateway;
 
-import io.foldlake.table.metadata.BucketState;
-import java.util.Collections;
-
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.changelog.ChangelogWriter;
@@ -20,6 +17,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.PositionList;
@@ -29,6 +27,7 @@ import io.foldlake.table.metadata.TableOptions;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -194,7 +193,17 @@ final class FakeTable {
     return createStub(
         SnapshotReader.class,
         Map.of(
-            "getSnapshot", _ -> createStub(Snapshot.class, Map.of("getSnapshotId", _ -> 1L, "getBuckets", _ -> Collections.nCopies(BUCKET_COUNT, new BucketState(0, 0, 0, List.of())))),
+            "getSnapshot",
+                _ ->
+                    createStub(
+                        Snapshot.class,
+                        Map.of(
+                            "getSnapshotId",
+                            _ -> 1L,
+                            "getBuckets",
+                            _ ->
+                                Collections.nCopies(
+                                    BUCKET_COUNT, new BucketState(0, 0, 0, List.of())))),
             "scanBucket",
                 _ ->
                     Stream.generate(() -> rows)
