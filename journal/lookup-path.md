@@ -54,6 +54,9 @@ The aim of 25 µs was missed. Shares of a lookup in a profile with the first thr
 System time on the gateway's event loops alone was 20 µs a lookup, and with one request in flight on each connection no batching
 removes it. Callers that can send many keys in a batch pay a few microseconds a key.
 
+The cost falls with the rate, since batches grow: 390 µs at 5,000 a second (one run, 16 buckets), with a p99 of 20 ms. Every lookup
+waits for all owners of its batch, so a collection pause on any of them reaches the p99. A collector without pauses was not tried.
+
 ## Tried or considered
 
 | Option | Outcome |
