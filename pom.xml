@@ -26,6 +26,7 @@
     <module>table</module>
     <module>server</module>
     <module>sql</module>
+    <module>iceberg</module>
     <module>gateway</module>
     <module>node</module>
     <module>client</module>
@@ -40,6 +41,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <arrow.jvm.options>--add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</arrow.jvm.options>
+    <iceberg.version>1.12.0</iceberg.version>
     <test.jvm.options>-Xmx2g</test.jvm.options>
   </properties>
 
@@ -235,6 +237,13 @@
       <id>peers</id>
       <modules>
         <module>benchmarks/peers</module>
+      </modules>
+    </profile>
+    <profile>
+      <!-- Spark and Trino, for the Iceberg tests. No product module depends on them. -->
+      <id>engines</id>
+      <modules>
+        <module>engine-tests</module>
       </modules>
     </profile>
   </profiles>

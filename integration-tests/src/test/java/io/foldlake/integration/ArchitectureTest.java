@@ -53,9 +53,11 @@ class ArchitectureTest {
                   "server",
                   "sql")),
           entry("sql", Set.of("runtime", "format", "changelog", "coordinator", "table", "server")),
+          entry("iceberg", Set.of("runtime", "format", "coordinator", "table", "server")),
           entry(
               "node",
               Set.of(
+                  "iceberg",
                   "runtime",
                   "rpc",
                   "cluster",
@@ -108,6 +110,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("org.apache.ratis..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyIcebergModuleUsesIceberg() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.foldlake.iceberg..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.iceberg..", "org.apache.avro..")
         .check(CLASSES);
   }
 

@@ -39,7 +39,7 @@ public final class LocalCluster implements AutoCloseable {
             .ints(FIRST_PORT / NodeConfig.PORT_COUNT, END_PORT / NodeConfig.PORT_COUNT)
             .map(slot -> slot * NodeConfig.PORT_COUNT)
             .distinct()
-            .filter(port -> isPortFree(port) && isPortFree(port + 1))
+            .filter(port -> isPortFree(port) && isPortFree(port + 1) && isPortFree(port + 3))
             .limit(nodeCount)
             .boxed()
             .toList();

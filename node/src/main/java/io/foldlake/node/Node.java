@@ -7,6 +7,7 @@ import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorServer;
 import io.foldlake.gateway.FlightGateway;
+import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
@@ -21,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,6 +130,16 @@ public final class Node implements AutoCloseable {
                   SqlLimits.deriveLimits(plan.sqlBytes(), runtime.availableProcessors()),
                   statistics));
       statistics.addCounters(gateway::getCounters);
+      HttpEndpoint http =
+          addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), context.scheduler()));
+      http.addLazyHandler(
+          List.of(IcebergHandler.CATALOG_PATH, IcebergHandler.BUCKET_PATH),
+          () ->
+              IcebergHandler.createHandler(
+                  tableServer.getTableService(),
+                  context.scheduler(),
+                  http.getUrl(),
+                  plan.heapBytes() / 20));
     }
   }
 

@@ -225,6 +225,10 @@ public record NodeConfig(
     return host + ":" + (basePort + 1);
   }
 
+  public int getHttpPort() {
+    return basePort + 3;
+  }
+
   public int getTransportPort() {
     return basePort + 1;
   }

@@ -3,17 +3,23 @@ package io.foldlake.table;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.parquet.DataFile;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
 import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.prepare.BucketAssembler;
 import io.foldlake.table.prepare.ChunkOutput;
@@ -24,12 +30,14 @@ import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
 import io.foldlake.table.read.PointLookup;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Prepares, compacts and reads the buckets of one table on one node. Every operation is a function
@@ -240,6 +248,26 @@ public final class TableEngine {
         bucket,
         columnIndexes,
         filters);
+  }
+
+  /**
+   * Returns the deleted rows of a slice of {@code bucket}, counted from its first row. Never modify
+   * the result.
+   */
+  public RoaringBitmap readDeletedRows(BucketState bucket, int runIndex, Slice slice) {
+    // Only the slice's own run and newer ones can mark its rows.
+    List<SortedRun> runs = bucket.runs().subList(runIndex, bucket.runs().size());
+    return DeletedPositions.computeDeletionVector(
+        positionStore.loadPositions(runs), SliceId.of(slice));
+  }
+
+  public DataFile openDataFile(ObjectRef file) {
+    return sliceStore.openFile(file);
+  }
+
+  /** Reads stored bytes, bypassing caches. */
+  public ByteBuffer readFileRange(ObjectRef file, long offset, int length) {
+    return objects.readRange(file, offset, length);
   }
 
   /**

@@ -72,6 +72,15 @@ public final class DataFile {
     return store.directory.rowCount();
   }
 
+  /**
+   * Returns whether a timestamp column in seconds or milliseconds is stored in that unit, because
+   * one of its values overflows microseconds.
+   */
+  public boolean hasUnscaledTimestamps(ColumnDefinition column) {
+    return store.directory.columns().stream()
+        .anyMatch(layout -> layout.fieldId() == column.fieldId() && layout.multiplier() == 1);
+  }
+
   /** Returns the size of all rows as a {@link RowBatch}, from which to choose batch sizes. */
   public long getDecodedSizeBytes() {
     return store.directory.decodedSizeBytes();

@@ -2,13 +2,18 @@ package io.foldlake.server.access;
 
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.parquet.DataFile;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Reads one snapshot on the gateway, from its cache or the file service. */
 final class PinnedSnapshotReader implements SnapshotReader {
@@ -58,6 +63,22 @@ final class PinnedSnapshotReader implements SnapshotReader {
   public List<String> verifyBucket(int bucket) {
     return readFiles(
         () -> engine.verifyBucket(snapshot.getDefinition(), snapshot.getBuckets().get(bucket)));
+  }
+
+  @Override
+  public RoaringBitmap readDeletedRows(int bucket, int runIndex, Slice slice) {
+    return readFiles(
+        () -> engine.readDeletedRows(snapshot.getBuckets().get(bucket), runIndex, slice));
+  }
+
+  @Override
+  public DataFile openDataFile(ObjectRef file) {
+    return readFiles(() -> engine.openDataFile(file));
+  }
+
+  @Override
+  public ByteBuffer readFileRange(ObjectRef file, long offset, int length) {
+    return readFiles(() -> engine.readFileRange(file, offset, length));
   }
 
   private <T> T readFiles(Supplier<T> read) {

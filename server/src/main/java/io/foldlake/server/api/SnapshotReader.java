@@ -2,9 +2,14 @@ package io.foldlake.server.api;
 
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads one snapshot, which stays pinned until the reader is closed. Thread-safe; methods block.
@@ -19,6 +24,16 @@ public interface SnapshotReader extends AutoCloseable {
   /** See {@link TableEngine#verifyBucket}. */
   List<String> verifyBucket(int bucket);
 
+  /** See {@link TableEngine#readDeletedRows}. */
+  RoaringBitmap readDeletedRows(int bucket, int runIndex, Slice slice);
+
+  /** Opens a data file of the snapshot. */
+  DataFile openDataFile(ObjectRef file);
+
+  /** Reads stored bytes of a data file of the snapshot. */
+  ByteBuffer readFileRange(ObjectRef file, long offset, int length);
+
+  /** Releases the pin. Later reads succeed for as long as the snapshot is retained otherwise. */
   @Override
   void close();
 }

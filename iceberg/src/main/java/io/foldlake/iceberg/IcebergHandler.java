@@ -1,0 +1,101 @@
+package io.foldlake.iceberg;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.TableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the REST catalog and the objects that its tables name. Thread-safe. */
+public final class IcebergHandler implements HttpHandler {
+  /** Constant expressions, so that using them does not load this class. */
+  public static final String CATALOG_PATH = "/iceberg/";
+
+  public static final String BUCKET_PATH = "/" + SnapshotLocation.BUCKET + "/";
+
+  private static final Logger LOG = LoggerFactory.getLogger(IcebergHandler.class);
+  private static final int MAX_ACTIVE_REQUEST_COUNT = 64;
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final RestCatalog catalog;
+  private final ObjectService objects;
+  private final Semaphore permits = new Semaphore(MAX_ACTIVE_REQUEST_COUNT, true);
+
+  private IcebergHandler(RestCatalog catalog, ObjectService objects) {
+    this.catalog = catalog;
+    this.objects = objects;
+  }
+
+  /**
+   * Returns the handler of both paths.
+   *
+   * @param url the scheme, host and port at which clients reach this server
+   * @param cacheBytes the heap for snapshots, manifests and deletion vectors
+   */
+  public static HttpHandler createHandler(
+      TableService tables, Scheduler scheduler, String url, long cacheBytes) {
+    return new IcebergHandler(
+        new RestCatalog(tables, scheduler, url),
+        new ObjectService(new ObjectResolver(tables, scheduler, cacheBytes)));
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    boolean isCatalogRequest = exchange.getRequestURI().getPath().startsWith(CATALOG_PATH);
+    try {
+      if (!Set.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+        throw new FoldlakeException(
+            ErrorCode.PERMISSION_DENIED,
+            "method=%s is refused: Iceberg access is read-only"
+                .formatted(exchange.getRequestMethod()));
+      }
+      acquirePermit();
+      try {
+        if (isCatalogRequest) {
+          catalog.serveRequest(exchange);
+        } else {
+          objects.serveRequest(exchange);
+        }
+      } finally {
+        permits.release();
+      }
+    } catch (RuntimeException e) {
+      if (!(e instanceof FoldlakeException)) {
+        LOG.warn("Cannot serve path={}", exchange.getRequestURI().getRawPath(), e);
+      }
+      if (exchange.getResponseCode() > 0) {
+        // The server closes the connection, and the client sees a short body.
+        throw e;
+      }
+      HttpError error = HttpError.fromException(e);
+      if (isCatalogRequest) {
+        error.sendAsJson(exchange);
+      } else {
+        error.sendAsXml(exchange);
+      }
+    }
+    exchange.close();
+  }
+
+  private void acquirePermit() throws IOException {
+    try {
+      if (!permits.tryAcquire(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the gateway has been at its limit of %d Iceberg requests for timeout=%s"
+                .formatted(MAX_ACTIVE_REQUEST_COUNT, QUEUE_TIMEOUT));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
+  }
+}

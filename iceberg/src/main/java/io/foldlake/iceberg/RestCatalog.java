@@ -1,0 +1,154 @@
+package io.foldlake.iceberg;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.Snapshot;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The read operations of Iceberg's REST catalog protocol, with all tables in one namespace. */
+final class RestCatalog {
+  private static final String NAMESPACE = "main";
+  private static final Pattern NAMESPACE_PATH =
+      Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
+  private static final Pattern PARENT_PARAMETER = Pattern.compile("(?:^|&)parent=([^&]+)");
+  private static final List<String> ENDPOINTS =
+      List.of(
+          "GET /v1/{prefix}/namespaces",
+          "GET /v1/{prefix}/namespaces/{namespace}",
+          "HEAD /v1/{prefix}/namespaces/{namespace}",
+          "GET /v1/{prefix}/namespaces/{namespace}/tables",
+          "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
+
+  private final TableService tables;
+  private final Scheduler scheduler;
+  private final SnapshotLeases leases;
+  private final String url;
+
+  RestCatalog(TableService tables, Scheduler scheduler, String url) {
+    this.tables = tables;
+    this.scheduler = scheduler;
+    this.url = url;
+    leases = new SnapshotLeases(tables.getCoordinator()::setPin, scheduler::getNanoTime);
+  }
+
+  void serveRequest(HttpExchange exchange) throws IOException {
+    String path =
+        exchange.getRequestURI().getRawPath().substring(IcebergHandler.CATALOG_PATH.length());
+    Matcher matcher = NAMESPACE_PATH.matcher(path);
+    if (path.equals("v1/config")) {
+      Responses.sendJson(exchange, 200, describeConfig());
+    } else if (path.equals("v1/namespaces")) {
+      listNamespaces(exchange);
+    } else if (!matcher.matches()) {
+      new HttpError(
+              404,
+              "NotFoundException",
+              "",
+              "path=%s is not an endpoint of the catalog".formatted(path))
+          .sendAsJson(exchange);
+    } else if (!matcher.group(1).equals(NAMESPACE)) {
+      refuseNamespace(exchange, matcher.group(1));
+    } else {
+      // Iceberg's Java client has encoded a space as a plus sign. Every client escapes a real plus
+      // sign.
+      TableHandle table =
+          matcher.group(3) == null
+              ? null
+              : tables.openTable(URLDecoder.decode(matcher.group(3), StandardCharsets.UTF_8), null);
+      if (Responses.isHeadRequest(exchange)) {
+        exchange.sendResponseHeaders(204, -1);
+      } else if (table != null) {
+        Responses.sendJson(exchange, 200, loadTable(table));
+      } else {
+        Responses.sendJson(
+            exchange, 200, matcher.group(2) == null ? describeNamespace() : listTables());
+      }
+    }
+  }
+
+  /** With a region and static credentials, S3 clients have no reason to contact any other host. */
+  private ObjectNode describeConfig() {
+    ObjectNode config = createObject();
+    config
+        .putObject("defaults")
+        .put("s3.endpoint", url)
+        .put("s3.path-style-access", "true")
+        .put("s3.region", "us-east-1")
+        .put("s3.resolve-region", "false")
+        .put("client.region", "us-east-1")
+        .put("s3.access-key-id", "foldlake")
+        .put("s3.secret-access-key", "foldlake");
+    config.putObject("overrides");
+    ENDPOINTS.forEach(config.putArray("endpoints")::add);
+    return config;
+  }
+
+  private static void listNamespaces(HttpExchange exchange) throws IOException {
+    Matcher parent =
+        PARENT_PARAMETER.matcher(Objects.toString(exchange.getRequestURI().getRawQuery(), ""));
+    ObjectNode response = createObject();
+    ArrayNode namespaces = response.putArray("namespaces");
+    if (!parent.find()) {
+      namespaces.addArray().add(NAMESPACE);
+    } else if (!parent.group(1).equals(NAMESPACE)) {
+      refuseNamespace(exchange, parent.group(1));
+      return;
+    }
+    Responses.sendJson(exchange, 200, response);
+  }
+
+  private static void refuseNamespace(HttpExchange exchange, String namespace) throws IOException {
+    String message =
+        "namespace=%s does not exist; all tables are in namespace=%s"
+            .formatted(namespace, NAMESPACE);
+    new HttpError(404, "NoSuchNamespaceException", "", message).sendAsJson(exchange);
+  }
+
+  private static ObjectNode describeNamespace() {
+    ObjectNode response = createObject();
+    response.putArray("namespace").add(NAMESPACE);
+    response.putObject("properties");
+    return response;
+  }
+
+  private ObjectNode listTables() {
+    ObjectNode response = createObject();
+    ArrayNode identifiers = response.putArray("identifiers");
+    for (TableState state : tables.getCoordinator().listTables()) {
+      identifiers.addObject().put("name", state.tableName()).putArray("namespace").add(NAMESPACE);
+    }
+    return response;
+  }
+
+  private ObjectNode loadTable(TableHandle table) {
+    try (SnapshotReader reader = table.openSnapshot(null)) {
+      Snapshot snapshot = reader.getSnapshot();
+      var location = new SnapshotLocation(table.getTableId(), snapshot.getSnapshotId());
+      var exported = ExportedSnapshot.collectFiles(location, reader);
+      SchemaMapping.checkTimestamps(exported, scheduler);
+      leases.extendLease(location);
+      ObjectNode response =
+          createObject().put("metadata-location", location.getUri(SnapshotLocation.METADATA));
+      response.set("metadata", MetadataJson.describeTable(exported));
+      return response;
+    }
+  }
+
+  private static ObjectNode createObject() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

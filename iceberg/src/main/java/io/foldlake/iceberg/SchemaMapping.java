@@ -1,0 +1,85 @@
+package io.foldlake.iceberg;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.DataFile;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.files.ParallelLoop;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** Describes columns in Iceberg's types. */
+final class SchemaMapping {
+  private static final int MICROSECOND_SCALE = 6;
+
+  private SchemaMapping() {}
+
+  static Schema convertSchema(TableSchema schema) {
+    return new Schema(
+        schema.columns().stream().map(SchemaMapping::convertColumn).toList(),
+        schema.getKeyColumns().stream().map(ColumnDefinition::fieldId).collect(Collectors.toSet()));
+  }
+
+  private static Types.NestedField convertColumn(ColumnDefinition column) {
+    Type type = convertType(column.type());
+    return column.isNullable()
+        ? Types.NestedField.optional(column.fieldId(), column.name(), type)
+        : Types.NestedField.required(column.fieldId(), column.name(), type);
+  }
+
+  private static Type convertType(ColumnType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case INT8, INT16, INT32 -> Types.IntegerType.get();
+      case INT64 -> Types.LongType.get();
+      case FLOAT -> Types.FloatType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
+      case STRING -> Types.StringType.get();
+      case BINARY -> Types.BinaryType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> {
+        boolean hasZone = type.timeZone() != null;
+        if (type.scale() > MICROSECOND_SCALE) {
+          yield hasZone
+              ? Types.TimestampNanoType.withZone()
+              : Types.TimestampNanoType.withoutZone();
+        }
+        yield hasZone ? Types.TimestampType.withZone() : Types.TimestampType.withoutZone();
+      }
+    };
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if a file stores timestamps in seconds or milliseconds, which engines
+   * would take for microseconds. Opens the files only if the table has such a column.
+   */
+  static void checkTimestamps(ExportedSnapshot snapshot, Scheduler scheduler) {
+    List<ColumnDefinition> scaledColumns =
+        snapshot.getSchema().columns().stream()
+            .filter(column ->
+                column.type().kind() == ColumnType.Kind.TIMESTAMP
+                    && column.type().scale() < MICROSECOND_SCALE)
+            .toList();
+    List<ExportedFile> files = scaledColumns.isEmpty() ? List.of() : snapshot.getFiles();
+    ParallelLoop.runIterations(
+        scheduler,
+        files.size(),
+        index -> {
+          DataFile file = snapshot.reader().openDataFile(files.get(index).object());
+          for (ColumnDefinition column : scaledColumns) {
+            if (file.hasUnscaledTimestamps(column)) {
+              throw FoldlakeException.invalidArgument(
+                  "column=%s has a timestamp outside Iceberg's range of 292,000 years around 1970;"
+                      + " update or delete that row, and compact the table",
+                  column.name());
+            }
+          }
+        });
+  }
+}

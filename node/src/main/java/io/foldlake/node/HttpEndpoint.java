@@ -1,0 +1,71 @@
+package io.foldlake.node;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP port of a gateway. Each request runs as a task of the scheduler. */
+final class HttpEndpoint implements AutoCloseable {
+  private static final int BACKLOG = 1024;
+
+  static {
+    // The JDK's server reads these once. Its defaults delay small responses and bound nothing.
+    Map.of(
+            "sun.net.httpserver.nodelay", "true",
+            "sun.net.httpserver.maxReqTime", "60",
+            "sun.net.httpserver.maxRspTime", "900",
+            "sun.net.httpserver.maxReqHeaderSize", "32768",
+            "sun.net.httpserver.maxIdleConnections", "1024",
+            "jdk.httpserver.maxConnections", "1024")
+        .forEach(System.getProperties()::putIfAbsent);
+  }
+
+  private final HttpServer server;
+  private final String url;
+
+  HttpEndpoint(String host, int port, Scheduler scheduler) {
+    url =
+        "http://%s:%d"
+            .formatted(host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host, port);
+    try {
+      server = HttpServer.create(new InetSocketAddress(host, port), BACKLOG);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot listen on " + url + ": " + e.getMessage(), e);
+    }
+    server.setExecutor(scheduler::execute);
+    server.start();
+  }
+
+  String getUrl() {
+    return url;
+  }
+
+  /** Serves path prefixes with a handler whose classes are loaded by the first request. */
+  void addLazyHandler(List<String> pathPrefixes, Supplier<HttpHandler> factory) {
+    var handler = new AtomicReference<@Nullable HttpHandler>();
+    Supplier<HttpHandler> sharedHandler =
+        () -> {
+          synchronized (handler) {
+            return requireNonNull(
+                handler.updateAndGet(created -> created == null ? factory.get() : created));
+          }
+        };
+    pathPrefixes.forEach(
+        prefix -> server.createContext(prefix, exchange -> sharedHandler.get().handle(exchange)));
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,289 @@
+"""Reads tables with Iceberg clients. FOLDLAKE_ICEBERG_ENGINES selects them: pyiceberg, spark or trino."""
+
+import http.client
+import os
+import random
+import re
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from decimal import Decimal
+from urllib.parse import urlparse
+
+import pyarrow as pa
+import pytest
+from iceberg_engines import get_http_url, open_catalog, start_engine
+from pyiceberg.exceptions import BadRequestError, NoSuchNamespaceError, NoSuchTableError
+from test_guides import read_examples
+
+import foldlake
+
+COUNTER_SCHEMA = pa.schema([pa.field("id", pa.int64(), nullable=False), ("value", pa.string())])
+
+
+@pytest.fixture(scope="module", params=os.environ.get("FOLDLAKE_ICEBERG_ENGINES", "pyiceberg").split(","))
+def engine(request, cluster):
+    with closing(start_engine(cluster, request.param)) as engine:
+        yield engine
+
+
+def create_table(client, schema=COUNTER_SCHEMA, prefix="iceberg", **arguments):
+    return client.create_table(f"{prefix}_{uuid.uuid4().hex}", schema, "id", **arguments)
+
+
+def run_maintenance(table, task):
+    table._run_action("run_maintenance", task=task)
+
+
+def commit_random_changes(table, generator, change_count, key_count=20_000):
+    table.upsert_rows(
+        {
+            "id": [generator.randrange(key_count) for _ in range(change_count)],
+            "value": [str(generator.random()) for _ in range(change_count)],
+            "_op": generator.choices("UD", [4, 1], k=change_count),
+        }
+    )
+
+
+def assert_same_rows(actual, expected):
+    assert actual.sort_by("id").equals(expected.sort_by("id"))
+
+
+def send_request(cluster, node_index, path, method="GET", **headers):
+    with closing(
+        http.client.HTTPConnection(urlparse(get_http_url(cluster, node_index)).netloc)
+    ) as connection:
+        connection.request(method, path, headers=headers)
+        response = connection.getresponse()
+        return response.status, response.headers, response.read()
+
+
+def list_object_paths(loaded):
+    snapshot = loaded.current_snapshot()
+    uris = [loaded.metadata_location, snapshot.manifest_list]
+    for manifest in snapshot.manifests(loaded.io):
+        uris.append(manifest.manifest_path)
+        uris += [entry.data_file.file_path for entry in manifest.fetch_manifest_entry(loaded.io)]
+    return [uri.removeprefix("s3:/") for uri in uris]
+
+
+def test_reads_exact_snapshots_during_writes_and_compaction(client, engine):
+    table = create_table(client, bucket_count=8)
+    generator = random.Random(1)
+    commit_random_changes(table, generator, 30_000)
+    is_finished = threading.Event()
+
+    def write_changes():
+        while not is_finished.wait(0.02):
+            commit_random_changes(table, generator, generator.choice([1, 20, 2000]))
+            if generator.random() < 0.03:
+                run_maintenance(table, "compact")
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_changes)
+        try:
+            snapshot_ids = set()
+            while (len(snapshot_ids) < 8 or max(snapshot_ids) < 60) and not writer.done():
+                snapshot_id, rows = engine.read_table(table.name, table.schema)
+                assert_same_rows(rows, table.scan_rows(snapshot_id=snapshot_id).to_arrow())
+                snapshot_ids.add(snapshot_id)
+        finally:
+            is_finished.set()
+        writer.result()
+
+    _, rows = engine.read_table(table.name, table.schema, "id >= 19000")
+    assert_same_rows(rows, table.scan_rows(filters=[("id", ">=", 19_000)]).to_arrow())
+
+
+def test_masks_compacted_slices_of_a_shared_file(client, engine):
+    table = create_table(client, bucket_count=8)
+    table.upsert_rows({"id": range(80), "value": ["first"] * 80})
+    # Only the bucket of this key has anything to merge, so the first file stays for the others.
+    table.upsert_rows({"id": [0], "value": ["second"]})
+    run_maintenance(table, "compact")
+
+    _, rows = engine.read_table(table.name, table.schema)
+
+    assert rows.sort_by("id").to_pydict() == {"id": list(range(80)), "value": ["second"] + ["first"] * 79}
+
+
+def create_generators(generator):
+    """Return types, each with a function of an upper bound, which selects the encoding."""
+
+    def draw_integer(bit_count):
+        return lambda bound: generator.randint(-min(bound, 2**bit_count), min(bound, 2**bit_count - 1))
+
+    def draw_decimal(precision, scale):
+        return lambda bound: Decimal(
+            f"{generator.randint(-1, 1) * generator.randrange(min(bound**2, 10**precision))}e-{scale}"
+        )
+
+    yield pa.bool_(), lambda bound: generator.random() < 0.5
+    for bit_count, data_type in [(7, pa.int8()), (15, pa.int16()), (31, pa.int32()), (63, pa.int64())]:
+        yield data_type, draw_integer(bit_count)
+    for data_type in [pa.float32(), pa.float64()]:
+        yield data_type, lambda bound: generator.randrange(bound) / 7
+    for precision, scale in [(9, 2), (18, 0), (20, 20), (38, 10)]:
+        yield pa.decimal128(precision, scale), draw_decimal(precision, scale)
+    yield pa.string(), lambda bound: f"é{generator.randrange(bound)}"
+    yield pa.string(), lambda bound: f"{generator.randrange(bound)} {'compressible ' * 8}"
+    yield pa.binary(), lambda bound: generator.randbytes(generator.randrange(min(bound, 20)))
+    yield pa.date32(), draw_integer(17)
+    for unit, bit_count in [("s", 32), ("ms", 42), ("us", 52), ("ns", 62)]:
+        for time_zone in [None, "Europe/Paris"]:
+            yield pa.timestamp(unit, time_zone), draw_integer(bit_count)
+
+
+def test_reads_every_type_and_encoding(client, engine):
+    generator = random.Random(2)
+    generators = [
+        (data_type, draw)
+        for data_type, draw in create_generators(generator)
+        if engine.has_nanoseconds or getattr(data_type, "unit", None) != "ns"
+    ]
+    schema = pa.schema(
+        [COUNTER_SCHEMA.field("id")]
+        + [(f"column {index}.é", data_type) for index, (data_type, _) in enumerate(generators)]
+    )
+    table = create_table(client, schema, bucket_count=1)
+    first_id = 0
+    for row_count, bound, null_share in [
+        (9000, 2**20, 0),
+        (3000, 3, 0.2),
+        (1500, 2**20, 0.5),
+        (300, 2**63, 0),
+        (40, 1, 1),
+        (5, 100, 0),
+    ]:
+        columns = [
+            [None if generator.random() < null_share else draw(bound) for _ in range(row_count)]
+            for _, draw in generators
+        ]
+        table.upsert_rows(pa.table([list(range(first_id, first_id + row_count)), *columns], schema=schema))
+        table.delete_rows([first_id + 1])
+        first_id += row_count
+
+        _, rows = engine.read_table(table.name, table.schema)
+
+        assert_same_rows(rows, table.scan_rows().to_arrow())
+
+
+def test_reads_empty_tables_and_unusual_names(client, engine):
+    table = create_table(client, prefix="a b+c%é")
+    assert table.name in engine.list_tables()
+    assert engine.read_table(table.name, table.schema)[1].num_rows == 0
+    table.upsert_rows({"id": [1], "value": ["a"]})
+    assert engine.read_table(table.name, table.schema)[1].to_pylist() == [{"id": 1, "value": "a"}]
+    table.delete_rows([1])
+    assert engine.read_table(table.name, table.schema)[1].num_rows == 0
+    run_maintenance(table, "compact")
+    assert engine.read_table(table.name, table.schema)[1].num_rows == 0
+
+
+def test_keeps_a_loaded_snapshot_beyond_retention(cluster, client):
+    table = create_table(client, options={"snapshot_retention": "0s"})
+    generator = random.Random(3)
+    for _ in range(3):
+        commit_random_changes(table, generator, 5000)
+    expected_rows = table.scan_rows().to_arrow()
+    loaded = open_catalog(cluster, **{"s3.endpoint": get_http_url(cluster, 2)}).load_table(
+        ("main", table.name)
+    )
+    # The catalog's gateway then takes no further part.
+    commit_random_changes(table, generator, 5000)
+    run_maintenance(table, "compact")
+    run_maintenance(table, "expire")
+
+    with pytest.raises(foldlake.FoldlakeError, match="SNAPSHOT_EXPIRED"):
+        table.scan_rows(snapshot_id=1).to_arrow()
+    assert_same_rows(loaded.scan().to_arrow().cast(table.schema), expected_rows)
+    status, _, body = send_request(cluster, 1, f"/foldlake/{table.table_id}/1/manifest-list.avro")
+    assert (status, b"SNAPSHOT_EXPIRED" in body) == (404, True)
+
+
+def test_serves_the_same_bytes_and_ranges_from_every_gateway(cluster, client):
+    table = create_table(client, bucket_count=2)
+    generator = random.Random(4)
+    for change_count in [100_000, 5000, 10]:
+        commit_random_changes(table, generator, change_count, key_count=200_000)
+    paths = list_object_paths(open_catalog(cluster).load_table(("main", table.name)))
+    assert {path.rpartition(".")[2] for path in paths} == {"json", "avro", "parquet", "puffin"}
+
+    for path in paths:
+        status, _, content = send_request(cluster, 0, path)
+        size = len(content)
+        assert status == 200
+        assert send_request(cluster, 1, path)[2] == content
+        assert send_request(cluster, 2, path, "HEAD")[1]["Content-Length"] == str(size)
+        for text, start, end in [
+            ("3-9", 3, 10),
+            ("5-", 5, size),
+            ("-8", size - 8, size),
+            (f"1-{2**63}", 1, size),
+        ]:
+            status, headers, body = send_request(cluster, 2, path, Range=f"bytes={text}")
+            assert (status, headers["Content-Range"]) == (206, f"bytes {start}-{end - 1}/{size}")
+            assert body == content[start:end]
+        assert send_request(cluster, 2, path, Range=f"bytes={size}-")[0] == 416
+
+
+def test_refuses_writes_and_objects_outside_a_snapshot(cluster, client, table):
+    table.upsert_rows({"id": [1], "value": ["a"]})
+    other_table = create_table(client)
+    other_table.upsert_rows({"id": [1], "value": ["b"]})
+    catalog = open_catalog(cluster)
+    data_path = list_object_paths(catalog.load_table(("main", table.name)))[-1]
+    prefix, _, name = data_path.rpartition("/")
+
+    for path in [
+        "/foldlake/",
+        f"{prefix}/",
+        f"{prefix}/../1/{name}",
+        f"{prefix}%2F{name}",
+        data_path.replace(".parquet", ".changelog"),
+        data_path.replace(table.table_id, other_table.table_id),
+        data_path.replace(table.table_id, "0" * 16),
+        f"/foldlake/{table.table_id}/0/{name}",
+        f"/foldlake/{table.table_id}/99/{name}",
+        "/iceberg/v1/namespaces/main/views",
+    ]:
+        assert send_request(cluster, 0, path)[0] == 404, path
+    for method in ["PUT", "POST", "DELETE"]:
+        for path in [data_path, f"/iceberg/v1/namespaces/main/tables/{table.name}"]:
+            status, _, body = send_request(cluster, 0, path, method)
+            assert (status, b"read-only" in body) == (403, True)
+    assert send_request(cluster, 0, data_path)[0] == 200
+    assert catalog.list_namespaces() == [("main",)]
+    assert catalog.list_namespaces("main") == []
+    assert catalog.table_exists(("main", table.name))
+    assert not catalog.table_exists("main.missing")
+    with pytest.raises(NoSuchTableError, match="missing"):
+        catalog.load_table("main.missing")
+    with pytest.raises(NoSuchNamespaceError, match="namespace=main"):
+        catalog.list_tables("other")
+
+
+@pytest.mark.parametrize("unit", ["s", "ms"])
+def test_refuses_timestamps_that_overflow_microseconds(cluster, client, unit):
+    schema = pa.schema([COUNTER_SCHEMA.field("id"), ("time", pa.timestamp(unit))])
+    table = create_table(client, schema, bucket_count=1)
+    table.upsert_rows(pa.table([[1, 2], [1, 2**62]], schema=schema))
+    catalog = open_catalog(cluster)
+
+    with pytest.raises(BadRequestError, match="column=time has a timestamp outside"):
+        catalog.load_table(("main", table.name))
+
+    table.delete_rows([2])
+    run_maintenance(table, "compact")
+    rows = catalog.load_table(("main", table.name)).scan().to_arrow()
+    assert rows.cast(schema) == pa.table([[1], [1]], schema=schema)
+
+
+def test_runs_the_guide(cluster, monkeypatch, capsys):
+    monkeypatch.setenv("FOLDLAKE_ENDPOINT", cluster.get_node(0)["endpoint"])
+    source = read_examples("iceberg.md", "python")
+
+    exec(source.replace("http://127.0.0.1:7403", get_http_url(cluster, 0)), {})
+
+    assert capsys.readouterr().out.splitlines() == re.findall(r"# prints (.*)", source)
