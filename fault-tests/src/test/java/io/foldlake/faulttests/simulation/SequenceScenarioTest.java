@@ -60,7 +60,7 @@ class SequenceScenarioTest {
                   .call(
                       deposed.getAddress(),
                       CommitterProtocol.OPEN,
-                      new CommitterProtocol.OpenRequest(tableId, "stale"),
+                      new CommitterProtocol.OpenRequest(tableId, "stale", List.of()),
                       timeout)
                   .join()
                   .sessionId();

@@ -169,7 +169,8 @@ final class CommitterChannel {
               .callNode(
                   nodeId,
                   CommitterProtocol.OPEN,
-                  new CommitterProtocol.OpenRequest(table.tableId(), context.getLocalNodeId()),
+                  new CommitterProtocol.OpenRequest(
+                      table.tableId(), context.getLocalNodeId(), bucketOwners),
                   OPEN_TIMEOUT)
               .exceptionally(_ -> null)
               .join();

@@ -72,6 +72,8 @@ final class Committer {
   private volatile PublishedHead publishedHead;
   private volatile CompletableFuture<Void> wakeup = new CompletableFuture<>();
   private volatile boolean isStopping;
+  private volatile List<String> suggestedOwners = List.of();
+  private boolean areOwnersChosen;
   private boolean hasBacklog;
   private volatile @Nullable LargeCommit largeCommit;
   private long retryNanos;
@@ -129,6 +131,14 @@ final class Committer {
 
   PublishedHead getPublishedHead() {
     return publishedHead;
+  }
+
+  /** Offers the owners of the previous term, which count until this term's first snapshot. */
+  void suggestOwners(List<String> owners) {
+    if (!owners.isEmpty()) {
+      suggestedOwners = owners;
+      wakeUp();
+    }
   }
 
   void addSession(GatewaySession session) {
@@ -206,6 +216,10 @@ final class Committer {
     CompletableFuture<Void> currentWakeup = new CompletableFuture<>();
     wakeup = currentWakeup;
     Snapshot head = publishedHead.snapshot();
+    if (!areOwnersChosen && !suggestedOwners.isEmpty()) {
+      areOwnersChosen = true;
+      assignment.adoptOwners(suggestedOwners);
+    }
     assignment.updateAssignment(head);
     publishHead(head);
     for (var request = compactionRequests.poll();
@@ -458,6 +472,7 @@ final class Committer {
     }
     observeState(state);
     if (manifestName.equals(state.headManifest())) {
+      areOwnersChosen = true;
       publishedHead =
           new PublishedHead(snapshot, assignment.getVersion(), assignment.getBucketOwners());
       for (int index = 0; index < commits.size(); index++) {

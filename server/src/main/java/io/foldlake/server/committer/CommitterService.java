@@ -197,6 +197,7 @@ public final class CommitterService implements AutoCloseable {
         new GatewaySession(context.scheduler(), committer, request.gatewayNodeId());
     long sessionId = context.scheduler().generateRandomLong();
     sessions.put(sessionId, session);
+    committer.suggestOwners(request.bucketOwners());
     committer.addSession(session);
     // A committer that stopped meanwhile has not closed this session, so the check is repeated.
     if (committer.isStopping()) {

@@ -9,6 +9,7 @@ import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,7 +49,12 @@ final class OwnerAssignment {
   private final SortedMap<String, Long> excludedUntilNanos = new TreeMap<>();
   private final Map<String, Integer> fetchFailureCounts = new HashMap<>();
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
+  private final BucketHandover handover = new BucketHandover();
+  private final long[] bucketBytes;
   private @Nullable Inputs inputs;
+  private Set<String> availableWorkers = Set.of();
+  private List<List<String>> bucketReplicas = List.of();
+  private List<String> targetOwners = List.of();
   private List<String> bucketOwners = List.of();
   private SortedMap<String, BitSet> bucketsByOwner = new TreeMap<>();
   private long version;
@@ -66,6 +72,7 @@ final class OwnerAssignment {
     this.context = context;
     this.table = table;
     this.bytesPerOwner = bytesPerOwner;
+    bucketBytes = new long[table.definition().bucketCount()];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
   }
 
@@ -94,13 +101,14 @@ final class OwnerAssignment {
     }
     if (nowNanos - nextSizeCheckNanos >= 0) {
       nextSizeCheckNanos = nowNanos + SIZE_CHECK_INTERVAL_NANOS;
-      long sizeBytes =
-          head.getBuckets().stream()
-              .flatMap(bucket -> bucket.runs().stream())
-              .flatMap(run -> run.slices().stream())
-              .mapToLong(Slice::decodedBytes)
-              .sum();
-      addOwners(sizeBytes);
+      Arrays.setAll(
+          bucketBytes,
+          bucket ->
+              head.getBuckets().get(bucket).runs().stream()
+                  .flatMap(run -> run.slices().stream())
+                  .mapToLong(Slice::decodedBytes)
+                  .sum());
+      addOwners(Arrays.stream(bucketBytes).sum());
     }
     Inputs newInputs =
         new Inputs(
@@ -110,15 +118,36 @@ final class OwnerAssignment {
             ownerCount);
     if (!newInputs.equals(inputs)) {
       inputs = newInputs;
-      Set<String> availableWorkers =
-          new HashSet<>(OwnerPlacement.rankWorkers(view, table.tableId()));
+      availableWorkers = new HashSet<>(OwnerPlacement.rankWorkers(view, table.tableId()));
       availableWorkers.removeAll(excludedUntilNanos.keySet());
-      setBucketOwners(
+      bucketReplicas =
+          IntStream.range(0, bucketBytes.length)
+              .mapToObj(bucket -> context.store().getReplicaNodeIds(table.tableId(), bucket))
+              .toList();
+      targetOwners =
           ReturningWorkers.limitMoves(
               bucketOwners,
               computeOwners(view),
               newInputs.returnSteps(),
-              availableWorkers::contains));
+              availableWorkers::contains);
+    }
+    if (!targetOwners.equals(bucketOwners)) {
+      setBucketOwners(
+          handover.moveBuckets(
+              bucketOwners,
+              targetOwners,
+              new BucketHandover.Buckets(
+                  bucketBytes, bucketReplicas, view.placement().generations().size() < 2),
+              availableWorkers::contains,
+              nowNanos));
+    }
+  }
+
+  /** Continues from the owners of an earlier term, whose caches are warm. */
+  void adoptOwners(List<String> owners) {
+    if (owners.size() == bucketBytes.length) {
+      setBucketOwners(owners);
+      inputs = null;
     }
   }
 
@@ -156,15 +185,11 @@ final class OwnerAssignment {
     if (excludedUntilNanos.keySet().containsAll(workers)) {
       return Collections.nCopies(bucketCount, context.getLocalNodeId());
     }
-    List<List<String>> replicas =
-        IntStream.range(0, bucketCount)
-            .mapToObj(bucket -> context.store().getReplicaNodeIds(table.tableId(), bucket))
-            .toList();
     return OwnerPlacement.assignBuckets(
         workers,
         worker -> !excludedUntilNanos.containsKey(worker),
         Math.min(ownerCount, bucketCount),
-        replicas);
+        bucketReplicas);
   }
 
   private void setBucketOwners(List<String> owners) {

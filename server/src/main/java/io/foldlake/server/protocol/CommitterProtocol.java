@@ -31,7 +31,8 @@ public final class CommitterProtocol {
   private CommitterProtocol() {}
 
   /** Opens a session. */
-  public record OpenRequest(String tableId, String gatewayNodeId) {}
+  /** {@code bucketOwners} are the last that the gateway was told, or none. */
+  public record OpenRequest(String tableId, String gatewayNodeId, List<String> bucketOwners) {}
 
   /** A new session. */
   public record OpenResponse(long sessionId, long term) {}
