@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -39,7 +38,7 @@ public final class RowReader {
   private long[] codes = new long[0];
 
   /** For each filter, by dictionary code, 1 if the entry matches. */
-  private final Map<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
+  private final IdentityHashMap<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
 
   /** On a cache miss the reader loads the blocks that {@code planner} sets. */
   RowReader(
