@@ -47,6 +47,7 @@ final class ScanSource implements MessageSource {
   private final boolean isOrdered;
   private final SnapshotReader snapshot;
   private final BatchSender sender;
+  private final Runnable memoryRelease;
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
   private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -67,12 +68,13 @@ final class ScanSource implements MessageSource {
     boolean isCompressed = request.getFlag("compressed");
     this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
-      HeapGuard.awaitStreamMemory(
-          buckets.stream()
-              .filter(matchingBuckets::get)
-              .limit(PARALLEL_BUCKET_COUNT)
-              .mapToLong(this::estimateReadAheadBytes)
-              .sum());
+      memoryRelease =
+          HeapGuard.awaitStreamMemory(
+              buckets.stream()
+                  .filter(matchingBuckets::get)
+                  .limit(PARALLEL_BUCKET_COUNT)
+                  .mapToLong(this::estimateReadAheadBytes)
+                  .sum());
       Map<String, String> metadata =
           Map.of(
               "snapshot_id",
@@ -145,6 +147,7 @@ final class ScanSource implements MessageSource {
   @Override
   public void close() {
     isClosed = true;
+    memoryRelease.run();
     snapshot.close();
   }
 

@@ -2,6 +2,7 @@ package io.foldlake.node;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,7 +12,7 @@ import java.util.function.DoubleConsumer;
  * Shrinks the caches while the heap is nearly full, and holds back large allocations that would
  * exhaust it. Thread-safe. See journal/memory-limit.md.
  */
-final class HeapGovernor {
+final class HeapGovernor implements HeapGuard.Admission {
   /** With more live data than this, the concurrent collector cannot keep up with bursts. */
   private static final double MAX_LIVE_FRACTION = 0.6;
 
@@ -21,10 +22,9 @@ final class HeapGovernor {
 
   private static final long GROWTH_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** Loaded bytes are decoded and encoded again, within about {@link #GRANT_NANOS}. */
+  /** Loaded bytes are decoded and encoded again. */
   private static final int COPY_COUNT = 3;
 
-  private static final long GRANT_NANOS = Duration.ofMillis(250).toNanos();
   private static final long MIN_RESERVE_BYTES = 112 << 20;
   private static final long MAX_RESERVE_BYTES = 384 << 20;
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -75,12 +75,16 @@ final class HeapGovernor {
     cacheResizer.accept(cacheFraction);
   }
 
-  /** As {@link HeapGuard#awaitMemory}. */
-  void awaitMemory(long sizeBytes) {
+  @Override
+  public Runnable awaitMemory(long sizeBytes, Duration duration) {
     long startNanos = scheduler.getNanoTime();
     // The largest request must be able to pass on an otherwise empty heap.
     long neededBytes = Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3);
-    while (!tryGrant(neededBytes)) {
+    while (true) {
+      Grant grant = new Grant(scheduler.getNanoTime() + duration.toNanos(), neededBytes);
+      if (tryGrant(grant)) {
+        return () -> removeGrant(grant);
+      }
       if (scheduler.getNanoTime() - startNanos > ADMISSION_TIMEOUT.toNanos()) {
         throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
@@ -95,11 +99,16 @@ final class HeapGovernor {
     }
   }
 
-  private synchronized boolean tryGrant(long neededBytes) {
+  private synchronized boolean tryGrant(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
     grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
-    return neededBytes + grants.stream().mapToLong(Grant::sizeBytes).sum() <= getSpareBytes()
-        && grants.add(new Grant(nowNanos + GRANT_NANOS, neededBytes));
+    return requested.sizeBytes + grants.stream().mapToLong(Grant::sizeBytes).sum()
+            <= getSpareBytes()
+        && grants.add(requested);
+  }
+
+  private synchronized void removeGrant(Grant grant) {
+    grants.remove(grant);
   }
 
   /** Garbage stays while every task waits, since only allocation starts a collection. */

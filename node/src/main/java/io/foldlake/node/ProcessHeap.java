@@ -20,7 +20,7 @@ final class ProcessHeap implements HeapGovernor.Heap {
 
   /** Lets {@code governor} see every collection and admit every large allocation of the process. */
   void attachGovernor(HeapGovernor governor) {
-    HeapGuard.setAdmission(governor::awaitMemory);
+    HeapGuard.setAdmission(governor);
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       ((NotificationEmitter) collector)
           .addNotificationListener(

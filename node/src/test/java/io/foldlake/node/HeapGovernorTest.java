@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.SystemScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -64,14 +65,16 @@ class HeapGovernorTest {
   @Test
   void collectsGarbageToAdmitALargeRead() {
     garbageBytes = 900 * MIB;
-    governor.awaitMemory(32 * MIB);
+    governor.awaitMemory(32 * MIB, Duration.ofHours(1));
     assertThat(garbageBytes).isZero();
   }
 
   @Test
-  void refusesALargeReadWhileLiveDataFillsTheHeap() {
-    liveBytes = 700 * MIB;
-    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB))
+  void refusesALargeReadWhileLiveDataAndGrantsFillTheHeap() {
+    liveBytes = 600 * MIB;
+    governor.awaitMemory(32 * MIB, Duration.ofHours(1)).run();
+    governor.awaitMemory(32 * MIB, Duration.ofHours(1));
+    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB, Duration.ofHours(1)))
         .isInstanceOfSatisfying(
             FoldlakeException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BACKPRESSURE));

@@ -18,7 +18,10 @@ import java.util.function.BiConsumer;
 
 /** Reads row ranges of chosen columns, with read-ahead when the ranges ascend. Not thread-safe. */
 public final class RowReader {
-  private static final int READ_AHEAD_BYTES = 2 << 20;
+  /** A merge has up to 20 readers and a scan 4, so a heap below 1 GiB reads less ahead. */
+  private static final int READ_AHEAD_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 256 << 10, 2 << 20);
+
   private static final int MIN_UNCACHED_ROW_COUNT = 2048;
 
   private final String fileName;
