@@ -142,3 +142,11 @@ def test_restores_an_expired_tag_with_an_exact_changelog(client):
     table.delete_tag("month-end")
     with pytest.raises(foldlake.SnapshotExpiredError):
         table.scan_rows(snapshot_id=tagged_id)
+
+
+def test_returns_aligned_buffers(table):
+    table.upsert_rows({"id": range(1000), "value": ["a"] * 1000})
+
+    chunks = table.scan_rows().to_arrow()["id"].chunks
+
+    assert {chunk.buffers()[1].address % 8 for chunk in chunks} == {0}
