@@ -21,14 +21,15 @@ final class ColumnSurvey {
   /** A double prints with at most this many digits, so a longer number would be changed. */
   private static final int MAX_DOUBLE_DIGIT_COUNT = 17;
 
+  /** Both a long and a double hold every integer of this many digits. */
+  private static final int SAFE_INTEGER_DIGIT_COUNT = 15;
+
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final long MAX_EXACT_DOUBLE_INTEGER = 1L << 53;
 
   private final Set<DecimalMark> possibleMarks = EnumSet.allOf(DecimalMark.class);
   private final Set<DecimalMark> integerMarks = EnumSet.allOf(DecimalMark.class);
   private final Set<DateOrder> possibleOrders = EnumSet.allOf(DateOrder.class);
-  private final Set<DecimalMark> evidentMarks = EnumSet.noneOf(DecimalMark.class);
-  private final Set<DateOrder> evidentOrders = EnumSet.noneOf(DateOrder.class);
   private boolean hasValues;
   private boolean canBeBoolean = true;
   private boolean canBeInteger = true;
@@ -69,9 +70,6 @@ final class ColumnSurvey {
         number = reading;
       }
     }
-    if (possibleMarks.size() == 1) {
-      evidentMarks.addAll(possibleMarks);
-    }
     // A leading zero or plus marks a code, such as a postal code or a telephone number.
     if (number == null
         || text.startsWith("+")
@@ -79,14 +77,16 @@ final class ColumnSurvey {
       canBeInteger = false;
       canBeDouble = false;
     } else if (NumberText.isPlainNumber(number, false)) {
-      BigInteger integer = new BigInteger(number);
-      canBeInteger &= integer.bitLength() < Long.SIZE;
-      canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
+      if (number.length() > SAFE_INTEGER_DIGIT_COUNT) {
+        BigInteger integer = new BigInteger(number);
+        canBeInteger &= integer.bitLength() < Long.SIZE;
+        canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
+      }
     } else {
       canBeDouble &=
           number.endsWith("NaN")
               || number.endsWith("Infinity")
-              || (number.length() <= MAX_DOUBLE_DIGIT_COUNT + 1
+              || (number.length() <= MAX_DOUBLE_DIGIT_COUNT + (number.startsWith("-") ? 2 : 1)
                   && NumberText.isPlainNumber(number, true))
               || (new BigDecimal(number).stripTrailingZeros().precision() <= MAX_DOUBLE_DIGIT_COUNT
                   && Double.isFinite(Double.parseDouble(number)));
@@ -109,18 +109,15 @@ final class ColumnSurvey {
         break;
       }
     }
-    if (possibleOrders.size() == 1) {
-      evidentOrders.addAll(possibleOrders);
-    }
   }
 
-  /** Returns the only mark that some value allows, unless another value excludes it. */
+  /** Returns the mark that fits all values, if only one does. */
   Optional<DecimalMark> findDecimalMark() {
-    return evidentMarks.stream().filter(possibleMarks::contains).findFirst();
+    return possibleMarks.stream().findFirst().filter(_ -> possibleMarks.size() == 1);
   }
 
   Optional<DateOrder> findDateOrder() {
-    return evidentOrders.stream().filter(possibleOrders::contains).findFirst();
+    return possibleOrders.stream().findFirst().filter(_ -> possibleOrders.size() == 1);
   }
 
   ArrowType inferType(boolean hasStringValues, boolean isKey) {

@@ -9,7 +9,6 @@ import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -30,32 +29,35 @@ final class CsvSource implements TextSource {
   private final char delimiter;
   private final Iterator<TextRecord> records;
   private final RecordBuilder builder = new RecordBuilder();
+  private final TextRecord.Builder namedValues = new TextRecord.Builder();
   private List<String> columnNames = List.of();
   private int[] fieldIndexes = {};
   private int fieldCount;
 
   private static final class RecordBuilder extends AbstractBaseCsvCallbackHandler<TextRecord> {
-    private final List<@Nullable String> values = new ArrayList<>();
+    private final TextRecord.Builder values = new TextRecord.Builder();
     private long lineNumber = 1;
 
     @Override
     protected void handleBegin(long startingLineNumber) {
       lineNumber = startingLineNumber;
-      values.clear();
     }
 
     @Override
     protected void handleField(
         int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
-      values.add(
-          length == 0 && !isQuoted
-              ? null
-              : SpreadsheetText.unescapeText(new String(buffer, offset, length)));
+      if (length == 0 && !isQuoted) {
+        values.addValue(null);
+      } else if (length > 0 && buffer[offset] == '\'') {
+        values.addValue(SpreadsheetText.unescapeText(new String(buffer, offset, length)));
+      } else {
+        values.addValue(buffer, offset, length);
+      }
     }
 
     @Override
     protected TextRecord buildRecord() {
-      return new TextRecord(lineNumber, values.toArray(new String[0]));
+      return values.buildRecord(lineNumber);
     }
   }
 
@@ -106,14 +108,14 @@ final class CsvSource implements TextSource {
         return false;
       }
       fieldIndexes =
-          IntStream.range(0, record.values().length)
-              .filter(index -> !isBlank(record.values()[index]))
+          IntStream.range(0, record.getValueCount())
+              .filter(index -> !isBlank(record.getValue(index)))
               .toArray();
       columnNames =
           Arrays.stream(fieldIndexes)
-              .mapToObj(index -> requireNonNull(record.values()[index]).strip())
+              .mapToObj(index -> requireNonNull(record.getValue(index)).strip())
               .toList();
-      fieldCount = record.values().length;
+      fieldCount = record.getValueCount();
       if (keyNames.stream().allMatch(name -> ColumnNames.findName(name, columnNames).isPresent())) {
         return true;
       }
@@ -132,29 +134,29 @@ final class CsvSource implements TextSource {
           builder.lineNumber, Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
     return record == null
-            || (record.values().length == fieldCount && fieldIndexes.length == fieldCount)
+            || (record.getValueCount() == fieldCount && fieldIndexes.length == fieldCount)
         ? record
         : selectNamedFields(record);
   }
 
   /** Drops the fields without a header, which must be empty. */
   private TextRecord selectNamedFields(TextRecord record) {
-    @Nullable String[] fields = record.values();
-    if (fields.length <= fieldIndexes[fieldIndexes.length - 1]) {
+    if (record.getValueCount() <= fieldIndexes[fieldIndexes.length - 1]) {
       throw FoldlakeException.invalidArgument(
           "line=%d has %d fields and ends before column=%s",
-          record.lineNumber(), fields.length, columnNames.getLast());
+          record.getLineNumber(), record.getValueCount(), columnNames.getLast());
     }
-    for (int index = 0; index < fields.length; index++) {
-      if (!isBlank(fields[index]) && Arrays.binarySearch(fieldIndexes, index) < 0) {
+    for (int index = 0; index < record.getValueCount(); index++) {
+      if (!isBlank(record.getValue(index)) && Arrays.binarySearch(fieldIndexes, index) < 0) {
         throw FoldlakeException.invalidArgument(
             "line=%d has a value in field=%d, which has no header; quote values that contain '%s'",
-            record.lineNumber(), index + 1, delimiter);
+            record.getLineNumber(), index + 1, delimiter);
       }
     }
-    @Nullable String[] values = new String[fieldIndexes.length];
-    Arrays.setAll(values, index -> fields[fieldIndexes[index]]);
-    return new TextRecord(record.lineNumber(), values);
+    for (int index : fieldIndexes) {
+      namedValues.addValue(record.getValue(index));
+    }
+    return namedValues.buildRecord(record.getLineNumber());
   }
 
   /** Returns the next row that is not blank. */
@@ -180,12 +182,10 @@ final class CsvSource implements TextSource {
 
   /** A lone quoted field is a row of a table with one column, even if it is empty. */
   private boolean isBlankRow(TextRecord record) {
-    for (String value : record.values()) {
-      if (!isBlank(value) || (fieldCount == 1 && "".equals(value))) {
-        return false;
-      }
-    }
-    return true;
+    return record.getText().isBlank()
+        && !(fieldCount == 1
+            && IntStream.range(0, record.getValueCount())
+                .anyMatch(index -> "".equals(record.getValue(index))));
   }
 
   private static boolean isBlank(@Nullable String value) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,11 +27,8 @@ import org.jspecify.annotations.Nullable;
  * in the table.
  */
 public final class FileImport {
-  private static final int MAX_BATCH_ROW_COUNT = 32_768;
-  private static final int MAX_BATCH_CHARACTERS = 4 << 20;
-  private static final int FIELD_OVERHEAD_CHARACTERS = 4;
   private static final int CONVERTER_COUNT =
-      Math.min(4, Runtime.getRuntime().availableProcessors());
+      Math.min(6, Runtime.getRuntime().availableProcessors());
 
   private final FoldlakeClient client;
   private final String tableName;
@@ -170,16 +166,16 @@ public final class FileImport {
               source.canGroupDigitsByDot(),
               () -> getSurvey(table.getPrimaryKey()),
               client.getAllocator());
-      for (List<TextRecord> records = readRecords(source);
+      for (List<TextRecord> records = source.readRecords();
           !records.isEmpty();
-          records = readRecords(source)) {
+          records = source.readRecords()) {
         List<TextRecord> batchRecords = records;
         List<String> columnNames = source.getColumnNames();
         conversions.add(
             new Conversion(
                 CompletableFuture.supplyAsync(
                     () -> converter.convertRecords(columnNames, batchRecords), converters),
-                records.getLast().lineNumber(),
+                records.getLast().getLineNumber(),
                 source.getFraction()));
         while (conversions.size() > CONVERTER_COUNT) {
           commitConversion(conversions.remove(), target);
@@ -193,22 +189,6 @@ public final class FileImport {
           .filter(conversion -> !conversion.batch().isCompletedExceptionally())
           .forEach(conversion -> conversion.batch().join().close());
     }
-  }
-
-  private static List<TextRecord> readRecords(TextSource source) throws IOException {
-    List<TextRecord> records = new ArrayList<>();
-    long characterCount = 0;
-    while (records.size() < MAX_BATCH_ROW_COUNT && characterCount < MAX_BATCH_CHARACTERS) {
-      TextRecord record = source.readRecord();
-      if (record == null) {
-        break;
-      }
-      records.add(record);
-      for (String value : record.values()) {
-        characterCount += FIELD_OVERHEAD_CHARACTERS + (value == null ? 0 : value.length());
-      }
-    }
-    return records;
   }
 
   private void commitConversion(Conversion conversion, ImportCommits target) {

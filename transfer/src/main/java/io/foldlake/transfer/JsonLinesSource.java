@@ -45,6 +45,7 @@ final class JsonLinesSource implements TextSource {
   private final List<String> columnNames = new ArrayList<>();
   private final Map<String, Integer> indexesByField = new HashMap<>();
   private final java.nio.charset.CharsetEncoder utf8 = StandardCharsets.UTF_8.newEncoder();
+  private final TextRecord.Builder builder = new TextRecord.Builder();
   private final BitSet stringColumns = new BitSet();
 
   JsonLinesSource(ImportOptions options) throws IOException {
@@ -97,7 +98,10 @@ final class JsonLinesSource implements TextSource {
         }
       }
     }
-    return new TextRecord(lineNumber, values);
+    for (String value : values) {
+      builder.addValue(value);
+    }
+    return builder.buildRecord(lineNumber);
   }
 
   private int addColumn(String name) {

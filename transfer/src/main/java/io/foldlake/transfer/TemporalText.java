@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A date, with a time and an offset if its text has them. */
 record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset offset) {
   private static final String ISO_TEMPLATE = "0000-00-00T00:00:00.000000000";
+  private static final int ISO_SECONDS_LENGTH = 19;
   private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\.?,? )?";
   private static final String DATE =
       "([+-]?\\d{1,9}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]{1,2}(\\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]{1,2}(\\d{1,4})";
@@ -63,15 +64,20 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
   }
 
   /**
-   * Reads {@code yyyy-MM-dd[ HH:mm:ss[.fraction][Z]]} several times faster than the pattern, or
-   * returns null.
+   * Reads {@code yyyy-MM-dd[ HH:mm:ss[.fraction][offset]]} several times faster than the pattern,
+   * or returns null.
    */
   private static @Nullable TemporalText parseIsoText(String text) {
-    boolean isUtc = text.endsWith("Z");
-    int length = text.length() - (isUtc ? 1 : 0);
-    if (!(length == 10 && !isUtc)
-        && length != 19
-        && (length < 21 || length > ISO_TEMPLATE.length())) {
+    int length = Math.min(text.length(), ISO_SECONDS_LENGTH);
+    while (length < text.length() && text.charAt(length) >= '.' && text.charAt(length) <= '9') {
+      length++;
+    }
+    if (length != 10
+        && length != ISO_SECONDS_LENGTH
+        && (length < ISO_SECONDS_LENGTH + 2 || length > ISO_TEMPLATE.length())) {
+      return null;
+    }
+    if (length < text.length() && "Z+-".indexOf(text.charAt(length)) < 0) {
       return null;
     }
     int[] fields = new int[7];
@@ -96,7 +102,9 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
                 fields[5],
                 fields[6] * Math.powExact(10, Math.min(9, ISO_TEMPLATE.length() - length)));
     return new TemporalText(
-        LocalDate.of(fields[0], fields[1], fields[2]), time, isUtc ? ZoneOffset.UTC : null);
+        LocalDate.of(fields[0], fields[1], fields[2]),
+        time,
+        length == text.length() ? null : ZoneOffset.of(text.substring(length)));
   }
 
   private static @Nullable LocalDate parseDate(

@@ -85,7 +85,7 @@ final class TextConverter {
                 parsers[column],
                 vectors[column],
                 row,
-                record.lineNumber(),
+                record.getLineNumber(),
                 sourceIndexes[column] < 0 ? null : record.getValue(sourceIndexes[column]));
           }
         }
@@ -103,7 +103,7 @@ final class TextConverter {
       VarCharVector operations, int row, TextRecord record, int operationIndex) {
     String operation = Objects.requireNonNullElse(record.getValue(operationIndex), "U").strip();
     if (!DELETE_OPERATIONS.contains(operation) && !UPSERT_OPERATIONS.contains(operation)) {
-      throw createValueError(record.lineNumber(), operations, operation, "it is not U or D");
+      throw createValueError(record.getLineNumber(), operations, operation, "it is not U or D");
     }
     operations.setSafe(row, operation.getBytes(StandardCharsets.UTF_8));
     return DELETE_OPERATIONS.contains(operation);

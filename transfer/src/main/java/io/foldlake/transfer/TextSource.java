@@ -2,16 +2,37 @@ package io.foldlake.transfer;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a text file. Malformed content is INVALID_ARGUMENT and names its line. */
 interface TextSource extends Closeable {
+  int MAX_BATCH_ROW_COUNT = 32_768;
+  int MAX_BATCH_CHARACTERS = 4 << 20;
+  int FIELD_OVERHEAD_CHARACTERS = 4;
+
   /** Returns the columns seen so far. Later rows can add some. */
   List<String> getColumnNames();
 
   /** Returns null at the end. */
   @Nullable TextRecord readRecord() throws IOException;
+
+  /** Returns the next few megabytes of rows, or no rows at the end. */
+  default List<TextRecord> readRecords() throws IOException {
+    List<TextRecord> records = new ArrayList<>();
+    long characterCount = 0;
+    while (records.size() < MAX_BATCH_ROW_COUNT && characterCount < MAX_BATCH_CHARACTERS) {
+      TextRecord record = readRecord();
+      if (record == null) {
+        break;
+      }
+      records.add(record);
+      characterCount +=
+          record.getText().length() + (long) FIELD_OVERHEAD_CHARACTERS * record.getValueCount();
+    }
+    return records;
+  }
 
   /** Returns the part of the file that has been read. */
   double getFraction();

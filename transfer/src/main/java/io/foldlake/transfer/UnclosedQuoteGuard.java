@@ -16,11 +16,10 @@ final class UnclosedQuoteGuard extends SequenceReader {
   }
 
   static boolean isEndRecord(TextRecord record) {
-    return END_LINE.equals(record.getValue(0));
+    return END_LINE.equals(record.getText());
   }
 
   static boolean isInsideField(TextRecord record) {
-    String last = record.values().length == 0 ? null : record.getValue(record.values().length - 1);
-    return last != null && last.length() > 1 && last.endsWith(END_LINE);
+    return record.getText().endsWith(END_LINE) && !isEndRecord(record);
   }
 }

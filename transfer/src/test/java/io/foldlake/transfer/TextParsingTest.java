@@ -103,7 +103,9 @@ class TextParsingTest {
               2027-02-01 12:05 am | 25.02.2027 13:00:01,5 | [2027-02-01T00:05, 2027-02-25T13:00:01.500]
               2027-02-01T01:00+01:00 | 2027-02-01 00:00:00.000000001 UTC | [2027-02-01T00:00:00Z, 2027-02-01T00:00:00.000000001Z]
               2027-02-01T03:04:05Z | 2027-02-01 03:04:05.06Z | [2027-02-01T03:04:05Z, 2027-02-01T03:04:05.060Z]
-          1.234 | 2.5 | [1.234, 2.5]
+              2027-02-01 03:04:05.5+00 | 2027-02-01T03:04:05-01:30 | [2027-02-01T03:04:05.500Z, 2027-02-01T04:34:05Z]
+              2027-02-01 03:04:05,5+0100 | 2027-02-01 03:04:05 pm +01 | [2027-02-01T02:04:05.500Z, 2027-02-01T14:04:05Z]
+              1.234 | 2.5 | [1.234, 2.5]
               1.234 | 2,5 | [1234.0, 2.5]
               1,234 | 1,234,567 | [1234, 1234567]
               00123 | 7 | [00123, 7]
@@ -134,6 +136,14 @@ class TextParsingTest {
   void refusesAmbiguousAndMalformedFiles(String content, String expectedMessage) {
     assertThatThrownBy(() -> readCsvColumn(content.replace("\\n", "\n")))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void surveysEveryBatchOfTheFile() throws IOException {
+    int rowCount = 2 * TextSource.MAX_BATCH_ROW_COUNT;
+    assertThat(readCsvColumn("id,value\n" + "1,7\n".repeat(rowCount) + "2,0.5\n"))
+        .hasSize(rowCount + 1)
+        .endsWith(7.0, 0.5);
   }
 
   @Test
