@@ -99,6 +99,24 @@ class BenchCommandTest {
   }
 
   @Test
+  void verifiesShapesWithOtherKeysAndDeletes() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      cluster.startNodes(1);
+      CommandResult result =
+          startBench(
+                  cluster,
+                  "--profile shapes --duration 1 --shapes composite_key,wide_rows,delete_storm,bulk_load")
+              .get();
+      assertThat(result.exitCode()).as("%s", result).isZero();
+      assertThat(
+              ProcessCluster.parseJson(result.output())
+                  .get("bulk_load_changes_per_second")
+                  .asDouble())
+          .isPositive();
+    }
+  }
+
+  @Test
   void demoSurvivesTheLossOfItsCommitter() throws IOException {
     try (ProcessCluster ports = new ProcessCluster(directory)) {
       assertThat(ports.runCommand("demo")).contains("Killed node", "Verified:");
