@@ -8,6 +8,7 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -52,7 +53,7 @@ class FlightGatewayTest {
           scheduler,
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           MEMORY_BYTES,
-          SqlLimits.deriveLimits(MEMORY_BYTES, 1),
+          SqlLimits.deriveLimits(MEMORY_BYTES, 1, ProcessMemory.UNLIMITED),
           FakeTable.createStub(NodeDescriber.class, Map.of()));
   private final RootAllocator allocator = new RootAllocator();
   private final FlightClient client =

@@ -15,6 +15,7 @@ import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
+import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
@@ -40,6 +41,7 @@ public final class Node implements AutoCloseable {
 
   private final ClusterMembership membership;
   private Runnable heapGovernorStart = () -> {};
+  private volatile boolean isAloneInProcess;
 
   /**
    * Starts the node without waiting for other nodes. Releases everything if a part fails to start.
@@ -127,7 +129,12 @@ public final class Node implements AutoCloseable {
                   context.scheduler(),
                   bindAddress,
                   plan.gatewayBytes(),
-                  SqlLimits.deriveLimits(plan.sqlBytes(), runtime.availableProcessors()),
+                  SqlLimits.deriveLimits(
+                      plan.sqlBytes(),
+                      runtime.availableProcessors(),
+                      new ProcessMemory(
+                          () -> isAloneInProcess ? ProcessStatistics.getResidentBytes() : 0,
+                          config.memoryLimitBytes())),
                   statistics));
       statistics.addCounters(gateway::getCounters);
       HttpEndpoint http =
@@ -144,9 +151,11 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Adapts the caches and large reads to the heap. Only for a node that is alone in its process.
+   * Adapts the caches and large reads to the heap, and SQL to the resident size. Only for a node
+   * that is alone in its process.
    */
-  void governHeap() {
+  void governMemory() {
+    isAloneInProcess = true;
     heapGovernorStart.run();
   }
 

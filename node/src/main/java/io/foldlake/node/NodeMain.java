@@ -61,7 +61,7 @@ public final class NodeMain {
         config.basePort(),
         config.memoryLimitBytes() >> 20);
     try (var node = new Node(config)) {
-      node.governHeap();
+      node.governMemory();
       while (!node.awaitRegistration(REGISTRATION_LOG_INTERVAL)) {
         log.warn(
             "Waiting for the coordinators at transport addresses={}",

@@ -45,6 +45,7 @@ final class Database implements AutoCloseable {
     }
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
+      BoundedFunctions.createStatements().forEach(session::executeCommand);
       SETTINGS.forEach(setting -> session.executeCommand("SET GLOBAL " + setting));
     }
   }

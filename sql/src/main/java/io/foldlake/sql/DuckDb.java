@@ -103,15 +103,22 @@ final class DuckDb {
           MemorySegment text = arena.allocate(VIEW_BYTES, Long.BYTES);
           invokeFunction("error_info_get_text", error.address(), text.address());
           String message = new String(copyView(text), UTF_8);
-          // The later lines of a memory error suggest settings that queries cannot change.
-          throw code == OUT_OF_MEMORY_ERROR
-              ? FoldlakeException.limitExceeded(
-                  "the SQL memory of this gateway is exhausted: %s",
-                  message.lines().findFirst().orElse(""))
-              : FoldlakeException.invalidArgument("%s", message);
+          throw createError(code, message);
         }
       }
     }
+  }
+
+  private static FoldlakeException createError(int code, String message) {
+    if (code == OUT_OF_MEMORY_ERROR) {
+      // The later lines suggest settings that queries cannot change.
+      return FoldlakeException.limitExceeded(
+          "the SQL memory of this gateway is exhausted: %s",
+          message.lines().findFirst().orElse(""));
+    }
+    return message.startsWith("Invalid Input Error: " + BoundedFunctions.ERROR_PREFIX)
+        ? FoldlakeException.limitExceeded("%s", message.substring(message.indexOf(':') + 2))
+        : FoldlakeException.invalidArgument("%s", message);
   }
 
   /** Calls a function with one output of at most 8 bytes, and returns that zero-extended. */

@@ -24,6 +24,7 @@ public final class SqlEngine implements AutoCloseable {
   private final ChangelogAccess changelogs;
   private final Scheduler scheduler;
   private final SqlLimits limits;
+  private final MemoryWatchdog watchdog;
   private final SqlCounters counters = new SqlCounters();
   private final Set<Query> unfinishedQueries = ConcurrentHashMap.newKeySet();
   private final ThreadPoolExecutor threads;
@@ -35,6 +36,7 @@ public final class SqlEngine implements AutoCloseable {
     this.changelogs = changelogs;
     this.scheduler = scheduler;
     this.limits = limits;
+    this.watchdog = new MemoryWatchdog(scheduler, limits);
     this.threads =
         new ThreadPoolExecutor(
             limits.maxRunningCount(),
@@ -112,7 +114,9 @@ public final class SqlEngine implements AutoCloseable {
   private void runQuery(Query query) {
     counters.startedQueries.increment();
     try {
-      query.runStatement(getDatabase());
+      Database loaded = getDatabase();
+      watchdog.watchQuery(query.getOutcome());
+      query.runStatement(loaded);
     } catch (RuntimeException | Error e) {
       query.getOutcome().completeExceptionally(e);
     } finally {

@@ -10,13 +10,24 @@ import java.time.Duration;
  * @param timeout from the arrival of a query until its last row is sent
  */
 public record SqlLimits(
-    long memoryBytes, int threadCount, int maxRunningCount, int maxQueuedCount, Duration timeout) {
+    long memoryBytes,
+    int threadCount,
+    int maxRunningCount,
+    int maxQueuedCount,
+    Duration timeout,
+    ProcessMemory processMemory) {
   /** About what one thread needs for the partial hash tables of an aggregate. */
   private static final long THREAD_BYTES = 24 << 20;
 
-  public static SqlLimits deriveLimits(long memoryBytes, int coreCount) {
+  public static SqlLimits deriveLimits(
+      long memoryBytes, int coreCount, ProcessMemory processMemory) {
     int threadCount = Math.clamp(memoryBytes / THREAD_BYTES, 1, coreCount);
     return new SqlLimits(
-        memoryBytes, threadCount, Math.clamp(threadCount, 4, 16), 512, Duration.ofMinutes(10));
+        memoryBytes,
+        threadCount,
+        Math.clamp(threadCount, 4, 16),
+        512,
+        Duration.ofMinutes(10),
+        processMemory);
   }
 }

@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.AfterEach;
@@ -57,7 +60,8 @@ class SqlEngineTest {
   }
 
   private SqlEngine createEngine(Duration timeout) {
-    return new SqlEngine(null, null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, timeout));
+    return new SqlEngine(
+        null, null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, timeout, ProcessMemory.UNLIMITED));
   }
 
   private static List<String> runQuery(SqlEngine engine, String sql, QueryParameter... parameters) {
@@ -141,6 +145,86 @@ class SqlEngineTest {
               () -> runQuery(engine, "SELECT count(DISTINCT range) FROM range(1000000000)"))
           .hasMessageStartingWith("LIMIT_EXCEEDED");
       assertThat(runQuery(engine, "SELECT count(*) FROM range(5)")).containsExactly("5");
+    }
+  }
+
+  @Test
+  void refusesFunctionCallsWithOversizedResults() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String call :
+          List.of(
+              "repeat('x', 600000000)",
+              "REPEAT([1], 100000 + range)",
+              "('x').repeat(100000)",
+              "main.repeat('x', 100000)",
+              "lpad('x', 100000, 'y')",
+              "rpad('x', 100000, 'y')",
+              "bitstring('1', 100000)",
+              "list_resize([1], 100000)",
+              "array_resize([1], 100000, 1)",
+              "range(100000)",
+              "generate_series(-100000, range)",
+              "range(100000, 0, -1)",
+              "range(DATE '2027-01-01', DATE '2027-01-03', INTERVAL 1 SECOND)",
+              "printf('%100000d', 1)",
+              "printf('%*d', 100000, 1)",
+              "format('{:>100000}', 1)",
+              "format('{:>{}}', 1, 100000)")) {
+        assertThatThrownBy(() -> runQuery(engine, "SELECT " + call + " FROM range(2)"), call)
+            .hasMessageStartingWith("LIMIT_EXCEEDED: the result is too large");
+      }
+      for (String qualifier : List.of("system", "SYSTEM.main")) {
+        assertThatThrownBy(() -> runQuery(engine, "SELECT " + qualifier + ".repeat('x', 100000)"))
+            .hasMessageContaining("catalog=system");
+      }
+    }
+  }
+
+  @Test
+  void runsBoundedFunctionsWithinTheirLimits() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      Map.ofEntries(
+              entry("strlen(repeat('xy', 8192))", "16384"),
+              entry("repeat([1], 2)", "[1, 1]"),
+              entry("repeat(NULL::VARCHAR, 2) IS NULL", "true"),
+              entry("lpad('7', 3, '0') || rpad('7', '2', '0')", "00770"),
+              entry("bitstring('1', 3)", "001"),
+              entry("list_resize([1], 2, 0)", "[1, 0]"),
+              entry("[x * 2 FOR x IN range(3)]", "[0, 2, 4]"),
+              entry("generate_series(1000000, 3000000, 2000000)", "[1000000, 3000000]"),
+              entry("len(range(DATE '2027-01-01', DATE '2037-01-01', INTERVAL 1 DAY))", "3653"),
+              entry("len(range(now(), now() + INTERVAL 1 YEAR, '1 month'))", "12"),
+              entry("printf('%s %05.1f 123456', 'a', 1.5)", "a 001.5 123456"),
+              entry("format('{} {:,} 123456', 'a', 1234)", "a 1,234 123456"),
+              entry("(SELECT count(*) FROM generate_series(1, 100000))", "100000"))
+          .forEach((call, expected) ->
+              assertThat(runQuery(engine, "SELECT (" + call + ")::VARCHAR"))
+                  .as(call)
+                  .containsExactly(expected));
+      assertThat(runQuery(engine, "SELECT repeat('x', ?)", new QueryParameter("BIGINT", "2")))
+          .containsExactly("xx");
+      assertThat(runQuery(engine, "SELECT lpad('x', ?, 'y')", new QueryParameter("DOUBLE", "2")))
+          .containsExactly("yx");
+    }
+  }
+
+  @Test
+  void failsOnlyQueriesDuringWhichTheProcessGrewToItsLimit() {
+    long limitBytes = 1 << 30;
+    var residentBytes = new AtomicLong(limitBytes / 2);
+    var process = new ProcessMemory(residentBytes::get, limitBytes);
+    try (var engine =
+        new SqlEngine(
+            null, null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, process))) {
+      var sink = new CollectingSink();
+      var running = engine.executeQuery(ENDLESS_QUERY, List.of(), sink);
+      sink.schema.join();
+      residentBytes.set(limitBytes);
+      assertThatThrownBy(() -> Futures.join(running))
+          .hasMessageStartingWith("LIMIT_EXCEEDED")
+          .hasMessageContaining("resident_bytes=" + limitBytes);
+      assertThat(runQuery(engine, "SELECT count(hash(range)) FROM range(30000000)"))
+          .containsExactly("30000000");
     }
   }
 
