@@ -156,6 +156,23 @@ class CommitScenarioTest {
   }
 
   @Test
+  void givesNoBucketsToWorkersThatHaveJustJoined() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          List<String> owners = scenario.queryTable(TableHandle::getBucketOwners);
+          assertThat(owners).isNotEmpty();
+          for (int count = 0; count < 12; count++) {
+            scenario.cluster.addNode();
+          }
+          scenario.sleepSeconds(3);
+          scenario.commitRows(put(1, "b"));
+          assertThat(scenario.queryTable(TableHandle::getBucketOwners)).isEqualTo(owners);
+        });
+  }
+
+  @Test
   void keepsAcknowledgedCommitOnAllReplicasAfterPowerLoss() {
     runScenario(
         Map.of(),

@@ -29,8 +29,8 @@ final class OwnerAssignment {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerAssignment.class);
 
   /**
-   * How long a worker stays without buckets after it failed or was suspected, so that buckets do
-   * not move back and forth.
+   * How long a worker stays without buckets after it joined, failed or was suspected, so that
+   * buckets do not move back and forth, or to a process that is still starting.
    */
   private static final long EXCLUSION_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -93,6 +93,12 @@ final class OwnerAssignment {
     long nowNanos = context.scheduler().getNanoTime();
     ClusterView view = context.membership().getView();
     view.suspectedNodeIds().forEach(this::excludeWorker);
+    if (inputs != null && !inputs.view().equals(view)) {
+      Set<String> knownNodeIds = inputs.view().nodes().keySet();
+      view.nodes().keySet().stream()
+          .filter(nodeId -> !knownNodeIds.contains(nodeId))
+          .forEach(this::excludeWorker);
+    }
     for (String nodeId : List.copyOf(excludedUntilNanos.keySet())) {
       if (nowNanos - requireNonNull(excludedUntilNanos.get(nodeId)) >= 0) {
         excludedUntilNanos.remove(nodeId);
