@@ -7,6 +7,7 @@ import pandas
 import polars
 import pyarrow as pa
 import pytest
+from pyarrow import flight
 
 import foldlake
 
@@ -150,3 +151,18 @@ def test_returns_aligned_buffers(table):
     chunks = table.scan_rows().to_arrow()["id"].chunks
 
     assert {chunk.buffers()[1].address % 8 for chunk in chunks} == {0}
+
+
+def test_repeats_a_creation_with_its_table_id_until_the_table_is_dropped(client):
+    table = client.create_table("created_twice", {"id": [0]}, "id")
+    command = table.encode_request(op="create_table", primary_key=["id"])
+
+    def repeat_creation():
+        descriptor = flight.FlightDescriptor.for_command(command)
+        client._pool.run_request(lambda connection: connection.do_put(descriptor, table.schema)[0].close())
+
+    repeat_creation()
+    assert client.open_table(table.name).table_id == table.table_id
+    table.drop_table()
+    with pytest.raises(foldlake.TableNotFoundError):
+        repeat_creation()

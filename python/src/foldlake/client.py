@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import secrets
 from collections.abc import Mapping, Sequence
 
 import pyarrow as pa
@@ -51,6 +52,7 @@ class Client:
         request = {
             "op": "create_table",
             "table": name,
+            "table_id": secrets.token_hex(8),
             "primary_key": [primary_key] if isinstance(primary_key, str) else primary_key,
             "bucket_count": bucket_count,
             "options": dict(options or {}),

@@ -2,6 +2,7 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,8 @@ public final class FoldlakeClient implements AutoCloseable {
         Json.encodeObject(
             "op",
             "create_table",
+            "table_id",
+            HexFormat.of().toHexDigits(new java.security.SecureRandom().nextLong()),
             "table",
             name,
             "primary_key",

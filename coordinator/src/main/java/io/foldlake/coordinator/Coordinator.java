@@ -15,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * held.
  */
 public interface Coordinator {
-  /** Creates a table with a random id of 16 hexadecimal digits. Throws TABLE_EXISTS. */
-  TableState createTable(String tableName, byte[] definition);
+  /** Creates a table with a random id. Throws TABLE_EXISTS. */
+  default TableState createTable(String tableName, byte[] definition) {
+    return createTable(tableName, null, definition);
+  }
+
+  /**
+   * Creates a table with an id of 16 hexadecimal digits, or a random one for null. A repetition
+   * with the same id returns that table.
+   */
+  TableState createTable(String tableName, @Nullable String tableId, byte[] definition);
 
   /** Drops the table and adds its id to the dropped table ids. */
   void dropTable(String tableId);

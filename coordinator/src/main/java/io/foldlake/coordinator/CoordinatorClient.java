@@ -63,10 +63,10 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public TableState createTable(String tableName, byte[] definition) {
+  public TableState createTable(String tableName, @Nullable String tableId, byte[] definition) {
     return updateTable(
         new Command.CreateTable(
-            HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
+            tableId != null ? tableId : HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
             tableName,
             definition.clone()));
   }

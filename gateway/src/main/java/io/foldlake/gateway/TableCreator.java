@@ -47,6 +47,11 @@ final class TableCreator implements CallListener {
       throw FoldlakeException.invalidArgument(
           "table=%s contains a slash or backslash, or starts with . or _", name);
     }
+    String tableId = request.findString("table_id");
+    if (tableId != null && !tableId.matches("[0-9a-f]{16}")) {
+      throw FoldlakeException.invalidArgument(
+          "table_id=%s is not 16 lower-case hexadecimal digits", tableId);
+    }
     long bucketCount =
         Objects.requireNonNullElse(
             request.findLong("bucket_count", 1, TableDefinition.MAX_BUCKET_COUNT),
@@ -54,7 +59,8 @@ final class TableCreator implements CallListener {
     TableOptions options = TableOptions.parseOptions(request.getStringMap("options"));
     context
         .tables()
-        .createTable(name, new TableDefinition(buildSchema(fields), (int) bucketCount, options));
+        .createTable(
+            name, tableId, new TableDefinition(buildSchema(fields), (int) bucketCount, options));
     call.finishCall();
   }
 

@@ -5,6 +5,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -88,8 +89,18 @@ public final class CoordinatorState {
   }
 
   private Outcome createTable(Command.CreateTable command, long timeMillis) {
-    if (tablesByName.containsKey(command.tableName())
-        || tablesById.containsKey(command.tableId())) {
+    TableRecord existing = tablesByName.get(command.tableName());
+    if (existing != null
+        && existing.getState().tableId().equals(command.tableId())
+        && Arrays.equals(existing.getState().definition(), command.definition())) {
+      return new Outcome(true, existing.getState(), null, "");
+    }
+    if (droppedTableIds.contains(command.tableId())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "The table with tableId=%s was dropped".formatted(command.tableId()));
+    }
+    if (existing != null || tablesById.containsKey(command.tableId())) {
       throw new FoldlakeException(
           ErrorCode.TABLE_EXISTS, "Table %s already exists".formatted(command.tableName()));
     }

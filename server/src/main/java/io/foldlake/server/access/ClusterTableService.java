@@ -40,8 +40,10 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   }
 
   @Override
-  public TableHandle createTable(String tableName, TableDefinition definition) {
-    return getHandle(context.coordinator().createTable(tableName, definition.encodeDefinition()));
+  public TableHandle createTable(
+      String tableName, @Nullable String tableId, TableDefinition definition) {
+    return getHandle(
+        context.coordinator().createTable(tableName, tableId, definition.encodeDefinition()));
   }
 
   @Override

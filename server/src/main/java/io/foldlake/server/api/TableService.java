@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
  */
 public interface TableService {
   /** Creates a table and returns its handle. */
-  TableHandle createTable(String tableName, TableDefinition definition);
+  default TableHandle createTable(String tableName, TableDefinition definition) {
+    return createTable(tableName, null, definition);
+  }
+
+  /**
+   * Creates a table with the given id, which makes a repetition harmless, or with a random one for
+   * null.
+   */
+  TableHandle createTable(String tableName, @Nullable String tableId, TableDefinition definition);
 
   /**
    * Returns the table that has this name now. With {@code tableId}, a table with another id is
