@@ -29,8 +29,7 @@ final class ChangeSource implements MessageSource {
   private static final int LIVE_SNAPSHOT_COUNT = 32;
 
   private static final int READ_AHEAD_LISTING_COUNT = 8;
-  private static final int READ_AHEAD_SEGMENT_COUNT = 16;
-  private static final int READ_AHEAD_BYTES = 4 << 20;
+  private static final int READ_AHEAD_SEGMENT_COUNT = 48;
 
   /** What a listing and a parsed segment are assumed to hold on the heap. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
@@ -80,6 +79,7 @@ final class ChangeSource implements MessageSource {
     this.listedSnapshotId = afterSnapshotId;
     this.sender =
         new BatchSender(call, context.memory(), columns, Map.of("table_id", table.getTableId()));
+    context.changelogCache().addReaders(1);
   }
 
   @Override
@@ -104,6 +104,7 @@ final class ChangeSource implements MessageSource {
 
   @Override
   public void close() {
+    context.changelogCache().addReaders(-1);
     if (newerSnapshot != null) {
       newerSnapshot.cancel(false);
     }
@@ -139,7 +140,8 @@ final class ChangeSource implements MessageSource {
   }
 
   private void requestSegments() {
-    while (readAheadBytes < READ_AHEAD_BYTES && deliveries.size() < READ_AHEAD_SEGMENT_COUNT) {
+    while (readAheadBytes < context.changelogCache().getReadAheadBytes()
+        && deliveries.size() < READ_AHEAD_SEGMENT_COUNT) {
       if (unrequestedSegments.isEmpty()) {
         if (listings.isEmpty()
             || listings.getFirst().segments().getValue().state() != Future.State.SUCCESS) {

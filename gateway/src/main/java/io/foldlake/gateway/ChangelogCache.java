@@ -16,6 +16,10 @@ import java.util.function.Supplier;
  * lagging reader never evicts what live readers need. Thread-safe.
  */
 final class ChangelogCache {
+  private static final int MIN_READ_AHEAD_BYTES = 4 << 20;
+  private static final int MAX_READ_AHEAD_BYTES = 32 << 20;
+
+  private final AtomicInteger readerCount = new AtomicInteger();
   private final Scheduler scheduler;
   private final GatewayCounters counters;
   private final Map<Object, Entry<?>> entries = new HashMap<>();
@@ -45,6 +49,21 @@ final class ChangelogCache {
     entries.put(key, entry);
     (isLive ? liveQueue : laggingQueue).addEntry(entry);
     return entry;
+  }
+
+  void addReaders(int count) {
+    readerCount.addAndGet(count);
+  }
+
+  /**
+   * Returns how much one reader may fetch ahead. One storage node delivers a segment far slower
+   * than a reader takes it, so several must be under way.
+   */
+  int getReadAheadBytes() {
+    return Math.clamp(
+        2 * laggingQueue.maxBytes / Math.max(1, readerCount.get()),
+        MIN_READ_AHEAD_BYTES,
+        MAX_READ_AHEAD_BYTES);
   }
 
   /** Drops all entries; those in use are freed after their last use. */

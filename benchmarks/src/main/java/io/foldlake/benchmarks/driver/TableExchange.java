@@ -80,7 +80,9 @@ public final class TableExchange implements Exchange, AutoCloseable {
       return client.createTable(
           name, SCHEMA, List.of("name", "driver_index", "chunk_index"), 1, Map.of());
     } catch (FoldlakeException refusal) {
-      if (refusal.getCode() != ErrorCode.TABLE_EXISTS) {
+      // A retried creation that finds the table cannot tell which driver created it.
+      if (refusal.getCode() != ErrorCode.TABLE_EXISTS
+          && refusal.getCode() != ErrorCode.COMMIT_UNKNOWN) {
         throw refusal;
       }
       return client.openTable(name);

@@ -32,6 +32,7 @@ final class TrafficRun implements AutoCloseable {
   /** Exceeds the client's retry timeout, so that a request fails with its own error first. */
   private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
+  private static final int MIN_READER_CHANGES_PER_SECOND = 500_000;
   private static final int CONSUMER_INTERVAL_SECONDS = 5;
 
   private final TrafficContext context;
@@ -162,15 +163,18 @@ final class TrafficRun implements AutoCloseable {
   }
 
   /**
-   * Waits until every reader has finished a snapshot, for at most the length of the run and a
-   * margin.
+   * Waits until every reader has finished a snapshot, for at most a margin and the time that a slow
+   * reader needs for the whole run.
    */
   void awaitReaders(long endSnapshotId) throws InterruptedException {
     listReaders().forEach(reader -> reader.setEndSnapshotId(endSnapshotId));
     tasks.awaitTasks(
         "the readers",
         readerTasks,
-        REQUEST_DRAIN_TIMEOUT.plusSeconds(workload.schedule().getTotalSeconds()));
+        REQUEST_DRAIN_TIMEOUT.plusSeconds(
+            workload.schedule().getTotalSeconds()
+                * Math.ceilDiv(
+                    workload.traffic().changesPerSecond(), MIN_READER_CHANGES_PER_SECOND)));
   }
 
   /** Stops every thread. */

@@ -3,6 +3,7 @@ package io.foldlake.server.committer;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.table.metadata.Slice;
@@ -142,11 +143,25 @@ final class OwnerAssignment {
           handover.moveBuckets(
               bucketOwners,
               targetOwners,
-              new BucketHandover.Buckets(
-                  bucketBytes, bucketReplicas, view.placement().generations().size() < 2),
+              new BucketHandover.Buckets(bucketBytes, bucketReplicas, areReplicasSettled(view)),
               availableWorkers::contains,
               nowNanos));
     }
+  }
+
+  /**
+   * A storage node that has just registered is in no generation yet, but copies are about to move.
+   */
+  private static boolean areReplicasSettled(ClusterView view) {
+    long storageNodeCount =
+        view.nodes().values().stream()
+            .filter(node ->
+                node.roles().contains(NodeRole.STORAGE)
+                    && !node.isDraining()
+                    && view.isAlive(node.nodeId()))
+            .count();
+    return view.placement().generations().size() < 2
+        && view.placement().getCurrentGeneration().members().size() >= storageNodeCount;
   }
 
   /** Continues from the owners of an earlier term, whose caches are warm. */
