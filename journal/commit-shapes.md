@@ -22,7 +22,9 @@ p99 of 248, 259 and 528 ms.
 
 ## Tiny commits
 
-10,000 commits a second were sustained with a p99 of 432 ms on 2.2 cores, with no change. One synchronous writer got 50
+10,000 commits a second were sustained with a p99 of 432 and 264 ms on about 2 cores, with no change. One Python process with stock
+pyarrow and 60 threads sent 4,600 to 7,500; we did not establish which side limited it. A commit to an idle table took 29 ms at the
+median from either client, and at worst 46 to 76 ms in about 20. One synchronous writer got 50
 to 71 commits a second. Its profile is flat: 27% JIT, and 26% in the file service, which syncs each of a snapshot's four
 objects and its directory on three nodes.
 
@@ -62,7 +64,7 @@ buckets back with cold caches and no compiled code. It now gets 1/64, 4/64, 9/64
 | All at once | 2,556, 1,360, 967 | 2,095, 1,368, 981 | 48.3, 21.6, 21.4 |
 | In steps | 635, 504, 872 | 970, 705, 962 | 1.1, none, 19.8 |
 
-The longest gap in single runs of other faults: killed committer 1.2 s, killed leader 1.3 s, paused committer 1.7 s,
+The longest gap in single runs of other faults: killed committer 1.2 s, killed leader 1.3 s, paused committer or owner 1.7 s,
 paused node that was both leader and committer 1.8 s.
 
 ## The benchmark's compaction debt check

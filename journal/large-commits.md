@@ -48,6 +48,9 @@ not pre-touched and 0.71 s on pre-touched ones; at 200,000, 1.07 s, with rounds 
 
 The worst run had a p99 of 20.8 s at a load average of 148, on a cluster that held a second table. Ordinary snapshots took 2.5 s
 each, and the rounds took 20.0, 7.3, 10.5, 3.2, 2.7 and 2.1 s. The early rounds run at normal priority, so they need spare CPU.
+The same sequence at a load average of about 50 gave a p99 of 0.84 s.
+
+Through stock pyarrow Flight, with 8 synchronous writers beside it, the commit took 9.9 and 13.0 s, and their p99 was 1.22 and 0.60 s.
 
 ## Tests
 
