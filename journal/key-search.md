@@ -57,9 +57,27 @@ Shares of the engine's thread for that table, in a profile taken before the reor
 
 The 256-bucket table, of 25.6 million rows, then cost 4.9 µs a change in all, and the 16-bucket one 4.0 µs.
 
+## Young runs by file, and by row
+
+With 256 buckets, an owner's snapshot read about 11 old rows from each of 900 decoded slices, and reaching their column
+objects cost more than reading the values. The slices of one file now share one set of arrays (`ResidentFile`), which took
+about 130 ns off a change. One filter for the whole file was a mistake: every thread then loaded all of it. Giving each slice
+its own stretch of the filter and of the hash table took the search from 356 to 267 ns on `peer`.
+
+A row-major copy of each decoded file (commit 126413e) reads 3 cache lines for a row instead of 19. Side by side, in ns a change:
+
+| | Gathering old rows | Building the copy and index | Garbage collection | Sum |
+|---|---|---|---|---|
+| `peer`, columns only | 912 | 37 | 80 | 1,029 |
+| `peer`, with the copy | 719 | 149 | 145 | 1,013 |
+| `host`, columns only | 1,043 | 32 | 449 | 1,524 |
+| `host`, with the copy | 862 | 147 | 585 | 1,594 |
+
+A row is packed about twice and read less than once, so the gain is spent, and young runs take twice the memory. It was removed.
+
 ## What is left
 
-- A decoded row costs about 19 cache misses, one or two per column. A row-major copy of young runs would need 3.
+- A decoded row costs about 19 cache misses, one or two per column.
 - **A table larger than the page cache is slow.** One bucket of 12 million rows works in a heap of 1,200 MiB, merges of
   the whole bucket included. But with 600 MiB of caches, prepare took 9.0 µs a change and garbage collection and JIT
   8.7, against 3.1 and 2.2 with 2,500 MiB. The likely cause is that each cold row loads a block per column into the heap.

@@ -39,10 +39,24 @@ must stay within one limit. The heap holds mostly primitive arrays: cached pages
   the random reads of large caches, a benefit that is not yet measured.
 - ZGC has no pauses and was 1% better, 25% better and 13% worse than the G1 with huge pages of its round (pre-touched, where
   there was one), but 27% worse with stalls at 2g. It deserves a comparison on an idle machine:
-  `FOLDLAKE_JAVA_OPTIONS="-XX:-UseG1GC -XX:+UseZGC"`.
+  `FOLDLAKE_JAVA_OPTIONS="-XX:-UseSerialGC -XX:-UseG1GC -XX:+UseZGC"`.
 
-**Choice.** G1 for every worker and gateway. The heap is pre-touched if the node's limit is above half the machine. Nodes that
-share a machine are not, so that an idle local cluster does not commit its heaps; they can pause for 500 ms while their heaps are first used.
+**Choice.** G1 for every worker and gateway, with a pre-touched heap. At first only a node with over half the machine was
+pre-touched, so that an idle local cluster would not commit its heaps. But a node with 24 GiB still paused for 295 ms after a
+minute of load (0.11 s of user time, 2.08 s of system time), and another for 335 ms during its preload, while four pre-touched 7 GiB nodes stayed
+below 70 ms. Touching the heap in the background once load arrives was not built, since it would race with the first bulk load.
+
+**The compiler.** Each node of `host` compiles for minutes, and single methods into which whole column loops were inlined took
+C2 over a second. Cores used by the C2 threads of four nodes, in successive 10 s of traffic, one run each:
+
+| Options | C2 cores | Changes per CPU-second |
+|---|---|---|
+| Defaults | 1.01, 0.81, 0.37, 0.29, 0.49 | 92,600 |
+| **`FreqInlineSize=100`, `InlineSmallCode=1000`** | 0.63, 0.48, 0.24, 0.19, 0.32 | 99,700 |
+| Also no vectorization, less unrolling, no loop safepoints, no type profiles of arguments | 0.61, 0.50, 0.25, 0.17, 0.31 | 96,600 |
+
+On a later build, five times higher C2 thresholds left the network threads slower by more than the compiler saved, and
+`MaxInlineLevel=6` saved nothing.
 
 Nodes without those roles use the serial collector with a small initial heap and no huge pages. A storage-only node had
 100 MiB resident after it joined and 106 MiB after the protocol checks; an idle node with all roles had 230 to 260 MiB.
