@@ -38,7 +38,8 @@ must stay within one limit. The heap holds mostly primitive arrays: cached pages
 - Huge pages showed no gain in the one pair measured, where first writes are a large share of a short run. They stay on for
   the random reads of large caches, a benefit that is not yet measured.
 - ZGC has no pauses and was 1% better, 25% better and 13% worse than the G1 with huge pages of its round (pre-touched, where
-  there was one), but 27% worse with stalls at 2g. It deserves a comparison on an idle machine:
+  there was one), but 27% worse with stalls at 2g. Side by side on `peer` at 14g, it later gave 331,000 against
+  G1's 338,000, with a delivery p99 of 420 against 365 ms. To select it:
   `FOLDLAKE_JAVA_OPTIONS="-XX:-UseSerialGC -XX:-UseG1GC -XX:+UseZGC"`.
 
 **Choice.** G1 for every worker and gateway, with a pre-touched heap. At first only a node with over half the machine was
