@@ -1,0 +1,88 @@
+# The black-box fault test and what it found
+
+## The problem
+
+The simulation has no Flight endpoint, client library, Raft or sockets, and it was written with the server. The
+guarantees also needed a check that sees only what clients see, on real processes and machines, for half an hour at a time.
+
+## The record
+
+| Option | Result |
+|---|---|
+| Record every row sent and received | Not built. One 19-minute run delivered 98 million changes to its readers, which is gigabytes |
+| Check online against a model | Not built. The position of an unanswered commit is known only once the changelog shows it, and reads race with that |
+| Derive rows from the commit id, record digests, replay offline | Chosen. That run has about 280,000 events |
+
+A sum of row hashes does not see order, so a change's hash includes its ordinal among its key's changes and, for `+U`,
+the key of the row before it. Sums also add up across bucket splits, so the checker need not know the bucket function.
+The cost is that a violation names a snapshot, not a row. Each commit upserts a marker key, which places unanswered commits.
+
+## Defects
+
+No run lost, repeated or misread a row. All five defects were around the data path.
+
+1. **A consumer's position moved backwards.** After a partition, a reader that had saved 10049 read back 9928. The client
+   had given up on a cut-off gateway and retried elsewhere, and that gateway delivered the old `set_consumer` when it was
+   reconnected. The coordinator's deduplication could not help, since the two attempts came from different gateways. The
+   reverse order, a late advance after a rewind, would have released changes that the consumer needed.
+
+   | Option | Verdict |
+   |---|---|
+   | Positions only advance | Breaks rewinding |
+   | Client id and sequence | Misses a late request of a process that has exited |
+   | Expect the previous snapshot id | A rewind to the same id lets the late request through |
+   | Expect a version | Chosen. The client caches it, so a save is still one call |
+
+   Reading the other actions for the same pattern found two more, which no run had hit. A late `delete_tag` could delete a
+   tag that had been created again, and a late `restore_table` could revert later commits. The first now names the tag's
+   snapshot, and the second is a writer's commit with a fixed base. Test: `JavaClientTest`.
+
+2. **One clock jump stopped expiry.** The committer's clock was set an hour ahead for 6 s. That expired everything but
+   the head, and put the jump into the snapshot timestamps, which never decrease. Fifteen minutes later, with 10 s of
+   retention, the earliest snapshot was still 4784 of 21567. A jump of more than `consumer_max_lag` would have expired
+   every consumer. The checker did not report this, as it has no rule on how long retention lasts; it showed in the code
+   and in `describe_table`. Anchoring the wall clock to the monotonic one at start-up would have missed a node that boots
+   with a wrong clock, and lagged after a suspend. Retention now uses the median of the nodes' clocks. Test: `RetentionScenarioTest`.
+
+3. **The client stayed on a dead gateway for 5 s.** After a pause and after an isolation, readers were 4.1 to 4.4 s late,
+   and scans and lookups with them. The first guesses were a 5 s coordinator timeout and a blocked manifest load on a
+   healthy gateway; the logs showed neither. The failure detector took any received message as a sign of life, and the
+   lagging reader kept receiving messages from the client's own 4 MiB buffer. Only awaited messages count now. Test:
+   `ReadFailoverTest`, which without the fix stayed on the gateway for 25 s.
+
+4. **Readers left an isolated gateway after 2.1 to 2.2 s**, just past the visibility bound. A gateway now reports isolation
+   1 s after its last heartbeat reply instead of 1.5 s.
+
+5. **Adding a node stalled commits for 5.5 s.** The new node ranked first for the table, and was given every bucket
+   before it had finished starting, with no local copy of any file. A worker that joins is now excluded for 10 s, like one
+   that failed. Test: `CommitScenarioTest`, which fails without it. The stall was not measured again on machines.
+
+## Open
+
+- **Crashes cost up to 4.1 s, not 2.** In the logs a successor committer runs 0.5 to 0.95 s after the kill, and a
+  replacement owner is chosen after 0.04 s. The rest is its first snapshot. On this project's 32-core machine the same
+  kills cost 0.5 to 1.2 s in all, so the cause is probably class loading and interpretation on two slow cores, plus cold
+  caches; that was not profiled. A warm-up of the write path at start-up, or an ahead-of-time cache, is the thing to try.
+- **One partial partition stalled commits for its whole 6 s.** No node was suspected and nothing was logged, which fits an
+  owner that cannot fetch from a gateway: it is excluded only after three timeouts of 2 s. Excluding it after one would
+  also move buckets whenever a gateway is overloaded, and was not tried.
+
+## Runs
+
+| Run | Faults | Result |
+|---|---|---|
+| Before the fixes, 5 and 3 coordinators | 89 | Three readers hit defect 1; defects 2 to 4 |
+| Power loss, slow disks, lossy network; before fixes 3 and 4 | 12 | No violation |
+| Kills, pauses, disks, clocks | 89 | No violation; 708 and 2,094 objects with exactly 3 copies |
+| Partitions, power loss of all, 2 machines destroyed; also add, drain and replace | 32 | No violation; 762 objects with exactly 3 copies; defect 5 |
+| 3 nodes: kills, pauses, disks, clocks | 33 | No violation |
+| More kills, pauses, disks, clocks and power losses, on all three clusters | 38 | No violation |
+
+The 30-minute consumer ran on the code before the fixes, and fix 5 came after all runs.
+
+Another 40 scheduled faults never happened, because a power loss had killed the waiting script. Their outages of 0.15 s
+gave it away, and they are not counted.
+
+Backpressure needed three attempts to reach twice the sustainable rate. Debt is counted in runs, one a snapshot, so delayed
+commits simply share larger snapshots: with a compaction delay of 12 s the table still took about 75% of 30,000 and of
+50,000 changes a second. With 22 s it took 48% of 30,000.
