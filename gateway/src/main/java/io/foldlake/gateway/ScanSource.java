@@ -8,6 +8,7 @@ import io.foldlake.runtime.HeapGuard;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -47,7 +48,7 @@ final class ScanSource implements MessageSource {
   private final boolean isOrdered;
   private final SnapshotReader snapshot;
   private final BatchSender sender;
-  private final Runnable memoryRelease;
+  private Runnable memoryRelease = () -> {};
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
   private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
   private volatile boolean isClosed;
@@ -91,18 +92,23 @@ final class ScanSource implements MessageSource {
         sender.enableCompression();
       }
     } catch (RuntimeException e) {
+      memoryRelease.run();
       snapshot.close();
       throw e;
     }
   }
 
+  /** A reader holds at least one row, which can be much larger than its read-ahead. */
   private long estimateReadAheadBytes(int bucket) {
-    return Math.min(
-        READ_AHEAD_BYTES,
-        snapshot.getSnapshot().getBuckets().get(bucket).runs().stream()
-            .flatMap(run -> run.slices().stream())
-            .mapToLong(Slice::decodedBytes)
-            .sum());
+    long sizeBytes = 0;
+    long rowBytes = 0;
+    for (SortedRun run : snapshot.getSnapshot().getBuckets().get(bucket).runs()) {
+      for (Slice slice : run.slices()) {
+        sizeBytes += slice.decodedBytes();
+        rowBytes = Math.max(rowBytes, slice.decodedBytes() / Math.max(1, slice.rowCount()));
+      }
+    }
+    return Math.min(sizeBytes, READ_AHEAD_BYTES + rowBytes);
   }
 
   @Override

@@ -6,6 +6,9 @@ import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -25,6 +28,10 @@ final class HeapGovernor implements HeapGuard.Admission {
   /** Loaded bytes are decoded and encoded again. */
   private static final int COPY_COUNT = 3;
 
+  /** How long a grant counts beside the heap's state, which then includes what it allocated. */
+  private static final Duration READ_GRANT = Duration.ofMillis(250);
+
+  private static final Duration STREAM_GRANT = Duration.ofSeconds(2);
   private static final long MIN_RESERVE_BYTES = 112 << 20;
   private static final long MAX_RESERVE_BYTES = 384 << 20;
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -41,12 +48,13 @@ final class HeapGovernor implements HeapGuard.Admission {
     void collectGarbage();
   }
 
-  private record Grant(long expiryNanos, long sizeBytes) {}
+  private record Grant(long expiryNanos, long sizeBytes, boolean isStream) {}
 
   private final Heap heap;
   private final Scheduler scheduler;
   private final DoubleConsumer cacheResizer;
   private final ArrayDeque<Grant> grants = new ArrayDeque<>();
+  private final List<Grant> openStreams = new ArrayList<>();
   private double cacheFraction = 1;
   private long lastResizeNanos;
   private long lastCollectionNanos;
@@ -76,12 +84,16 @@ final class HeapGovernor implements HeapGuard.Admission {
   }
 
   @Override
-  public Runnable awaitMemory(long sizeBytes, Duration duration) {
+  public Runnable awaitMemory(long sizeBytes, boolean isStream) {
     long startNanos = scheduler.getNanoTime();
     // The largest request must be able to pass on an otherwise empty heap.
     long neededBytes = Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3);
     while (true) {
-      Grant grant = new Grant(scheduler.getNanoTime() + duration.toNanos(), neededBytes);
+      Grant grant =
+          new Grant(
+              scheduler.getNanoTime() + (isStream ? STREAM_GRANT : READ_GRANT).toNanos(),
+              neededBytes,
+              isStream);
       if (tryGrant(grant)) {
         return () -> removeGrant(grant);
       }
@@ -102,13 +114,26 @@ final class HeapGovernor implements HeapGuard.Admission {
   private synchronized boolean tryGrant(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
     grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
-    return requested.sizeBytes + grants.stream().mapToLong(Grant::sizeBytes).sum()
-            <= getSpareBytes()
-        && grants.add(requested);
+    // A stream's memory rises and falls, so streams also have a fixed share of the heap.
+    if (requested.sizeBytes + sumBytes(grants) > getSpareBytes()
+        || (requested.isStream
+            && requested.sizeBytes + sumBytes(openStreams) > heap.getCapacityBytes() / 3)) {
+      return false;
+    }
+    grants.add(requested);
+    if (requested.isStream) {
+      openStreams.add(requested);
+    }
+    return true;
+  }
+
+  private static long sumBytes(Collection<Grant> grants) {
+    return grants.stream().mapToLong(Grant::sizeBytes).sum();
   }
 
   private synchronized void removeGrant(Grant grant) {
     grants.remove(grant);
+    openStreams.remove(grant);
   }
 
   /** Garbage stays while every task waits, since only allocation starts a collection. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.SystemScheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -65,16 +64,15 @@ class HeapGovernorTest {
   @Test
   void collectsGarbageToAdmitALargeRead() {
     garbageBytes = 900 * MIB;
-    governor.awaitMemory(32 * MIB, Duration.ofHours(1));
+    governor.awaitMemory(32 * MIB, true);
     assertThat(garbageBytes).isZero();
   }
 
   @Test
-  void refusesALargeReadWhileLiveDataAndGrantsFillTheHeap() {
-    liveBytes = 600 * MIB;
-    governor.awaitMemory(32 * MIB, Duration.ofHours(1)).run();
-    governor.awaitMemory(32 * MIB, Duration.ofHours(1));
-    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB, Duration.ofHours(1)))
+  void refusesAStreamWhileOpenOnesHoldTheirShare() {
+    governor.awaitMemory(100 * MIB, true).run();
+    governor.awaitMemory(100 * MIB, true);
+    assertThatThrownBy(() -> governor.awaitMemory(32 * MIB, true))
         .isInstanceOfSatisfying(
             FoldlakeException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BACKPRESSURE));
