@@ -48,7 +48,7 @@ def parse_value(text, data_type):
         return text
     if pa.types.is_timestamp(data_type):
         # The fraction is parsed apart, since a datetime has no nanoseconds.
-        seconds, _, fraction = text.rstrip("Z").partition(".")
+        seconds, _, fraction = text.removesuffix("Z").removesuffix(" UTC").partition(".")
         elapsed = datetime.fromisoformat(seconds) - datetime(1970, 1, 1)
         nanoseconds = int(elapsed.total_seconds()) * 10**9 + int(fraction.ljust(9, "0"))
         count, remainder = divmod(

@@ -13,7 +13,7 @@ from urllib.parse import urlparse
 
 import pyarrow as pa
 import pytest
-from iceberg_engines import get_http_url, open_catalog, start_engine
+from iceberg_engines import PyIceberg, get_http_url, open_catalog, start_engine
 from pyiceberg.exceptions import BadRequestError, NoSuchNamespaceError, NoSuchTableError
 from test_guides import read_examples
 
@@ -96,12 +96,15 @@ def test_reads_exact_snapshots_during_writes_and_compaction(client, engine):
     assert_same_rows(rows, table.scan_rows(filters=[("id", ">=", 19_000)]).to_arrow())
 
 
-def test_masks_compacted_slices_of_a_shared_file(client, engine):
+def test_masks_compacted_slices_of_a_shared_file(cluster, client, engine):
     table = create_table(client, bucket_count=8)
     table.upsert_rows({"id": range(80), "value": ["first"] * 80})
     # Only the bucket of this key has anything to merge, so the first file stays for the others.
     table.upsert_rows({"id": [0], "value": ["second"]})
     run_maintenance(table, "compact")
+
+    loaded = open_catalog(cluster).load_table(("main", table.name))
+    assert int(loaded.current_snapshot().summary["total-position-deletes"]) > 1
 
     _, rows = engine.read_table(table.name, table.schema)
 
@@ -181,6 +184,22 @@ def test_reads_empty_tables_and_unusual_names(client, engine):
     assert engine.read_table(table.name, table.schema)[1].num_rows == 0
 
 
+def test_aggregates_in_sql_and_refuses_writes(client, engine):
+    if isinstance(engine, PyIceberg):
+        pytest.skip("PyIceberg has no SQL")
+    table = create_table(client)
+    table.upsert_rows({"id": range(1000), "value": ["a"] * 1000})
+    table.delete_rows([0, 999])
+    name = f"foldlake.main.{table.name}"
+
+    for statement in [f"DELETE FROM {name}", f"INSERT INTO {name} VALUES (0, 'b')", f"DROP TABLE {name}"]:
+        with pytest.raises(RuntimeError):
+            engine.run_statement(statement)
+
+    assert engine.run_statement(f"SELECT count(*) FROM {name}") == [["998"]]
+    assert engine.run_statement(f"SELECT min(id), max(id) FROM {name}") == [["1", "998"]]
+
+
 def test_keeps_a_loaded_snapshot_beyond_retention(cluster, client):
     table = create_table(client, options={"snapshot_retention": "0s"})
     generator = random.Random(3)
@@ -190,7 +209,6 @@ def test_keeps_a_loaded_snapshot_beyond_retention(cluster, client):
     loaded = open_catalog(cluster, **{"s3.endpoint": get_http_url(cluster, 2)}).load_table(
         ("main", table.name)
     )
-    # The catalog's gateway then takes no further part.
     commit_random_changes(table, generator, 5000)
     run_maintenance(table, "compact")
     run_maintenance(table, "expire")

@@ -3,16 +3,20 @@ package io.foldlake.engines.spark;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.HexFormat;
 import java.util.Objects;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** Runs each input line in a local Spark, and prints its rows as JSON. The argument is a gateway's HTTP URL. */
+/**
+ * Runs each input line in a local Spark, and prints its rows as JSON. The argument is a gateway's
+ * HTTP URL.
+ */
 public final class QueryRunner {
   private QueryRunner() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     try (SparkSession spark =
         SparkSession.builder()
             .master("local[4]")
@@ -33,7 +37,10 @@ public final class QueryRunner {
             ArrayNode values = rows.addArray();
             for (int index = 0; index < row.size(); index++) {
               Object value = row.get(index);
-              values.add(value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : Objects.toString(value, null));
+              values.add(
+                  value instanceof byte[] bytes
+                      ? HexFormat.of().formatHex(bytes)
+                      : Objects.toString(value, null));
             }
           }
         } catch (Exception e) {

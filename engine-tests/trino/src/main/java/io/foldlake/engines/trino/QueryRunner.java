@@ -4,15 +4,18 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.trino.plugin.iceberg.IcebergPlugin;
+import io.trino.spi.type.SqlVarbinary;
 import io.trino.testing.MaterializedRow;
 import io.trino.testing.StandaloneQueryRunner;
 import io.trino.testing.TestingSession;
 import java.io.PrintStream;
-import java.time.ZonedDateTime;
 import java.util.HexFormat;
 import java.util.Map;
 
-/** Runs each input line in a local Trino, and prints its rows as JSON. The argument is a gateway's HTTP URL. */
+/**
+ * Runs each input line in a local Trino, and prints its rows as JSON. The argument is a gateway's
+ * HTTP URL.
+ */
 public final class QueryRunner {
   private QueryRunner() {}
 
@@ -42,8 +45,7 @@ public final class QueryRunner {
             for (Object value : row.getFields()) {
               switch (value) {
                 case null -> values.addNull();
-                case byte[] bytes -> values.add(HexFormat.of().formatHex(bytes));
-                case ZonedDateTime time -> values.add(time.toInstant().toString());
+                case SqlVarbinary binary -> values.add(HexFormat.of().formatHex(binary.getBytes()));
                 default -> values.add(value.toString());
               }
             }
