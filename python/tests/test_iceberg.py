@@ -94,6 +94,9 @@ def test_reads_exact_snapshots_during_writes_and_compaction(client, engine):
 
     _, rows = engine.read_table(table.name, table.schema, "id >= 19000")
     assert_same_rows(rows, table.scan_rows(filters=[("id", ">=", 19_000)]).to_arrow())
+    # Equality makes engines consult the Bloom filters.
+    for row in rows.slice(0, 3).to_pylist():
+        assert engine.read_table(table.name, table.schema, f"id = {row['id']}")[1].to_pylist() == [row]
 
 
 def test_masks_compacted_slices_of_a_shared_file(cluster, client, engine):
@@ -216,6 +219,7 @@ def test_keeps_a_loaded_snapshot_beyond_retention(cluster, client):
     with pytest.raises(foldlake.FoldlakeError, match="SNAPSHOT_EXPIRED"):
         table.scan_rows(snapshot_id=1).to_arrow()
     assert_same_rows(loaded.scan().to_arrow().cast(table.schema), expected_rows)
+    assert max(len(task.delete_files) for task in loaded.scan().plan_files()) == 1
     status, _, body = send_request(cluster, 1, f"/foldlake/{table.table_id}/1/manifest-list.avro")
     assert (status, b"SNAPSHOT_EXPIRED" in body) == (404, True)
 

@@ -24,6 +24,8 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
@@ -145,7 +147,7 @@ final class Manifests {
                   .withReferencedDataFile(location.getUri(file.getDataName()))
                   .withContentOffset(vector.blobOffset())
                   .withContentSizeInBytes(vector.blobBytes())
-                  .withRecordCount(vector.maskedRowCount())
+                  .withMetrics(describeVector(location.getUri(file.getDataName()), vector))
                   .build();
         });
     long maskedRowCount = Arrays.stream(entries).mapToLong(DeleteFile::recordCount).sum();
@@ -155,6 +157,15 @@ final class Manifests {
               .formatted(location, maskedRowCount, snapshot.countMaskedRows()));
     }
     return Arrays.stream(entries).filter(entry -> entry.recordCount() > 0).toList();
+  }
+
+  /** Without bounds on the data file's path, PyIceberg pairs every vector with every data file. */
+  private static Metrics describeVector(String dataFileUri, PuffinFile vector) {
+    Map<Integer, ByteBuffer> bounds =
+        Map.of(
+            MetadataColumns.DELETE_FILE_PATH.fieldId(),
+            ByteBuffer.wrap(dataFileUri.getBytes(StandardCharsets.UTF_8)));
+    return new Metrics(vector.maskedRowCount(), null, null, null, null, bounds, bounds);
   }
 
   private <F extends ContentFile<F>> void writeManifest(

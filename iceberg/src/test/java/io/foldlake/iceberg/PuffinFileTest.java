@@ -1,15 +1,16 @@
 package io.foldlake.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
 
 class PuffinFileTest {
@@ -35,7 +36,9 @@ class PuffinFileTest {
             .withContentSizeInBytes(file.blobBytes())
             .withRecordCount(file.maskedRowCount())
             .build();
-    byte[] blob = Arrays.copyOfRange(file.content(), (int) file.blobOffset(), (int) (file.blobOffset() + file.blobBytes()));
+    byte[] blob =
+        Arrays.copyOfRange(
+            file.content(), (int) file.blobOffset(), (int) (file.blobOffset() + file.blobBytes()));
     var decodedRows = new RoaringBitmap();
     PositionDeleteIndex.deserialize(blob, entry).forEach(row -> decodedRows.add((int) row));
     assertThat(decodedRows.toArray()).isEqualTo(rows.toArray());

@@ -1,12 +1,14 @@
 package io.foldlake.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SnapshotLeasesTest {
   private record Pin(String tableId, long snapshotId, long endNanos) {}
 
@@ -17,14 +19,17 @@ class SnapshotLeasesTest {
     var leases =
         new SnapshotLeases(
             (tableId, pinId, snapshotId, duration) ->
-                pins.put(tableId + pinId, new Pin(tableId, snapshotId, nowNanos.get() + duration.toNanos())),
+                pins.put(
+                    tableId + pinId,
+                    new Pin(tableId, snapshotId, nowNanos.get() + duration.toNanos())),
             nowNanos::get);
     var random = new Random(1);
 
     for (int second = 0; second < 3600; second++) {
       nowNanos.set(TimeUnit.SECONDS.toNanos(second));
       // Concurrent loads can finish out of order.
-      var location = new SnapshotLocation("table" + random.nextInt(2), 10 + second - random.nextInt(5));
+      var location =
+          new SnapshotLocation("table" + random.nextInt(2), 10 + second - random.nextInt(5));
       leases.extendLease(location);
 
       long requiredEndNanos = nowNanos.get() + SnapshotLeases.READABLE_DURATION.toNanos();
