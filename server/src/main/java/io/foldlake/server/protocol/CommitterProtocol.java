@@ -30,8 +30,7 @@ public final class CommitterProtocol {
 
   private CommitterProtocol() {}
 
-  /** Opens a session. */
-  /** {@code bucketOwners} are the last that the gateway was told, or none. */
+  /** Opens a session. {@code bucketOwners} are the last that the gateway was told, or none. */
   public record OpenRequest(String tableId, String gatewayNodeId, List<String> bucketOwners) {}
 
   /** A new session. */
