@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
-  private static final long SCRUB_BYTES_PER_SECOND = 16L << 20;
+  private static final long SCRUB_BYTES_PER_SECOND = 4L << 20;
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MAX_CONCURRENT_READ_COUNT = 48;

@@ -39,6 +39,13 @@ final class PrepareRound {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(300).toNanos();
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(700);
   private static final int PROBE_FAILURE_LIMIT = 2;
+
+  /**
+   * A new owner of this many rows needs many seconds to fill its caches, so it is a last resort.
+   */
+  private static final long LARGE_OWNER_ROW_COUNT = 30_000_000;
+
+  private static final int LARGE_OWNER_PROBE_FAILURE_LIMIT = 8;
   private static final int REASSIGNMENT_LIMIT = 3;
 
   private final ServerContext context;
@@ -166,8 +173,13 @@ final class PrepareRound {
               PROBE_TIMEOUT);
     }
     return call.gracePeriod.hasExpired(
-        call.probeFailureCount >= PROBE_FAILURE_LIMIT || context.isSuspected(call.nodeId),
+        call.probeFailureCount >= getProbeFailureLimit(call) || context.isSuspected(call.nodeId),
         nowNanos);
+  }
+
+  private int getProbeFailureLimit(OwnerCall call) {
+    long rowCount = call.buckets.cardinality() * base.getBuckets().getFirst().liveRowCount();
+    return rowCount < LARGE_OWNER_ROW_COUNT ? PROBE_FAILURE_LIMIT : LARGE_OWNER_PROBE_FAILURE_LIMIT;
   }
 
   private void reassignBuckets(OwnerCall call, Throwable failure) {

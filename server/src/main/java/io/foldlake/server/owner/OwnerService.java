@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /**
  * The bucket owner role of a worker: it prepares, compacts and looks up whatever buckets it is
@@ -31,6 +32,7 @@ public final class OwnerService {
   private final TableRegistry registry;
   private final ServerCounters counters;
   private final Preparer preparer;
+  private final Semaphore lookupPermits;
   private final CompactionRunner compactionRunner;
   private final Map<String, OwnedTable> ownedTables = new ConcurrentHashMap<>();
   private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
@@ -43,6 +45,7 @@ public final class OwnerService {
     this.context = context;
     this.registry = registry;
     this.counters = counters;
+    lookupPermits = new Semaphore(2 * settings.coreCount(), true);
     preparer = new Preparer(context, settings, counters);
     compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
     Transport transport = context.transport();
@@ -53,7 +56,7 @@ public final class OwnerService {
             CompletableFuture.completedFuture(
                 new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
     transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
-    transport.register(OwnerProtocol.LOOK_UP, this::lookUpRows);
+    transport.register(OwnerProtocol.LOOK_UP, this::lookUpRowsInTurn);
     transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }
 
@@ -71,6 +74,16 @@ public final class OwnerService {
     return ownedTables
         .computeIfAbsent(request.tableId(), _ -> new OwnedTable(context, table, compactionRunner))
         .assignBuckets(request);
+  }
+
+  /** Bounds the threads of lookups, which otherwise leave a prepare a small share of a core. */
+  private TableEngine.LookupResult lookUpRowsInTurn(OwnerProtocol.LookupRequest request) {
+    lookupPermits.acquireUninterruptibly();
+    try {
+      return lookUpRows(request);
+    } finally {
+      lookupPermits.release();
+    }
   }
 
   private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {
