@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  /** A pause before each compaction task, for tests of backpressure; it gains nothing otherwise. */
-  private static final String COMPACTION_DELAY_PROPERTY = "foldlake.compactionDelayMillis";
-
   private final NodeConfig config;
 
   /** In the order in which they are closed: the reverse of their start. */
@@ -110,7 +107,7 @@ public final class Node implements AutoCloseable {
     ServerSettings settings =
         ServerSettings.createDefault(
                 Math.min(plan.heapBytes(), runtime.maxMemory()), runtime.availableProcessors())
-            .withCompactionDelay(Duration.ofMillis(Long.getLong(COMPACTION_DELAY_PROPERTY, 0)));
+            .applyTestProperties();
     TableServer tableServer =
         addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
     statistics.addCounters(tableServer::getCounters);

@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param prepareBytes heap for chunks that are being prepared
  * @param spillThresholdBytes the size from which a commit is written to spill files
  * @param maxChunkBytes the staged size at which a chunk is split to bound memory
+ * @param largeCommitBytes the staged size from which a commit is prepared while other commits are
+ *     published
  * @param bytesPerOwner the table size that justifies one more owner
  * @param compactionDelay a pause before each compaction task. Zero by default: it only throttles
  *     compaction, for tests of backpressure (journal/commit-path.md)
@@ -23,6 +25,7 @@ public record ServerSettings(
     long prepareBytes,
     long spillThresholdBytes,
     long maxChunkBytes,
+    long largeCommitBytes,
     long bytesPerOwner,
     SizeLimits sizeLimits,
     Duration orphanCollectionInterval,
@@ -38,18 +41,15 @@ public record ServerSettings(
         heapBytes * 3 / 20,
         maxChunkBytes,
         maxChunkBytes,
+        4 * maxChunkBytes,
         128L << 20,
         new SizeLimits(sliceBytes, SizeLimits.DEFAULT.batchRowCount()),
         Duration.ofMinutes(2),
         Duration.ZERO);
   }
 
-  /** Returns the size from which a commit is prepared while other commits are published. */
-  public long getLargeCommitBytes() {
-    return 4 * maxChunkBytes;
-  }
-
-  public ServerSettings withCompactionDelay(Duration delay) {
+  /** Returns these settings with the overrides of the system properties that fault tests set. */
+  public ServerSettings applyTestProperties() {
     return new ServerSettings(
         coreCount,
         cacheBytes,
@@ -57,9 +57,11 @@ public record ServerSettings(
         prepareBytes,
         spillThresholdBytes,
         maxChunkBytes,
+        Long.getLong("foldlake.largeCommitBytes", largeCommitBytes),
         bytesPerOwner,
         sizeLimits,
         orphanCollectionInterval,
-        delay);
+        Duration.ofMillis(
+            Long.getLong("foldlake.compactionDelayMillis", compactionDelay.toMillis())));
   }
 }

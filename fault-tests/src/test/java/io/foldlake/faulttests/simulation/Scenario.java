@@ -81,6 +81,7 @@ final class Scenario {
             MEMORY_BYTES,
             16 << 10,
             64 << 10,
+            256 << 10,
             1 << 20,
             SizeLimits.DEFAULT,
             Duration.ofHours(1),

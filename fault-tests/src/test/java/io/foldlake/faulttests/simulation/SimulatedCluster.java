@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.InMemoryLogGroup;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.ServerSettings;
+import io.foldlake.server.TableServer;
 import io.foldlake.server.api.TableService;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class SimulatedCluster {
   private final InMemoryLogGroup logGroup = new InMemoryLogGroup();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> coordinatorNodes;
+  private final List<TableServer> startedServers = new ArrayList<>();
   private CallInterceptor interceptor = CallInterceptor.Call::invokeMethod;
   private int addedNodeCount;
   private SimulatedNode leader;
@@ -84,6 +86,17 @@ final class SimulatedCluster {
 
   void setInterceptor(CallInterceptor interceptor) {
     this.interceptor = interceptor;
+  }
+
+  void addServer(TableServer server) {
+    startedServers.add(server);
+  }
+
+  /** Returns the sum of a counter over all processes, including those that have crashed. */
+  long sumCounter(String name) {
+    return startedServers.stream()
+        .mapToLong(server -> server.getCounters().getOrDefault(name, 0L))
+        .sum();
   }
 
   /** Starts a new machine without the coordinator role. */

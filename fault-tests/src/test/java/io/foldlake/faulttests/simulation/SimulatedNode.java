@@ -75,6 +75,13 @@ final class SimulatedNode {
     return store;
   }
 
+  void resizeCaches(double fraction) {
+    if (isServing()) {
+      TableServer running = server;
+      process.execute(() -> running.resizeCaches(fraction));
+    }
+  }
+
   void startNode() {
     if (isDestroyed) {
       return;
@@ -128,6 +135,7 @@ final class SimulatedNode {
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
+    cluster.addServer(server);
   }
 
   /** Kills the process, if it runs, and starts it again after {@code downtime}. */

@@ -41,6 +41,7 @@ final class SimulatedTable {
 
   private final KeyShape keyShape;
   private final List<ColumnDefinition> columns = new ArrayList<>();
+  private final Map<Long, Integer> skippedRowCounts = new TreeMap<>();
 
   /** How the key columns represent the history's integer keys. */
   enum KeyShape {
@@ -169,8 +170,18 @@ final class SimulatedTable {
     }
   }
 
-  private static List<ChangelogBatch> readBatches(
-      TableHandle table, long snapshotId, ChangelogFile file) {
+  /** Returns the rows that the early changelog files read so far have in their skip lists. */
+  long getSkippedRowCount() {
+    return skippedRowCounts.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  private BitSet readSkippedRows(TableHandle table, long snapshotId, ChangelogFile file) {
+    BitSet rows = table.readSkippedRows(snapshotId, file);
+    skippedRowCounts.put(file.file().id(), rows.cardinality());
+    return rows;
+  }
+
+  private List<ChangelogBatch> readBatches(TableHandle table, long snapshotId, ChangelogFile file) {
     ChangelogReader stored =
         new ChangelogReader(table.openChangelogFile(snapshotId, file), file.file().sizeBytes());
     List<ChangelogReader> readers =
@@ -182,7 +193,7 @@ final class SimulatedTable {
                         EarlyChangelog.rewriteBatch(
                             stored,
                             index,
-                            table.readSkippedRows(snapshotId, file),
+                            readSkippedRows(table, snapshotId, file),
                             table.getDefinition().schema(),
                             snapshotId)))
                 .toList();

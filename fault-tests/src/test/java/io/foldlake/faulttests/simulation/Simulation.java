@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -42,8 +43,13 @@ final class Simulation {
   private final History history = new History();
   private boolean isStopping;
 
-  /** The size of a run, and a digest that identifies its schedule. */
-  record Summary(int snapshotCount, int commitCount, int faultCount, long traceHash) {}
+  /** The size of a run, how often it took rare paths, and a digest that identifies its schedule. */
+  record Summary(
+      int snapshotCount,
+      int commitCount,
+      int faultCount,
+      Map<String, Long> pathCounts,
+      long traceHash) {}
 
   Simulation(long seed) {
     this.seed = seed;
@@ -64,6 +70,7 @@ final class Simulation {
         1 << 20,
         chunkBytes,
         chunkBytes,
+        4 * chunkBytes,
         chooseValue(64L, 1L << 20),
         chooseValue(new SizeLimits(1024, 8), new SizeLimits(8192, 64), SizeLimits.DEFAULT),
         Duration.ofMillis(chooseValue(700, 3000)),
@@ -92,7 +99,18 @@ final class Simulation {
         history.changesBySnapshot.size() - 1,
         history.commits.size(),
         faults.getLog().size(),
+        countRarePaths(),
         loop.getTraceHash());
+  }
+
+  private Map<String, Long> countRarePaths() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (String name :
+        List.of("large_commit_attempts", "row_file_build_count", "row_file_hit_count")) {
+      counts.put(name, cluster.sumCounter(name));
+    }
+    counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
+    return counts;
   }
 
   private void runScenario() {
@@ -112,6 +130,9 @@ final class Simulation {
     if (loop.drawChance(0.15)) {
       tasks.add(startRepeating(recreator::recreateTable, 1500));
     }
+    if (loop.drawChance(0.4)) {
+      tasks.add(startRepeating(this::shrinkCaches, 400));
+    }
     faults.injectFaults(FAULT_DURATION);
     isStopping = true;
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
@@ -128,6 +149,12 @@ final class Simulation {
     storage.checkTable(SimulatedTable.NAME);
     storage.checkDroppedTables(recreator.getDroppedTableIds());
     checkReads(readers);
+  }
+
+  /** Leaves the open files but few of their pages in memory, so that row files serve the reads. */
+  private void shrinkCaches() {
+    double fraction = chooseValue(0, 2048, 8192) / (double) cluster.getSettings().cacheBytes();
+    cluster.getNodes().forEach(node -> node.resizeCaches(fraction));
   }
 
   private void checkReads(SimulatedReaders readers) {

@@ -2,6 +2,8 @@ package io.foldlake.faulttests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -29,11 +31,13 @@ public final class SimulationRunner {
     long failureCount = 0;
     long snapshotCount = 0;
     long faultCount = 0;
+    Map<String, Long> pathCounts = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       try {
         Simulation.Summary summary = new Simulation(seed).runSimulation();
         snapshotCount += summary.snapshotCount();
         faultCount += summary.faultCount();
+        summary.pathCounts().forEach((name, count) -> pathCounts.merge(name, count, Long::sum));
       } catch (AssertionError e) {
         if (seedCount == 1) {
           throw e;
@@ -46,8 +50,8 @@ public final class SimulationRunner {
       }
     }
     System.out.printf(
-        "firstSeed=%d seedCount=%d failureCount=%d snapshotCount=%d faultCount=%d%n",
-        firstSeed, seedCount, failureCount, snapshotCount, faultCount);
+        "firstSeed=%d seedCount=%d failureCount=%d snapshotCount=%d faultCount=%d pathCounts=%s%n",
+        firstSeed, seedCount, failureCount, snapshotCount, faultCount, pathCounts);
     return failureCount;
   }
 }

@@ -20,6 +20,11 @@ class SimulationTest {
         .isGreaterThan(20 * SEED_COUNT);
     assertThat(summaries.stream().mapToInt(Simulation.Summary::faultCount).sum())
         .isGreaterThan(4 * SEED_COUNT);
+    for (String path : summaries.getFirst().pathCounts().keySet()) {
+      assertThat(summaries.stream().mapToLong(summary -> summary.pathCounts().get(path)).sum())
+          .as("the count of path=%s", path)
+          .isPositive();
+    }
   }
 
   @Test

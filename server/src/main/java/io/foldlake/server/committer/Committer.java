@@ -337,7 +337,7 @@ final class Committer {
             admission.findDelayedBuckets(head, closeNanos),
             context.store().hasSpaceForCommits(),
             getMaxGroupBytes(),
-            settings.getLargeCommitBytes(),
+            settings.largeCommitBytes(),
             closeNanos);
     CommitGroup group = new CommitGroup(table.tableName(), head, limits, pendingCommits);
     if (!group.getHistoryAnswers().isEmpty()) {
