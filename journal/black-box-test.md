@@ -64,8 +64,9 @@ No run lost, repeated or misread a row. All five defects were around the data pa
   kills cost 0.5 to 1.2 s in all, so the cause is probably class loading and interpretation on two slow cores, plus cold
   caches; that was not profiled. A warm-up of the write path at start-up, or an ahead-of-time cache, is the thing to try.
 - **One partial partition stalled commits for its whole 6 s.** No node was suspected and nothing was logged, which fits an
-  owner that cannot fetch from a gateway: it is excluded only after three timeouts of 2 s. Excluding it after one would
-  also move buckets whenever a gateway is overloaded, and was not tried.
+  owner that cannot fetch from a gateway: it was excluded only after three timeouts of 2 s. Excluding it after one would
+  also move buckets whenever a gateway is overloaded. The owner now pings a gateway whose fetch is late, gives up when
+  the ping gets no answer in 0.9 s, and is excluded the second time. A simulated scenario resumes in under 3 s.
 
 ## Runs
 

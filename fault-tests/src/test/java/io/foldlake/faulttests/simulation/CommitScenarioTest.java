@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,60 @@ class CommitScenarioTest {
                   committer, table -> TABLE.submitCommit(table, null, 0, List.of(put(2, "b"))));
           assertThat(scenario.cluster.getClient().await(notice, Duration.ofSeconds(2))).isTrue();
           assertThat(scenario.readChanges()).containsExactly("+I 1=a", "+I 2=b");
+        });
+  }
+
+  @Test
+  void movesBucketsFromOwnerThatCannotReachGateway() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNode committer = scenario.findCommitter();
+          // With two owners, at least one is not the committer, so a gateway can reach the
+          // committer and not that owner.
+          scenario.commitRows(putRange(0, 150, "x".repeat(10_000)));
+          scenario.cluster.waitUntil(
+              "the table has two owners",
+              () ->
+                  Set.copyOf(scenario.callTable(committer, TableHandle::getBucketOwners)).size()
+                      == 2);
+          List<String> owners = scenario.callTable(committer, TableHandle::getBucketOwners);
+          SimulatedNode gateway =
+              scenario.cluster.getNodes().reversed().stream()
+                  .filter(node -> !node.equals(committer) && !owners.contains(node.getNodeId()))
+                  .findFirst()
+                  .orElseThrow();
+          SimulatedNode owner =
+              scenario.cluster.getNodes().stream()
+                  .filter(node -> !node.equals(committer) && owners.contains(node.getNodeId()))
+                  .findFirst()
+                  .orElseThrow();
+          // Both ends must still reach the coordinator leader, or one of them would be suspected.
+          scenario
+              .cluster
+              .getLogGroup()
+              .electLeader(
+                  scenario.cluster.getNodes().stream()
+                      .filter(node -> !node.equals(owner) && !node.equals(gateway))
+                      .findFirst()
+                      .orElseThrow()
+                      .getAddress());
+          scenario.sleepSeconds(2);
+          scenario.cluster.getNetwork().blockLink(owner.getAddress(), gateway.getAddress());
+          long startNanos = scenario.cluster.getLoop().getNowNanos();
+
+          scenario.cluster.waitUntil(
+              "a commit through that gateway succeeds",
+              () ->
+                  scenario
+                          .sendCommit(gateway, Scenario.WRITER_ID, 1, putRange(0, 20, "y"))
+                          .snapshotId()
+                      > 0);
+
+          assertThat(Duration.ofNanos(scenario.cluster.getLoop().getNowNanos() - startNanos))
+              .as("simulated time")
+              .isBetween(Duration.ofSeconds(1), Duration.ofSeconds(3));
+          scenario.cluster.getNetwork().healLinks();
         });
   }
 

@@ -41,7 +41,7 @@ final class OwnerAssignment {
   private static final int BACKLOG_WEIGHT = 4;
 
   private static final int SLOW_PREPARE_LIMIT = 5;
-  private static final int FETCH_FAILURE_LIMIT = 3;
+  private static final int FETCH_FAILURE_LIMIT = 2;
   private static final long SIZE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ServerContext context;

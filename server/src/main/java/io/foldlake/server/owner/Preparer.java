@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
+import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.LocalTable;
@@ -44,6 +45,8 @@ final class Preparer {
   /** Early chunks are this much smaller, so that several fit into their share of the memory. */
   private static final int EARLY_CHUNKS_PER_CHUNK = 4;
 
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(900);
+  private static final int CHECKS_PER_PING = 3;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(2);
   private static final long FETCH_NANOS_PER_BYTE = 500;
   private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(50);
@@ -316,12 +319,25 @@ final class Preparer {
       OwnerProtocol.StageGroup group,
       CompletableFuture<StagingProtocol.FetchResponse> future,
       GracePeriod gracePeriod) {
+    CompletableFuture<Empty> ping = null;
+    boolean isLinkBroken = false;
     boolean isDone;
+    int checkCount = 0;
     do {
       isDone = context.scheduler().await(future, SUSPICION_CHECK_INTERVAL);
+      if (ping != null && ping.isDone()) {
+        isLinkBroken = ping.isCompletedExceptionally();
+        ping = null;
+      }
+      if (!isDone && ping == null && ++checkCount % CHECKS_PER_PING == 0) {
+        ping =
+            context.callNode(
+                group.gatewayNodeId(), StagingProtocol.PING, new Empty(), PING_TIMEOUT);
+      }
     } while (!isDone
         && !gracePeriod.hasExpired(
-            context.isSuspected(group.gatewayNodeId()), context.scheduler().getNanoTime()));
+            isLinkBroken || context.isSuspected(group.gatewayNodeId()),
+            context.scheduler().getNanoTime()));
     if (!isDone || future.isCompletedExceptionally()) {
       throw new StageLostException(Arrays.stream(group.stageIds()).boxed().toList(), true);
     }

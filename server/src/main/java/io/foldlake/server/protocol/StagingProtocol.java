@@ -1,6 +1,7 @@
 package io.foldlake.server.protocol;
 
 import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class StagingProtocol {
   public static final RpcMethod<FetchRequest, FetchResponse> FETCH =
       new RpcMethod<>("staging.fetch", FetchRequest.class, FetchResponse.class);
+
+  /** Tells a slow fetch from a broken link. */
+  public static final RpcMethod<Empty, Empty> PING =
+      new RpcMethod<>("staging.ping", Empty.class, Empty.class, true);
 
   private StagingProtocol() {}
 

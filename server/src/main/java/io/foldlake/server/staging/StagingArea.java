@@ -56,6 +56,7 @@ public final class StagingArea {
     } catch (IOException e) {
       LOG.warn("cannot clear the spill directory: {}", e.toString());
     }
+    context.transport().registerAsync(StagingProtocol.PING, CompletableFuture::completedFuture);
     context.transport().register(StagingProtocol.FETCH, this::fetchRows);
   }
 
