@@ -1,4 +1,7 @@
 package io.foldlake.server.staging;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.table.files.ParallelLoop;
+import java.util.stream.IntStream;
 
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
@@ -25,6 +28,9 @@ final class SpillFile {
   private static final int MAX_SAMPLE_KEY_BYTES = 1024;
   private static final int BLOCKS_PER_CHUNK = 128;
 
+  /** The upload waits for a spill, most of whose time is cache misses in gathering the blocks. */
+  private static final int PARALLEL_BLOCK_COUNT = 64;
+
   private final Disk disk;
   private final String path;
   private final TableDefinition definition;
@@ -44,7 +50,7 @@ final class SpillFile {
    * Writes the last change of each key of {@code staged}, so that a key repeated millions of times
    * does not fill a chunk.
    */
-  void writeBlocks(List<StagedBlock> staged, long maxChunkBytes) throws IOException {
+  void writeBlocks(Scheduler scheduler, List<StagedBlock> staged, long maxChunkBytes) throws IOException {
     RowSelection selection =
         new RowSelection(
             createFullBucketSet(),
@@ -64,21 +70,25 @@ final class SpillFile {
     }
     long rowBytes = changes.rows().getSizeBytes() / buckets.length + 1;
     int blockRowCount = (int) Math.max(1, maxChunkBytes / BLOCKS_PER_CHUNK / rowBytes);
+    int[] starts = findBlockStarts(buckets, order, rowCount, blockRowCount);
     try (Disk.OutputFile output = disk.createFile(path)) {
       long offset = 0;
-      for (int from = 0, to; from < rowCount; from = to) {
-        to = from + 1;
-        // A block ends with its bucket unless it is small, so that few owners read it.
-        while (to < rowCount
-            && to - from < blockRowCount
-            && (to - from < blockRowCount / 8 || buckets[order[to]] == buckets[order[to - 1]])) {
-          to++;
+      ByteBuffer[] encodedBlocks = new ByteBuffer[PARALLEL_BLOCK_COUNT];
+      for (int block = 0; block < starts.length - 1; block++) {
+        if (block % PARALLEL_BLOCK_COUNT == 0) {
+          int firstBlock = block;
+          ParallelLoop.runIterations(
+              scheduler,
+              Math.min(PARALLEL_BLOCK_COUNT, starts.length - 1 - firstBlock),
+              index -> encodedBlocks[index] = changes.rows().selectRows(order, starts[firstBlock + index], starts[firstBlock + index + 1]).encodeBatch());
         }
+        int from = starts[block];
+        int to = starts[block + 1];
         BitSet deletes = new BitSet();
         for (int index = from; index < to; index++) {
           deletes.set(index - from, changes.deletes().get(order[index]));
         }
-        ByteBuffer bytes = changes.rows().selectRows(order, from, to).encodeBatch();
+        ByteBuffer bytes = encodedBlocks[block % PARALLEL_BLOCK_COUNT];
         byte[] firstKey = keys.getKey(order[from]);
         byte[] lastKey = keys.getKey(order[to - 1]);
         int lastBucket = buckets[order[to - 1]];
@@ -98,6 +108,22 @@ final class SpillFile {
         output.write(bytes);
       }
     }
+  }
+
+  /** Returns the index in {@code order} at which each block starts, and then {@code rowCount}. */
+  private static int[] findBlockStarts(int[] buckets, int[] order, int rowCount, int blockRowCount) {
+    IntStream.Builder starts = IntStream.builder().add(0);
+    for (int from = 0, to; from < rowCount; from = to) {
+      to = from + 1;
+      // A block ends with its bucket unless it is small, so that few owners read it.
+      while (to < rowCount
+          && to - from < blockRowCount
+          && (to - from < blockRowCount / 8 || buckets[order[to]] == buckets[order[to - 1]])) {
+        to++;
+      }
+      starts.add(to);
+    }
+    return starts.build().toArray();
   }
 
   private BitSet createFullBucketSet() {

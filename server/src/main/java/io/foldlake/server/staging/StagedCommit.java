@@ -92,7 +92,7 @@ public final class StagedCommit {
         area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes);
     spillFiles.add(file);
     try {
-      file.writeBlocks(blocks, area.getSettings().maxChunkBytes());
+      file.writeBlocks(area.getScheduler(), blocks, area.getSettings().maxChunkBytes());
     } catch (IOException e) {
       throw new FoldlakeException(
           ErrorCode.BACKPRESSURE,
