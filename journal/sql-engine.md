@@ -42,12 +42,13 @@ A scan never accepts a predicate, so DuckDB evaluates each again and a filter on
   bounds the depth first.
 - Destroying a result waits for its running tasks, so describing an endless query hung until its timeout. It is interrupted first.
 - Spilling is off, so that DuckDB needs no directory. Its memory limit does not count values inside expressions:
-  `repeat('x', 600000000)` succeeded under a 200 MiB limit. Only a separate process would close that gap.
+  `repeat('x', 600000000)` succeeded under a 200 MiB limit. Only a separate process would close that gap;
+  [analyst-interfaces.md](analyst-interfaces.md) has the guards that narrow it.
 - Handles and tickets carry the statement and its parameters, so a gateway keeps nothing for an idle connection.
 
 ## Measurements
 
-Three nodes of 4 GiB held the `host` table with 5 million rows; `benchmarks/sql_queries.py` ran the queries. Nodes, load
+Three nodes of 4 GiB held the `host` table with 5 million rows; `benchmarks/sql_queries.py`, since replaced, ran the queries. Nodes, load
 and clients shared 8 cores with other work, at a machine load average of 80 to 180. The export was read by DuckDB 1.5.1.
 
 | Query, without write load; median and range of 5, ms | Live table | Export |

@@ -418,5 +418,7 @@ class SqlPushdownTest {
     compareResults(
         "FROM $T WHERE id IN (1, 17, 900, 1500, 2000, 2500, 2999, -4) AND region IN ('north', 'North')");
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(16);
+    compareResults("FROM $T WHERE id = 17 AND region = lpad('orth', 5, 'n')");
+    assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(17);
   }
 }

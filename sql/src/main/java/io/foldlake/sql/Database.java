@@ -17,6 +17,8 @@ final class Database implements AutoCloseable {
           "autoinstall_known_extensions = false",
           "autoload_known_extensions = false",
           "temp_directory = ''",
+          // Otherwise the memory of a failed query stays resident until later queries reuse it.
+          "allocator_background_threads = true",
           // It would merge two scans of a table although they were given different filters.
           "disabled_optimizers = 'common_subplan'",
           "enable_external_access = false",

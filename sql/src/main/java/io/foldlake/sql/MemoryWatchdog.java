@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Fails queries before the process reaches its memory limit. DuckDB's own limit does not cover the
- * values inside expressions, the states of some aggregates or the result buffers.
+ * values inside expressions.
  */
 final class MemoryWatchdog {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);

@@ -1,14 +1,13 @@
 package io.foldlake.server.staging;
-import io.foldlake.runtime.Scheduler;
-import io.foldlake.table.files.ParallelLoop;
-import java.util.stream.IntStream;
 
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.metadata.TableDefinition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -50,7 +50,8 @@ final class SpillFile {
    * Writes the last change of each key of {@code staged}, so that a key repeated millions of times
    * does not fill a chunk.
    */
-  void writeBlocks(Scheduler scheduler, List<StagedBlock> staged, long maxChunkBytes) throws IOException {
+  void writeBlocks(Scheduler scheduler, List<StagedBlock> staged, long maxChunkBytes)
+      throws IOException {
     RowSelection selection =
         new RowSelection(
             createFullBucketSet(),
@@ -80,7 +81,13 @@ final class SpillFile {
           ParallelLoop.runIterations(
               scheduler,
               Math.min(PARALLEL_BLOCK_COUNT, starts.length - 1 - firstBlock),
-              index -> encodedBlocks[index] = changes.rows().selectRows(order, starts[firstBlock + index], starts[firstBlock + index + 1]).encodeBatch());
+              index ->
+                  encodedBlocks[index] =
+                      changes
+                          .rows()
+                          .selectRows(
+                              order, starts[firstBlock + index], starts[firstBlock + index + 1])
+                          .encodeBatch());
         }
         int from = starts[block];
         int to = starts[block + 1];
@@ -111,7 +118,8 @@ final class SpillFile {
   }
 
   /** Returns the index in {@code order} at which each block starts, and then {@code rowCount}. */
-  private static int[] findBlockStarts(int[] buckets, int[] order, int rowCount, int blockRowCount) {
+  private static int[] findBlockStarts(
+      int[] buckets, int[] order, int rowCount, int blockRowCount) {
     IntStream.Builder starts = IntStream.builder().add(0);
     for (int from = 0, to; from < rowCount; from = to) {
       to = from + 1;
