@@ -38,16 +38,23 @@ final class LocalObjects {
   private final OpenFileCache openFiles = new OpenFileCache();
   private final Set<String> durableNamespaces = ConcurrentHashMap.newKeySet();
   private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
-  private final AtomicLong temporaryFileCount = new AtomicLong();
+  private final AtomicLong temporaryFileNumber;
   private final AtomicLong objectCount = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
 
   /** The most recently deleted names, oldest first. Guarded by itself. */
   private final LinkedHashSet<String> tombstones = new LinkedHashSet<>();
 
-  /** Opens the directory tree and deletes temporary files and empty namespaces. */
-  LocalObjects(Disk disk, Runnable damageListener) {
+  /**
+   * Opens the directory tree and deletes temporary files and empty namespaces.
+   *
+   * @param randomBits keeps temporary names distinct from those of earlier processes. After a power
+   *     loss during a rename, such a name can be a second link to an object's file, so a write to
+   *     one whose deletion failed would overwrite that object
+   */
+  LocalObjects(Disk disk, long randomBits, Runnable damageListener) {
     this.disk = disk;
+    temporaryFileNumber = new AtomicLong(randomBits >>> 2);
     this.damageListener = damageListener;
     try {
       for (String namespace : listNamespaces()) {
@@ -329,7 +336,7 @@ final class LocalObjects {
   }
 
   private String createTemporaryPath(String namespace) {
-    return getDirectory(namespace) + "/" + TEMPORARY_PREFIX + temporaryFileCount.incrementAndGet();
+    return getDirectory(namespace) + "/" + TEMPORARY_PREFIX + temporaryFileNumber.incrementAndGet();
   }
 
   private static String getDirectory(String namespace) {

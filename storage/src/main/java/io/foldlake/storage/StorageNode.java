@@ -60,7 +60,7 @@ public final class StorageNode implements AutoCloseable {
     this.membership = membership;
     this.disk = disk;
     cluster = new StorageCluster(scheduler, transport, membership);
-    objects = new LocalObjects(disk, this::handleDamage);
+    objects = new LocalObjects(disk, scheduler.generateRandomLong(), this::handleDamage);
     space = new DiskSpace(disk);
     PlacementFence fence = new PlacementFence(disk);
     repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);

@@ -102,7 +102,7 @@ public final class CoordinatorState {
     }
     if (existing != null || tablesById.containsKey(command.tableId())) {
       throw new FoldlakeException(
-          ErrorCode.TABLE_EXISTS, "Table %s already exists".formatted(command.tableName()));
+          ErrorCode.TABLE_EXISTS, "table=%s already exists".formatted(command.tableName()));
     }
     Limits.checkLimit("tableCount", tablesById.size() + 1L, Limits.MAX_TABLE_COUNT);
     Limits.checkLimit("droppedTableCount", droppedTableIds.size(), Limits.MAX_DROPPED_TABLE_COUNT);
@@ -196,7 +196,7 @@ public final class CoordinatorState {
     TableRecord table = tablesByName.get(tableName);
     if (table == null) {
       throw new FoldlakeException(
-          ErrorCode.TABLE_NOT_FOUND, "Table %s does not exist".formatted(tableName));
+          ErrorCode.TABLE_NOT_FOUND, "table=%s does not exist".formatted(tableName));
     }
     return table.getAssignment().tableId();
   }

@@ -93,10 +93,15 @@ final class FaultInjector {
   }
 
   private void injectFault(FaultKind kind, SimulatedNode node, Duration duration) {
+    SimulatedNode target =
+        switch (kind) {
+          case EMPTY_DISK, OLD_DISK, CORRUPTION, LOST_NODE -> unreliableNode;
+          default -> node;
+        };
     log.add(
         "%d ms: %s on %s for %d ms"
             .formatted(
-                loop.getNowNanos() / 1_000_000, kind, node.getNodeId(), duration.toMillis()));
+                loop.getNowNanos() / 1_000_000, kind, target.getNodeId(), duration.toMillis()));
     SimulatedNetwork network = cluster.getNetwork();
     // Counting steps, not time, spreads faults evenly over the messages and disk operations of
     // every protocol.
