@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ final class LocalObjects {
 
   private final Disk disk;
   private final Runnable damageListener;
+  private final Consumer<String> unsyncedCopyListener;
   private final TransferBuffers buffers = new TransferBuffers();
   private final RecycledFiles recycledFiles = new RecycledFiles();
   private final OpenFileCache openFiles = new OpenFileCache();
@@ -51,9 +53,12 @@ final class LocalObjects {
    * @param randomBits keeps temporary names distinct from those of earlier processes. After a power
    *     loss during a rename, such a name can be a second link to an object's file, so a write to
    *     one whose deletion failed would overwrite that object
+   * @param unsyncedCopyListener gets the name of a copy that exists although its publication failed
    */
-  LocalObjects(Disk disk, long randomBits, Runnable damageListener) {
+  LocalObjects(
+      Disk disk, long randomBits, Runnable damageListener, Consumer<String> unsyncedCopyListener) {
     this.disk = disk;
+    this.unsyncedCopyListener = unsyncedCopyListener;
     temporaryFileNumber = new AtomicLong(randomBits >>> 2);
     this.damageListener = damageListener;
     try {
@@ -111,7 +116,12 @@ final class LocalObjects {
           ErrorCode.INVALID_ARGUMENT,
           "Object " + name + " was deleted, and its name cannot be reused");
     }
-    syncNamespace(parsedName.namespace());
+    try {
+      syncNamespace(parsedName.namespace());
+    } catch (IOException e) {
+      unsyncedCopyListener.accept(name);
+      throw e;
+    }
   }
 
   void syncNamespace(String namespace) throws IOException {

@@ -60,7 +60,9 @@ public final class StorageNode implements AutoCloseable {
     this.membership = membership;
     this.disk = disk;
     cluster = new StorageCluster(scheduler, transport, membership);
-    objects = new LocalObjects(disk, scheduler.generateRandomLong(), this::handleDamage);
+    objects =
+        new LocalObjects(
+            disk, scheduler.generateRandomLong(), this::handleDamage, this::handleStoredCopy);
     space = new DiskSpace(disk);
     PlacementFence fence = new PlacementFence(disk);
     repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);

@@ -18,6 +18,7 @@ final class FaultyDisk implements Disk {
   volatile boolean tracksUnsyncedWrites = true;
   volatile boolean failsWrites;
   volatile boolean failsSyncs;
+  volatile boolean failsDirectorySyncs;
   volatile boolean failsReads;
 
   /** Syncs block until this completes. */
@@ -105,7 +106,7 @@ final class FaultyDisk implements Disk {
 
   @Override
   public void syncDirectory(String directory) throws IOException {
-    injectFailure(failsSyncs);
+    injectFailure(failsSyncs || failsDirectorySyncs);
     List<String> entries = tracksUnsyncedWrites ? disk.list(directory) : List.of();
     disk.syncDirectory(directory);
     entries.forEach(

@@ -4,6 +4,7 @@ import static io.foldlake.storage.ReplicatedObjectStoreTest.assertFailure;
 import static io.foldlake.storage.StorageTestCluster.createContent;
 import static io.foldlake.storage.StorageTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.rpc.RpcMethod;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +99,39 @@ class StorageProtocolTest {
     Files.write(namespaceDirectory.resolve("tmp-1"), new byte[100]);
     cluster.startNode("n0");
     assertThat(namespaceDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void keepsCopyThatSharesItsFileWithUndeletedTemporaryName() throws IOException {
+    List<WriteRequest> chunks = createChunks("n0", CONTENT);
+    sendRequest(StorageProtocol.WRITE, chunks.getFirst());
+    Path temporaryFile =
+        node.directory.resolve("objects/t/" + node.disk.list("objects/t").getFirst());
+    chunks.forEach(chunk -> sendRequest(StorageProtocol.WRITE, chunk));
+    cluster.killNode("n0");
+    node = cluster.startNode("n0");
+    // The state after a power loss during the rename, if the deletion at start-up fails.
+    Files.createLink(temporaryFile, node.getFile(NAME));
+
+    cluster.putObjects("n0", "later", 1, 100);
+
+    cluster.assertCopiesAreIntact(List.of(NAME), CONTENT.remaining());
+  }
+
+  @Test
+  void reportsCopyWhoseDirectorySyncFailed() throws IOException {
+    FaultyDisk disk = new FaultyDisk(directory.resolve("standalone"));
+    List<String> reportedNames = new ArrayList<>();
+    LocalObjects objects = new LocalObjects(disk, 0, () -> {}, reportedNames::add);
+    try (ObjectFileWriter writer = objects.createWriter(NAME, CONTENT.remaining())) {
+      for (WriteRequest chunk : createChunks("n0", CONTENT)) {
+        writer.appendPayload(chunk.payload(), chunk.checksums());
+      }
+      disk.failsDirectorySyncs = true;
+      assertThatIOException().isThrownBy(() -> objects.publishObject(writer));
+    }
+    assertThat(objects.listAllNames()).containsExactly(NAME);
+    assertThat(reportedNames).containsExactly(NAME);
   }
 
   private static List<WriteRequest> createChunks(String nodeId, ByteBuffer content) {
