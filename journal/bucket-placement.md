@@ -42,3 +42,14 @@ first owner had placed near itself. A prepare now gives it a file of its own.
 
 A new table had one owner and doubled the count by its size, so a bulk load on 56 nodes spent about 70 s on too few of them.
 Waiting commits now count four times their size, and the same cluster reached all owners 11 s after the table's creation.
+
+## Moving buckets under load
+
+| Run | Rule | Result |
+|---|---|---|
+| 12 workers join 4, saturated at 295,000 changes/s | All buckets move at once | No commit for 16 s, then for about 10 s: every new owner read its buckets over the network, with no compiled code. Then 563,000/s while catching up |
+| 48 join 16, at 1 million/s | A worker takes 32 MB/s, and nothing moves while the placement map has two generations | Still gaps of 15 s and about 10 s. New workers register a second or more before their generation exists, and each took one bucket in that window. The other moves, 80 s later, caused no gap |
+| | The same, and nothing moves while a live storage node is in no generation | The present rule. **It has not been run under load** |
+
+No commit failed in either run. A bucket of more than 1 MiB now moves only if that improves the balance or the locality, because a
+change of the members reshuffles the matching. For the same reason a new committer starts from the owners that the gateways last knew.
