@@ -59,7 +59,6 @@ class ArchitectureTest {
               Set.of(
                   "iceberg",
                   "runtime",
-                  "format",
                   "rpc",
                   "cluster",
                   "storage",
