@@ -78,8 +78,15 @@ No run lost, repeated or misread a row. All five defects were around the data pa
 | Partitions, power loss of all, 2 machines destroyed; also add, drain and replace | 32 | No violation; 762 objects with exactly 3 copies; defect 5 |
 | 3 nodes: kills, pauses, disks, clocks | 33 | No violation |
 | More kills, pauses, disks, clocks and power losses, on all three clusters | 38 | No violation |
+| Commit 1b3a62e, after the speed work: all kinds of process, disk and clock faults, partitions, power loss of all | 66 | No violation; 918 and 418 objects with exactly 3 copies |
 
-The 30-minute consumer ran on the code before the fixes, and fix 5 came after all runs.
+The 30-minute consumer ran on the code before the fixes, and fix 5 came before the last run only.
+
+The last run had two clusters of 6 nodes with 5 coordinators, at 20,000 and 10,000 changes a second, and 33 faults each.
+The workload's commits are far below the size of a large one, so `-Dfoldlake.largeCommitBytes` was 65,536 and 20,000,
+which gave 282 last rounds of large commits. It checked 61,267 acknowledged commits, 14,822 snapshots, 1,834 scans and 28,518 lookups.
+Its 10 plain kills stopped all commits for at most 1.3 s, and one writer for 2.2 s. Its 4 partial partitions cost at most
+1.4 s, but it is not known whether any of them separated an owner from a gateway. A paused committer cost 2.7 s once.
 
 Another 40 scheduled faults never happened, because a power loss had killed the waiting script. Their outages of 0.15 s
 gave it away, and they are not counted.

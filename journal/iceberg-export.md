@@ -42,7 +42,7 @@ is not public, and its vector writer takes one position per call, so the list's 
   all vectors: 194 MB in the tasks, about 0.9 MB each. Bounds on the `file_path` column of the entry fix it.
 - A file whose second or millisecond timestamps overflow microseconds stores them unscaled, and seconds then have no annotation.
   Loading such a table is refused. The check opens each file's directory, only for tables with such a column.
-- I expected trouble with our restricted delta and dictionary pages in Spark's vectorized reader and in Trino. Both read every type unchanged.
+- We expected trouble with our restricted delta and dictionary pages in Spark's vectorized reader and in Trino. Both read every type unchanged.
 
 ## Figures
 

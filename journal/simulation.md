@@ -18,6 +18,8 @@ The first simulation passed 600 seeds, but a review showed that it could not see
 | Review | `ContentHasher` started a delete's hash at 1 and combined the key by XOR, so `delete(2)` had the hash of `put(3, "")`. A reused sequence was acknowledged as a duplicate | A 64-bit marker. `tellsDeleteFromUpsertOfNeighbouringKey` |
 | Review | After an `Error` in the head update, such as exhausted direct memory, the `finally` block refused commits that were published | They get `COMMIT_UNKNOWN`. `reportsLostReplyOfHeadUpdateAsUnknownAndAppliesRetryOnce` |
 | Run 1, seeds 19376 and 65270 | A power loss brought back trimmed copies on a drained node that had left the map. If one was damaged and its object deleted, it could be neither offered nor collected, and the node reported it for good | Listings and deletions include drained nodes. `collectsDamagedOrphanThatReappearsOnDrainedNode` |
+| Run 3, seed 37980 | **An acknowledged changelog file was lost.** A power loss during a rename left `tmp-171` and an object's name on one file. Disk errors at the next start prevented the deletion of temporary files, and the numbering began at 1 again, so a second object was written into that file and acknowledged. Deleting the first object emptied the file for reuse. The put had two copies, and the other disk was then replaced | Each process numbers from a random start. `keepsCopyThatSharesItsFileWithUndeletedTemporaryName`, which fails without it |
+| Run 3, seed 52675 | A copy whose directory sync failed was not reported to the repair task, so a drained node kept it until its next full pass, up to 10 minutes later | It is reported. `reportsCopyWhoseDirectorySyncFailed` |
 | Seeds 16 and 22, minutes after the change | Load-bounded placement divided by zero on a restarted node that got a put before its first view | The divisor is at least 1 |
 
 Suspects that were not defects: a duplicated or late poll cannot remove outcomes, because it names the count that the
@@ -35,7 +37,7 @@ gateway has; and a stage that is released during a fetch is reported as lost, wh
 
 ## Runs
 
-Both ran one JVM per core on 14 virtual machines of 8 cores.
+All ran one JVM per core on 14 virtual machines of 8 cores.
 
 **Run 1**, commit 47937db: 100,800 seeds, 24 failures, none a wrong answer or a loss. 14 were replayed.
 
@@ -51,6 +53,19 @@ The other 10 were timeouts of the same disk checks in runs with a drain. A code 
 fixes are shown by the directed test and by a second full run, not by the same seeds.
 
 **Run 2**, commit da3e2c2: 100,640 seeds, no failure, about 8.0 million snapshots and 1.2 million faults, in 10 minutes.
+
+**Run 3**, commit 1b3a62e, after the speed work: stopped after about 57,000 seeds for the two failures above. Neither
+defect was new, so Run 2 had missed both: one clean run of 100,000 seeds says little about defects this rare. The first showed
+only as a consumer that did not advance, and the first guess, a compaction that never ends, was wrong. Tracing the simulated
+disk's renames showed the cause. Each seed passes with its fix applied to that commit.
+
+**Run 4**, commit f103845, with the first fix only: 100,400 seeds, of which one failed. In seed 51344 a drained node still held
+a copy of a live manifest after 90 s, the symptom of seed 52675. No seed lost data or gave a wrong answer.
+
+Before Run 3, counters showed whether the seeds reach the newest code. 80 seeds made 380 attempts to publish a large commit,
+skipped 300 changelog rows and built 228 row files, but only 17 reads used one, presumably because the small cache also
+evicted the open file. 40% of the seeds now shrink the caches of rows and pages alone, which gave 447. `SimulationTest`
+fails if any of these counts is 0.
 
 A seed costs about 0.4 s of one core once the JIT has finished, which takes the first minutes of a run. The profile is
 flat: message encoding and decoding take about 12% and object name parsing 6%. The simulated directory sync now visits
