@@ -60,7 +60,8 @@ only as a consumer that did not advance, and the first guess, a compaction that 
 disk's renames showed the cause. Each seed passes with its fix applied to that commit.
 
 **Run 4**, commit f103845, with the first fix only: 100,400 seeds, of which one failed. In seed 51344 a drained node still held
-a copy of a live manifest after 90 s, the symptom of seed 52675. No seed lost data or gave a wrong answer.
+a copy of a live manifest after 90 s, the symptom of seed 52675. No seed lost data or gave a wrong answer. Seed 51344 passes
+on 4c32bde, which has the second fix; the whole range has not been repeated there.
 
 Before Run 3, counters showed whether the seeds reach the newest code. 80 seeds made 380 attempts to publish a large commit,
 skipped 300 changelog rows and built 228 row files, but only 17 reads used one, presumably because the small cache also
