@@ -1,8 +1,5 @@
 # A node's first takeover
 
-The warm-up described here is commit 847b83e. The next commit reverts it, because the whole test suite has not run with it.
-To adopt it, revert that revert, run `bin/test`, and have the change to `ProcessFaultTest` reviewed.
-
 ## The problem
 
 Commits should resume within 2 s of a crash. On slow two-core machines, 8 of 35 kills took longer, up to 4.1 s

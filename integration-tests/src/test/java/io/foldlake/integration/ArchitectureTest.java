@@ -59,6 +59,7 @@ class ArchitectureTest {
               Set.of(
                   "iceberg",
                   "runtime",
+                  "format",
                   "rpc",
                   "cluster",
                   "storage",

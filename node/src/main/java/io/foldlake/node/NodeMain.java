@@ -1,5 +1,6 @@
 package io.foldlake.node;
 
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.UncheckedIOException;
@@ -71,6 +72,9 @@ public final class NodeMain {
           "Node id={} joined the cluster; every object is stored on replicas={} failure domains",
           config.nodeId(),
           node.getView().placement().replicaCount());
+      if (config.roles().contains(NodeRole.WORKER)) {
+        WarmUp.tryWarmUp(config.dataDirectory());
+      }
       Thread.currentThread().join();
     }
   }

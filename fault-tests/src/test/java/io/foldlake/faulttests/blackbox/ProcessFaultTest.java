@@ -95,6 +95,13 @@ class ProcessFaultTest {
                   .allMatch(ClusterDescription.Node::isAlive));
       workload.getClient().removeNode(NodeProcesses.getNodeId(INITIAL_NODE_COUNT - 1));
       awaitCommits(workload);
+      // The drain can end before the added node has started.
+      Path addedDirectory = nodes.getDataDirectory(INITIAL_NODE_COUNT);
+      waitUntil(
+          "an object on the added node",
+          () ->
+              Files.isDirectory(addedDirectory.resolve("storage/objects"))
+                  && !DiskFaults.listObjects(addedDirectory).isEmpty());
 
       workload.finishWorkload();
       waitUntil(
