@@ -20,7 +20,7 @@ from foldlake.errors import (
 )
 from foldlake.scan import Scan
 from foldlake.table import Table
-from foldlake.writer import CommitResult, Writer
+from foldlake.writer import CommitResult, Writer, WriterDescription
 
 __all__ = [
     "BackpressureError",
@@ -44,5 +44,6 @@ __all__ = [
     "TemporarilyRefusedError",
     "UnauthenticatedError",
     "Writer",
+    "WriterDescription",
     "connect",
 ]

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import time
 import uuid
 from collections.abc import Sequence
 from typing import Any
@@ -11,10 +12,10 @@ from pyarrow import flight
 
 from foldlake.changes import ChangeStream
 from foldlake.conversion import Rows, convert_keys, flatten_encodings, split_batches
-from foldlake.errors import InvalidArgumentError, SnapshotNotFoundError
+from foldlake.errors import CommitUnknownError, InvalidArgumentError, SequenceError, SnapshotNotFoundError
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.scan import Condition, Scan
-from foldlake.writer import CommitResult, Writer
+from foldlake.writer import CommitResult, Writer, WriterDescription
 
 
 class Table:
@@ -44,9 +45,31 @@ class Table:
 
     def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
         """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
-        if next_sequence is None:
-            next_sequence = self._run_action("describe_writer", writer_id=writer_id)["sequence"] + 1
-        return Writer(self, writer_id, next_sequence)
+        if next_sequence is not None:
+            return Writer(self, writer_id, next_sequence)
+        last = self.describe_writer(writer_id)
+        return Writer(self, writer_id, last.sequence + 1, last.source_position)
+
+    def resume_writer(self, writer_id: str) -> Writer:
+        """Return the writer of a job, which continues from the writer's `source_position`.
+
+        It takes the next sequence with an empty commit, so the commits of a former instance of the job, in
+        flight or yet to come, fail.
+        """
+        deadline = time.monotonic() + self.pool.retry_timeout_seconds
+        while True:
+            writer = self.open_writer(writer_id)
+            try:
+                writer.commit_position(writer.source_position)
+                return writer
+            except (SequenceError, CommitUnknownError):
+                if time.monotonic() >= deadline:
+                    raise
+
+    def describe_writer(self, writer_id: str) -> WriterDescription:
+        """Return the last published commit of a writer."""
+        reply = self._run_action("describe_writer", writer_id=writer_id)
+        return WriterDescription(reply["sequence"], reply.get("snapshot_id", 0), reply.get("source_position"))
 
     def scan_rows(
         self,

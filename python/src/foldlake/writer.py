@@ -12,6 +12,7 @@ import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.conversion import Rows, convert_keys, convert_rows, flatten_encodings, split_batches
+from foldlake.gateways import encode_request
 
 if TYPE_CHECKING:
     from foldlake.table import Table
@@ -26,31 +27,57 @@ class CommitResult:
     is_duplicate: bool
 
 
+@dataclass(frozen=True)
+class WriterDescription:
+    """The last published commit of a writer. Without one, `sequence` and `snapshot_id` are 0."""
+
+    sequence: int
+    snapshot_id: int
+    source_position: str | None
+
+
 class Writer:
     """Commits in order, each commit once. Thread-safe.
 
     After an error the sequence is unchanged. After `CommitUnknownError`, repeat the same rows to learn the
     outcome; other rows get `SequenceError` if the first ones were published.
+
+    A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
+    caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
     """
 
-    def __init__(self, table: Table, writer_id: str | None = None, next_sequence: int = 1) -> None:
+    def __init__(
+        self,
+        table: Table,
+        writer_id: str | None = None,
+        next_sequence: int = 1,
+        source_position: str | None = None,
+    ) -> None:
+        self.source_position = source_position
         self.writer_id = writer_id or str(uuid.uuid4())
         self.next_sequence = next_sequence
         self._table = table
         self._lock = threading.Lock()
 
-    def upsert_rows(self, rows: Rows) -> CommitResult:
+    def upsert_rows(self, rows: Rows, *, source_position: str | None = None) -> CommitResult:
         """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
-        return self._commit_rows(convert_rows(rows, self._table.schema))
+        return self._commit_rows(convert_rows(rows, self._table.schema), source_position)
 
-    def delete_rows(self, keys: Rows) -> CommitResult:
+    def delete_rows(self, keys: Rows, *, source_position: str | None = None) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
         key_rows = convert_keys(keys, self._table.key_schema)
-        return self._commit_rows(key_rows.append_column("_op", pa.repeat("D", len(key_rows))))
+        return self._commit_rows(
+            key_rows.append_column("_op", pa.repeat("D", len(key_rows))), source_position
+        )
 
-    def _commit_rows(self, rows: pa.Table) -> CommitResult:
+    def commit_position(self, source_position: str | None) -> CommitResult:
+        """Commit a source position without rows."""
+        return self._commit_rows(self._table.key_schema.empty_table(), source_position)
+
+    def _commit_rows(self, rows: pa.Table, source_position: str | None) -> CommitResult:
         rows = flatten_encodings(rows)
         batches = split_batches(rows)
+        marker = encode_request({"commit": True, "source_position": source_position})
 
         def send_commit(connection: flight.FlightClient) -> CommitResult:
             command = self._table.encode_request(
@@ -60,7 +87,7 @@ class Writer:
             with writer:
                 for batch in batches:
                     writer.write_batch(batch)
-                writer.write_metadata(pa.py_buffer(b'{"commit": true}'))
+                writer.write_metadata(pa.py_buffer(marker))
                 writer.done_writing()
                 reply = replies.read()
             fields = json.loads(reply.to_pybytes())
@@ -69,4 +96,5 @@ class Writer:
         with self._lock:
             result = self._table.pool.run_request(send_commit, has_effect=True)
             self.next_sequence += 1
+            self.source_position = source_position
             return result

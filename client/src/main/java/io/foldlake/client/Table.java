@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** An unknown outcome hides a conflict that a retry of the commit ran into. */
+  private static final List<ErrorCode> SEQUENCE_CONFLICTS =
+      List.of(ErrorCode.SEQUENCE_REUSED, ErrorCode.SEQUENCE_TOO_OLD, ErrorCode.COMMIT_UNKNOWN);
+
   private final FoldlakeClient client;
   private final TableDescription definition;
   private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
@@ -95,7 +99,30 @@ public final class Table {
 
   /** Opens a writer that continues after the last published commit of {@code writerId}. */
   public TableWriter openWriter(String writerId) {
-    return openWriter(writerId, getWriterSequence(writerId) + 1);
+    WriterDescription last = describeWriter(writerId);
+    return new TableWriter(this, writerId, last.sequence() + 1, last.sourcePosition());
+  }
+
+  /**
+   * Opens the writer of a job, which continues from {@link TableWriter#getSourcePosition}. It takes
+   * the next sequence with an empty commit, so the commits of a former instance of the job, in
+   * flight or yet to come, fail.
+   */
+  public TableWriter resumeWriter(String writerId) {
+    RetryPolicy retryPolicy = getPool().createRetryPolicy();
+    while (true) {
+      TableWriter writer = openWriter(writerId);
+      try {
+        writer.commitNoRows(writer.getSourcePosition());
+        return writer;
+      } catch (FoldlakeException e) {
+        writer.abandonWriter();
+        if (!SEQUENCE_CONFLICTS.contains(e.getCode())
+            || !retryPolicy.recordFailure(new CallFailure(null, e.getDetail()))) {
+          throw e;
+        }
+      }
+    }
   }
 
   /**
@@ -103,12 +130,17 @@ public final class Table {
    * last commits (at most 64) after a crash gets their original results, marked as duplicates.
    */
   public TableWriter openWriter(String writerId, long firstSequence) {
-    return new TableWriter(this, writerId, firstSequence);
+    return new TableWriter(this, writerId, firstSequence, null);
   }
 
   /** Returns the sequence of a writer's last published commit, or 0. */
   public long getWriterSequence(String writerId) {
-    return runAction("describe_writer", "writer_id", writerId).required("sequence").asLong();
+    return describeWriter(writerId).sequence();
+  }
+
+  /** Returns the last published commit of a writer. */
+  public WriterDescription describeWriter(String writerId) {
+    return Json.convertValue(runAction("describe_writer", "writer_id", writerId), WriterDescription.class);
   }
 
   public TableScanner openScanner(ScanRequest request) {

@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -31,9 +32,11 @@ public final class TableWriter implements AutoCloseable {
 
   private final Table table;
   private final String writerId;
+  private final @Nullable String initialSourcePosition;
   private final RequestPipeline<CommitResult> pipeline;
 
-  TableWriter(Table table, String writerId, long firstSequence) {
+  TableWriter(Table table, String writerId, long firstSequence, @Nullable String initialSourcePosition) {
+ this.initialSourcePosition = initialSourcePosition;
     this.table = table;
     this.writerId = writerId;
     this.pipeline =
@@ -45,14 +48,36 @@ public final class TableWriter implements AutoCloseable {
     return writerId;
   }
 
+  /** Returns the source position that this writer continued from when it was opened, if any. */
+  public @Nullable String getSourcePosition() {
+    return initialSourcePosition;
+  }
+
   /** Commits the rows atomically and waits until they are published. */
   public CommitResult commitRows(VectorSchemaRoot rows) {
-    return UnaryCall.awaitResult(submitCommit(List.of(rows), true));
+    return UnaryCall.awaitResult(submitCommit(List.of(rows), null, true));
+  }
+
+  /**
+   * Commits the rows together with {@code sourcePosition}, a text of at most 1,024 bytes that says
+   * how far the caller has read its input. All later commits of the writer id need one too.
+   */
+  public CommitResult commitRows(VectorSchemaRoot rows, String sourcePosition) {
+    return UnaryCall.awaitResult(submitCommit(List.of(rows), sourcePosition, true));
+  }
+
+  /** Commits a source position without rows. */
+  public CommitResult commitPosition(String sourcePosition) {
+    return commitNoRows(sourcePosition);
   }
 
   /** Starts an atomic commit. Blocks while 64 commits or 64 MiB are in flight. */
   public CompletableFuture<CommitResult> commitRowsAsync(VectorSchemaRoot rows) {
-    return submitCommit(List.of(rows), false);
+    return submitCommit(List.of(rows), null, false);
+  }
+
+  public CompletableFuture<CommitResult> commitRowsAsync(VectorSchemaRoot rows, String sourcePosition) {
+    return submitCommit(List.of(rows), sourcePosition, false);
   }
 
   /**
@@ -60,7 +85,11 @@ public final class TableWriter implements AutoCloseable {
    * root.
    */
   public CompletableFuture<CommitResult> commitBatchesAsync(Iterable<VectorSchemaRoot> batches) {
-    return submitCommit(batches, false);
+    return submitCommit(batches, null, false);
+  }
+
+  public CompletableFuture<CommitResult> commitBatchesAsync(Iterable<VectorSchemaRoot> batches, String sourcePosition) {
+    return submitCommit(batches, sourcePosition, false);
   }
 
   /** Waits for the commits started so far, and throws the error of the first that failed. */
@@ -81,8 +110,22 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
+  /** Ends the stream without reporting an earlier failure again. */
+  void abandonWriter() {
+    pipeline.closePipeline();
+  }
+
+  CommitResult commitNoRows(@Nullable String sourcePosition) {
+    byte[] message = MessageEncoder.addMetadata(new byte[0], encodeMarker(sourcePosition));
+    return UnaryCall.awaitResult(pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
+  }
+
+  private static byte[] encodeMarker(@Nullable String sourcePosition) {
+    return sourcePosition == null ? COMMIT_MARKER : Json.encodeObject("commit", true, "source_position", sourcePosition);
+  }
+
   private CompletableFuture<CommitResult> submitCommit(
-      Iterable<VectorSchemaRoot> batches, boolean isSynchronous) {
+      Iterable<VectorSchemaRoot> batches, @Nullable String sourcePosition, boolean isSynchronous) {
     List<byte[]> messages = new ArrayList<>();
     Schema schema = null;
     for (VectorSchemaRoot rows : batches) {
@@ -102,7 +145,7 @@ public final class TableWriter implements AutoCloseable {
       throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "batches=[] must not be empty");
     }
     int lastIndex = messages.size() - 1;
-    messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), COMMIT_MARKER));
+    messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), encodeMarker(sourcePosition)));
     return pipeline.submitRequest(schema, messages, isSynchronous);
   }
 

@@ -37,6 +37,7 @@ final class CommitReceiver implements CallListener {
   private boolean isSubmitted;
   private boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
+  private @Nullable String sourcePosition;
 
   // Guarded by this.
   private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
@@ -148,9 +149,17 @@ final class CommitReceiver implements CallListener {
 
   private boolean requestsCommit(byte[] metadata) {
     if (!Arrays.equals(metadata, lastCommitMetadata)) {
-      if (!JsonRequest.parseRequest(metadata).allowFields("commit").getFlag("commit")) {
+      JsonRequest marker =
+          JsonRequest.parseRequest(metadata).allowFields("commit", "source_position");
+      String position = marker.findString("source_position");
+      if (!marker.getFlag("commit")) {
+        if (position != null) {
+          throw FoldlakeException.invalidArgument(
+              "source_position needs \"commit\": true in the same metadata");
+        }
         return false;
       }
+      sourcePosition = position;
       lastCommitMetadata = metadata;
     }
     return true;
@@ -170,6 +179,9 @@ final class CommitReceiver implements CallListener {
   }
 
   private void submitCommit(CommitBuilder commit) {
+    if (sourcePosition != null) {
+      commit.setSourcePosition(sourcePosition);
+    }
     // The placeholder is queued first, so that an abort sees the commit before it can take effect.
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
     synchronized (this) {

@@ -121,9 +121,17 @@ final class TableActions {
 
   private Object describeWriter(JsonRequest request) {
     String writerId = request.allowFields("writer_id").getName("writer_id");
-    List<WriterCommit> commits =
-        context.openTable(request).readHead().snapshot().getWriterCommits(writerId);
-    return buildObject("sequence", commits.isEmpty() ? 0 : commits.getLast().sequence());
+    WriterCommit last =
+        context.openTable(request).readHead().snapshot().getLastWriterCommit(writerId).orElse(null);
+    return last == null
+        ? buildObject("sequence", 0)
+        : buildObject(
+            "sequence",
+            last.sequence(),
+            "snapshot_id",
+            last.snapshotId(),
+            "source_position",
+            last.sourcePosition());
   }
 
   private Object setConsumer(JsonRequest request) {

@@ -15,6 +15,7 @@ import io.foldlake.client.NodeStatistics;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
+import io.foldlake.client.WriterDescription;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -40,6 +41,28 @@ class JavaClientTest extends RunningClusterTest {
     assertThatThrownBy(action)
         .isInstanceOf(FoldlakeException.class)
         .hasMessageStartingWith(expectedCode + ": ");
+  }
+
+  @Test
+  void resumesFromSourcePositionAndStopsFormerInstance() {
+    Table table = CounterTable.createTable(client, "positions", Map.of());
+    assertThat(table.describeWriter("job")).isEqualTo(new WriterDescription(0, 0, null));
+    try (TableWriter former = table.resumeWriter("job");
+        VectorSchemaRoot changes =
+            CounterTable.generateChanges(
+                new Random(1), 100, new HashMap<>(), client.getAllocator())) {
+      assertThat(former.getSourcePosition()).isNull();
+      var _ = former.commitRowsAsync(changes, "1");
+      former.commitRows(changes, "2");
+      try (TableWriter current = table.resumeWriter("job")) {
+        assertThat(current.getSourcePosition()).isEqualTo("2");
+        assertErrorCode(ErrorCode.SEQUENCE_REUSED, () -> former.commitRows(changes, "3"));
+        assertErrorCode(ErrorCode.INVALID_ARGUMENT, () -> current.commitRows(changes));
+        long snapshotId = current.commitPosition("4").snapshotId();
+        assertThat(table.describeWriter("job"))
+            .isEqualTo(new WriterDescription(5, snapshotId, "4"));
+      }
+    }
   }
 
   @Test

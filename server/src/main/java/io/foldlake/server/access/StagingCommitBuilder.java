@@ -12,6 +12,7 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   private final @Nullable Long previousContentHash;
   private final StagedCommit staged;
   private CommitterProtocol.@Nullable CommitDescriptor descriptor;
+  private @Nullable String sourcePosition;
   private boolean isFinished;
 
   /** Where the commits of one table go. */
@@ -58,10 +60,25 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   @Override
+  public void setSourcePosition(String sourcePosition) {
+    checkNotFinished();
+    if (writerId == null) {
+      throw FoldlakeException.invalidArgument("source_position needs writer_id and sequence");
+    }
+    int sizeBytes = sourcePosition.getBytes(StandardCharsets.UTF_8).length;
+    if (sizeBytes == 0 || sizeBytes > MAX_SOURCE_POSITION_BYTES) {
+      throw FoldlakeException.invalidArgument(
+          "source_position has size=%d bytes; expected 1 to %d",
+          sizeBytes, MAX_SOURCE_POSITION_BYTES);
+    }
+    this.sourcePosition = sourcePosition;
+  }
+
+  @Override
   public CompletableFuture<CommitResult> submitCommit() {
     checkNotFinished();
     isFinished = true;
-    descriptor = staged.sealCommit(writerId, sequence, previousContentHash);
+    descriptor = staged.sealCommit(writerId, sequence, previousContentHash, sourcePosition);
     CompletableFuture<CommitResult> outcome = new CompletableFuture<>();
     target.counters().addCount("submitted_rows", staged.getRowCount());
     target

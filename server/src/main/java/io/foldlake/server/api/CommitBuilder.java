@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface CommitBuilder extends AutoCloseable {
   long MAX_COMMIT_BYTES = 2L << 30;
+  int MAX_SOURCE_POSITION_BYTES = 1024;
 
   /** Adds validated rows. Can block to spill. Throws LIMIT_EXCEEDED or BACKPRESSURE. */
   void appendChanges(ChangeBatch changes);
@@ -18,6 +19,9 @@ public interface CommitBuilder extends AutoCloseable {
    * waiting, unless other commits take half of the staging memory first.
    */
   boolean canAppendWithoutBlocking(long sizeBytes);
+
+  /** Sets the text that is stored atomically with the rows. Throws INVALID_ARGUMENT. */
+  void setSourcePosition(String sourcePosition);
 
   /**
    * Submits the commit without blocking. The future fails with a {@code FoldlakeException}; its

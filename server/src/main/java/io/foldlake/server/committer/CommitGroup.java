@@ -98,7 +98,11 @@ final class CommitGroup {
     if (admitted != null
         && descriptor.sequence() == admitted.getDescriptor().sequence() + 1
         && commit.getGatewayNodeId().equals(admitted.getGatewayNodeId())) {
-      admitSuccessor(commit, writerId, admitted.getDescriptor().contentHash());
+      admitSuccessor(
+          commit,
+          writerId,
+          admitted.getDescriptor().contentHash(),
+          admitted.getDescriptor().sourcePosition());
       return;
     }
     Optional<WriterCommit> lastCommit = base.getLastWriterCommit(writerId);
@@ -112,7 +116,11 @@ final class CommitGroup {
       hasBacklog |= !deferredWriters.contains(writerId);
       deferredWriters.add(writerId);
     } else if (descriptor.sequence() == lastSequence + 1) {
-      admitSuccessor(commit, writerId, lastCommit.map(WriterCommit::contentHash).orElse(null));
+      admitSuccessor(
+          commit,
+          writerId,
+          lastCommit.map(WriterCommit::contentHash).orElse(null),
+          lastCommit.map(WriterCommit::sourcePosition).orElse(null));
     } else if (delayedWriters.contains(writerId)) {
       delayCommit(commit, "an earlier sequence of writer_id=" + writerId + " is delayed");
     } else if (!deferredWriters.contains(writerId)) {
@@ -122,13 +130,22 @@ final class CommitGroup {
   }
 
   private void admitSuccessor(
-      PendingCommit commit, String writerId, @Nullable Long previousContentHash) {
+      PendingCommit commit,
+      String writerId,
+      @Nullable Long previousContentHash,
+      @Nullable String previousSourcePosition) {
     Long expectedHash = commit.getDescriptor().previousContentHash();
     if (expectedHash != null && !expectedHash.equals(previousContentHash)) {
       failSequence(
           commit,
           ErrorCode.TEMPORARILY_REFUSED,
           "the preceding commit of its stream was not published");
+    } else if (previousSourcePosition != null && commit.getDescriptor().sourcePosition() == null) {
+      failSequence(
+          commit,
+          ErrorCode.INVALID_ARGUMENT,
+          "the commit needs a source_position, because the preceding one has source_position="
+              + previousSourcePosition);
     } else if (admitCommit(commit)) {
       lastCommitByWriter.put(writerId, commit);
     } else {
@@ -206,7 +223,8 @@ final class CommitGroup {
       failSequence(
           commit,
           ErrorCode.SEQUENCE_REUSED,
-          "it was committed with other rows in snapshot_id=" + original.snapshotId());
+          "it was committed with other rows or another source_position in snapshot_id="
+              + original.snapshotId());
     }
   }
 

@@ -437,7 +437,8 @@ final class Committer {
                 commit.sequence(),
                 commit.contentHash(),
                 head.getSnapshotId() + 1,
-                index));
+                index,
+                commit.sourcePosition()));
       }
     }
     SnapshotDelta delta =

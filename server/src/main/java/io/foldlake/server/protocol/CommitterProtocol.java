@@ -49,6 +49,7 @@ public final class CommitterProtocol {
       long sequence,
       long contentHash,
       @Nullable Long previousContentHash,
+      @Nullable String sourcePosition,
       long sizeBytes,
       long[] buckets,
       List<SizeSample> samples) {}

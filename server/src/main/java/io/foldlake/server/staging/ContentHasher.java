@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the hash of a commit's rows, which does not depend on batch boundaries. Manifests store
@@ -16,6 +17,7 @@ import java.util.zip.CRC32C;
  */
 final class ContentHasher {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long POSITION_MARKER = 0xA0761D6478BD642FL;
   private static final long NULL_MARKER = 0x632BE59BD9B4E019L;
 
   /**
@@ -65,6 +67,15 @@ final class ContentHasher {
     long hash = rowsHash;
     for (ByteChecksums checksums : checksumsByColumn.values()) {
       hash = mixValue(hash, checksums.first().getValue() << 32 | checksums.second().getValue());
+    }
+    return hash;
+  }
+
+  /** Returns the hash of a commit with the rows of {@code contentHash} and a source position. */
+  static long addSourcePosition(long contentHash, @Nullable String sourcePosition) {
+    long hash = contentHash;
+    for (int index = 0; sourcePosition != null && index < sourcePosition.length(); index++) {
+      hash = mixValue(hash + POSITION_MARKER, sourcePosition.charAt(index));
     }
     return hash;
   }

@@ -106,14 +106,18 @@ public final class StagedCommit {
 
   /** Makes the commit available to owners and describes it. */
   public CommitterProtocol.CommitDescriptor sealCommit(
-      @Nullable String writerId, long sequence, @Nullable Long previousContentHash) {
+      @Nullable String writerId,
+      long sequence,
+      @Nullable Long previousContentHash,
+      @Nullable String sourcePosition) {
     area.registerCommit(stageId, this);
     return new CommitterProtocol.CommitDescriptor(
         stageId,
         writerId,
         sequence,
-        hasher.getHash(),
+        ContentHasher.addSourcePosition(hasher.getHash(), sourcePosition),
         previousContentHash,
+        sourcePosition,
         sizeBytes,
         bucketBits,
         mergeSamples());

@@ -39,6 +39,7 @@ record Manifest(
           output.writeVarint(commit.sequence());
           output.writeLong(commit.contentHash());
           output.writeVarint(commit.commitIndex());
+          output.writeOptionalString(commit.sourcePosition());
         });
   }
 
@@ -57,7 +58,8 @@ record Manifest(
                 input.readVarint(),
                 input.readLong(),
                 summary.snapshotId(),
-                input.readInt())));
+                input.readInt(),
+                input.readOptionalString())));
   }
 
   private static <T> @Nullable T getOptionalElement(List<T> elements) {

@@ -127,6 +127,11 @@ final class MetadataInput {
     return new String(readBytes(), StandardCharsets.UTF_8);
   }
 
+  @Nullable String readOptionalString() {
+    String text = readString();
+    return text.isEmpty() ? null : text;
+  }
+
   String readKey() {
     int prefix = readInt();
     byte[] bytes = readBytes(prefix >> 1);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one checksummed block of a metadata object, as docs/formats/manifest.md specifies. */
 final class MetadataOutput {
@@ -79,6 +80,11 @@ final class MetadataOutput {
   void writeBytes(byte[] bytes) {
     writeVarint(bytes.length);
     reserveBytes(bytes.length).put(bytes);
+  }
+
+  /** Writes a string that is not empty, or null as the empty string. */
+  void writeOptionalString(@Nullable String text) {
+    writeString(text == null ? "" : text);
   }
 
   void writeString(String text) {

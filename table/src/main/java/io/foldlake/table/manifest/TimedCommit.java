@@ -6,6 +6,13 @@ import java.util.List;
 
 /** A writer's commit and the timestamp of its snapshot. */
 record TimedCommit(WriterCommit commit, long timestampMillis) {
+  /**
+   * A commit with a source position never expires: its job would start again from the beginning.
+   */
+  boolean isExpired(long cutoffMillis) {
+    return timestampMillis < cutoffMillis && commit.sourcePosition() == null;
+  }
+
   /** Writes one writer's commits, oldest first, each as the difference from the one before. */
   static void writeCommits(MetadataOutput output, List<TimedCommit> commits) {
     output.writeVarint(commits.size());
@@ -15,6 +22,7 @@ record TimedCommit(WriterCommit commit, long timestampMillis) {
       output.writeLong(next.commit.contentHash());
       output.writeVarint(next.commit.snapshotId() - previous.commit.snapshotId());
       output.writeVarint(next.commit.commitIndex());
+      output.writeOptionalString(next.commit.sourcePosition());
       output.writeVarint(next.timestampMillis - previous.timestampMillis);
       previous = next;
     }
@@ -30,13 +38,14 @@ record TimedCommit(WriterCommit commit, long timestampMillis) {
               last.commit.sequence() + input.readVarint(),
               input.readLong(),
               last.commit.snapshotId() + input.readVarint(),
-              input.readInt());
+              input.readInt(),
+              input.readOptionalString());
       last = new TimedCommit(commit, last.timestampMillis + input.readVarint());
     }
     return commits;
   }
 
   private static TimedCommit createOrigin(String writerId) {
-    return new TimedCommit(new WriterCommit(writerId, 0, 0, 0, 0), 0);
+    return new TimedCommit(new WriterCommit(writerId, 0, 0, 0, 0, null), 0);
   }
 }

@@ -55,17 +55,24 @@ final class WriterHistory {
     long cutoffMillis = snapshot.getWriterCutoffMillis();
     List<WriterCommit> newestFirst = new ArrayList<>();
     for (ChainLink link : snapshot.chain.reversed()) {
-      if (isComplete(newestFirst, maxCount) || link.getTimestampMillis() < cutoffMillis) {
+      if (isComplete(newestFirst, maxCount)) {
         break;
       }
-      link.getCommits(writerId).reversed().forEach(newestFirst::add);
+      for (WriterCommit commit : link.getCommits(writerId).reversed()) {
+        if (!new TimedCommit(commit, link.getTimestampMillis()).isExpired(cutoffMillis)) {
+          newestFirst.add(commit);
+        }
+      }
     }
     for (WriterSegment segment : snapshot.checkpoint.writerSegments().reversed()) {
-      if (isComplete(newestFirst, maxCount) || segment.timestampMillis() < cutoffMillis) {
+      if (isComplete(newestFirst, maxCount)) {
         break;
       }
+      if (segment.isExpired(cutoffMillis)) {
+        continue;
+      }
       for (TimedCommit timed : readCommits(segment, writerId).reversed()) {
-        if (timed.timestampMillis() >= cutoffMillis) {
+        if (!timed.isExpired(cutoffMillis)) {
           newestFirst.add(timed.commit());
         }
       }
@@ -106,7 +113,7 @@ final class WriterHistory {
   /** Returns the segments of a checkpoint of {@code snapshot}, writing at most one. */
   List<WriterSegment> appendChain(LoggedSnapshot snapshot, long epoch) {
     List<WriterSegment> segments = new ArrayList<>(snapshot.checkpoint.writerSegments());
-    segments.removeIf(segment -> segment.timestampMillis() < snapshot.getWriterCutoffMillis());
+    segments.removeIf(segment -> segment.isExpired(snapshot.getWriterCutoffMillis()));
     NavigableMap<String, List<TimedCommit>> chainCommits = new TreeMap<>();
     long commitCount = 0;
     for (ChainLink link : snapshot.chain) {
@@ -142,7 +149,7 @@ final class WriterHistory {
           commits.addAll(cursor.takeCommits());
         }
       }
-      commits.removeIf(commit -> commit.timestampMillis() < cutoffMillis);
+      commits.removeIf(commit -> commit.isExpired(cutoffMillis));
       if (!commits.isEmpty()) {
         builder.addWriter(
             writerId,
@@ -207,6 +214,7 @@ final class WriterHistory {
     private String lastWriterId = "";
     private int sizeBytes;
     private long commitCount;
+    private boolean hasSourcePositions;
 
     SegmentBuilder(ObjectRef file) {
       this.file = file;
@@ -220,6 +228,7 @@ final class WriterHistory {
       TimedCommit.writeCommits(output, commits);
       lastWriterId = writerId;
       commitCount += commits.size();
+      hasSourcePositions |= commits.getLast().commit().sourcePosition() != null;
       if (output.getSizeBytes() >= blockBytes) {
         finishBlock();
       }
@@ -244,6 +253,7 @@ final class WriterHistory {
                   store.writeBlocks(file, encodedBlocks),
                   commitCount,
                   timestampMillis,
+                  hasSourcePositions,
                   List.copyOf(blocks)));
     }
   }

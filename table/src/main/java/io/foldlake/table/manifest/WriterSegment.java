@@ -12,12 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampMillis that of the last snapshot of the range
  */
-record WriterSegment(ObjectRef file, long commitCount, long timestampMillis, List<Block> blocks) {
+record WriterSegment(
+    ObjectRef file,
+    long commitCount,
+    long timestampMillis,
+    boolean hasSourcePositions,
+    List<Block> blocks) {
   /**
    * A separately readable part, with the writers after the previous block up to {@code
    * lastWriterId}.
    */
   record Block(int offset, int length, String lastWriterId) {}
+
+  /** Returns whether all commits of the segment have expired. */
+  boolean isExpired(long cutoffMillis) {
+    return timestampMillis < cutoffMillis && !hasSourcePositions;
+  }
 
   /** Returns the only block that can hold the writer. */
   @Nullable Block findBlock(String writerId) {
@@ -32,6 +42,7 @@ record WriterSegment(ObjectRef file, long commitCount, long timestampMillis, Lis
     output.writeObject(file);
     output.writeVarint(commitCount);
     output.writeVarint(timestampMillis);
+    output.writeVarint(hasSourcePositions ? 1 : 0);
     output.writeList(
         blocks,
         block -> {
@@ -46,6 +57,7 @@ record WriterSegment(ObjectRef file, long commitCount, long timestampMillis, Lis
         input.readObject(),
         input.readVarint(),
         input.readVarint(),
+        input.readInt() == 1,
         input.readList(_ -> new Block(input.readInt(), input.readInt(), input.readString())));
   }
 }

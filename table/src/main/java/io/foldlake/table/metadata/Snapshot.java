@@ -22,8 +22,8 @@ public interface Snapshot {
   List<BucketState> getBuckets();
 
   /**
-   * Returns the writer's last commits that are within {@code writer_retention} of this snapshot,
-   * oldest first. Can block on a read.
+   * Returns the writer's last commits that are within {@code writer_retention} of this snapshot or
+   * have a source position, oldest first. Can block on a read.
    */
   List<WriterCommit> getWriterCommits(String writerId);
 

@@ -193,7 +193,12 @@ final class TableModel {
       sequences.put(writerId, lastSequence + 1);
       commits.add(
           new WriterCommit(
-              writerId, lastSequence + 1, random.nextLong(), history.size(), commits.size()));
+              writerId,
+              lastSequence + 1,
+              random.nextLong(),
+              history.size(),
+              commits.size(),
+              writerId.endsWith("3") && lastSequence > 0 ? "position " + lastSequence : null));
     }
     return commits;
   }
@@ -205,8 +210,11 @@ final class TableModel {
     List<WriterCommit> commits =
         history.stream()
             .limit(snapshotId + 1)
-            .filter(expected -> expected.timestampMillis() >= cutoffMillis)
-            .flatMap(expected -> expected.writerCommits().stream())
+            .flatMap(expected ->
+                expected.writerCommits().stream()
+                    .filter(commit ->
+                        expected.timestampMillis() >= cutoffMillis
+                            || commit.sourcePosition() != null))
             .filter(commit -> commit.writerId().equals(writerId))
             .toList();
     return commits.subList(
@@ -301,7 +309,7 @@ final class TableModel {
     assertThat(snapshot.getDefinition()).isEqualTo(definition);
     assertThat(snapshot.getTimestampMillis()).isEqualTo(history.get((int) id).timestampMillis());
     assertThat(snapshot.getBuckets()).isEqualTo(history.get((int) id).buckets());
-    for (String writerId : List.of("w0", "w" + random.nextInt(70))) {
+    for (String writerId : List.of("w0", "w3", "w13", "w" + random.nextInt(70))) {
       List<WriterCommit> expected = getExpectedCommits(id, writerId);
       assertThat(snapshot.getWriterCommits(writerId)).isEqualTo(expected);
       assertThat(snapshot.getLastWriterCommit(writerId))
