@@ -18,9 +18,10 @@ def read_examples(page, language):
     return "".join(examples)
 
 
-def test_runs_the_python_guide(cluster, monkeypatch, capsys):
+@pytest.mark.parametrize("page", ["python.md", "streaming.md"])
+def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
     monkeypatch.setenv("FOLDLAKE_ENDPOINT", cluster.get_node(0)["endpoint"])
-    source = read_examples("python.md", "python")
+    source = read_examples(page, "python")
 
     exec(source, {})
 

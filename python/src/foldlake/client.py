@@ -11,6 +11,7 @@ from pyarrow import flight
 
 from foldlake.conversion import Rows, convert_rows
 from foldlake.gateways import GatewayPool, encode_request
+from foldlake.sql import execute_statement
 from foldlake.table import Table
 
 
@@ -68,6 +69,10 @@ class Client:
 
     def list_tables(self) -> list[str]:
         return [table["table"] for table in self._pool.run_action("list_tables", {})["tables"]]
+
+    def run_query(self, sql: str) -> pa.Table:
+        """Run a read-only SQL statement on a gateway, and return its whole result."""
+        return self._pool.run_request(lambda connection: execute_statement(connection, sql))
 
     def close(self) -> None:
         self._pool.close()

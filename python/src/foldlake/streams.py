@@ -12,7 +12,7 @@ from pyarrow import flight
 from foldlake.gateways import GatewayPool, RetryPolicy
 
 # gRPC leaves buffers unaligned, for each of which pyarrow's scanner logs a warning when DuckDB reads it.
-_CALL_OPTIONS = flight.FlightCallOptions(
+CALL_OPTIONS = flight.FlightCallOptions(
     read_options=pa.ipc.IpcReadOptions(ensure_alignment=pa.ipc.Alignment.DataTypeSpecific)
 )
 
@@ -32,7 +32,7 @@ def read_sections(
         endpoint, connection = pool.get_connection()
         reader = None
         try:
-            reader = connection.do_get(flight.Ticket(encode_ticket()), _CALL_OPTIONS)
+            reader = connection.do_get(flight.Ticket(encode_ticket()), CALL_OPTIONS)
             received_row_count = 0
             for chunk in reader:
                 metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}

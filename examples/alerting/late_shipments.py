@@ -1,0 +1,114 @@
+"""The job: keeps a table of the late shipments in step with the shipments table, exactly once."""
+
+import json
+import time
+from dataclasses import asdict, dataclass, replace
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+import foldlake
+
+WRITER_ID = "alerting"
+COLUMNS = ["shipment_id", "customer_id", "status", "carrier", "eta", "updated_at"]
+IS_LATE = (pc.field("status") == "EXCEPTION") | (
+    (pc.field("status") != "DELIVERED") & (pc.field("updated_at") > pc.field("eta"))
+)
+MAX_COMMIT_BYTES = 8 << 20
+CONSUMER_INTERVAL_SECONDS = 5
+
+
+@dataclass(frozen=True)
+class Position:
+    """The state of the source that the alerts reflect. `scanned_row_count` is set during the initial scan."""
+
+    table_id: str
+    snapshot_id: int
+    scanned_row_count: int | None = None
+
+    def encode_text(self) -> str:
+        return json.dumps(asdict(self))
+
+
+def decode_position(text: str, source: foldlake.Table) -> Position:
+    position = Position(**json.loads(text))
+    if position.table_id != source.table_id:
+        raise foldlake.InvalidArgumentError(
+            f"the alerts come from table_id={position.table_id}, but table={source.name} has"
+            f" table_id={source.table_id}; drop the alerts table to compute it again"
+        )
+    return position
+
+
+def open_target(client: foldlake.Client, source: foldlake.Table, name: str) -> foldlake.Table:
+    """Return the alerts table, which is created if it is missing."""
+    schema = source.scan_rows(COLUMNS).schema
+    try:
+        return client.create_table(name, schema, "shipment_id", bucket_count=source.bucket_count)
+    except foldlake.TableExistsError:
+        return client.open_table(name)
+
+
+class AlertingJob:
+    """One instance of the job. Creating it stops the former instance at that one's next commit."""
+
+    def __init__(self, source: foldlake.Table, target: foldlake.Table) -> None:
+        self.source = source
+        # Names the job's consumer, and the tag that keeps the snapshot of the initial scan.
+        self.name = target.name
+        self.writer = target.resume_writer(WRITER_ID)
+        if self.writer.source_position is not None:
+            self.position = decode_position(self.writer.source_position, source)
+            return
+        source.delete_tag(self.name)
+        self.position = Position(source.table_id, source.create_tag(self.name), scanned_row_count=0)
+        source.set_consumer(self.name, self.position.snapshot_id)
+        self.writer.commit_position(self.position.encode_text())
+
+    def complete_initial_scan(self) -> None:
+        """Copy the late rows of the first snapshot. Its row order is fixed, so a count is a position."""
+        committed_row_count = self.position.scanned_row_count
+        if committed_row_count is not None:
+            row_count = 0
+            alerts = []
+            for batch in self.source.scan_rows(COLUMNS, snapshot_id=self.position.snapshot_id).read_batches():
+                new_rows = batch.slice(min(max(0, committed_row_count - row_count), len(batch)))
+                alerts.append(pa.table(new_rows).filter(IS_LATE))
+                row_count += len(batch)
+                if sum(part.nbytes for part in alerts) >= MAX_COMMIT_BYTES:
+                    self.commit_alerts(alerts, replace(self.position, scanned_row_count=row_count))
+                    alerts = []
+            self.commit_alerts(alerts, replace(self.position, scanned_row_count=None))
+        self.source.delete_tag(self.name)
+
+    def follow_changes(self) -> None:
+        """Run until an error. A commit takes all snapshots that were published during the previous one."""
+        alerts = []
+        latest_snapshot_id = 0
+        consumer_deadline = 0.0
+        for snapshot in self.source.read_changes(self.position.snapshot_id, columns=COLUMNS):
+            alerts.append(convert_changes(snapshot.rows))
+            if (
+                snapshot.snapshot_id < latest_snapshot_id
+                and sum(part.nbytes for part in alerts) < MAX_COMMIT_BYTES
+            ):
+                continue
+            self.commit_alerts(alerts, replace(self.position, snapshot_id=snapshot.snapshot_id))
+            alerts = []
+            if time.monotonic() >= consumer_deadline:
+                # The consumer only keeps the changelog, so it may be behind the position but never ahead.
+                self.source.set_consumer(self.name, snapshot.snapshot_id)
+                consumer_deadline = time.monotonic() + CONSUMER_INTERVAL_SECONDS
+            latest_snapshot_id = self.source.describe_table()["snapshot_id"]
+
+    def commit_alerts(self, alerts: list[pa.Table], position: Position) -> None:
+        rows = pa.concat_tables(alerts).combine_chunks() if alerts else []
+        self.writer.upsert_rows(rows, source_position=position.encode_text())
+        self.position = position
+
+
+def convert_changes(changes: pa.Table) -> pa.Table:
+    """Delete each late before-image and upsert each late after-image. A commit applies rows in order."""
+    late_changes = changes.filter(IS_LATE)
+    operations = pc.if_else(pc.starts_with(late_changes["_kind"], "-"), "D", "U")
+    return late_changes.select(COLUMNS).append_column("_op", operations)
