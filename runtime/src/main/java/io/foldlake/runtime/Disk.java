@@ -3,6 +3,7 @@ package io.foldlake.runtime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -20,6 +21,14 @@ public interface Disk {
 
   /** Creates an empty file, or truncates an existing one. */
   OutputFile createFile(String path) throws IOException;
+
+  /**
+   * As {@link #createFile}, for a caller that writes exactly {@code sizeBytes}. An existing file
+   * may keep its blocks, and its content until that is overwritten.
+   */
+  default OutputFile overwriteFile(String path, long sizeBytes) throws IOException {
+    return createFile(path);
+  }
 
   InputFile openFile(String path) throws IOException;
 
@@ -51,6 +60,15 @@ public interface Disk {
   List<String> list(String directory) throws IOException;
 
   long getFileSizeBytes(String path) throws IOException;
+
+  /** Returns the size of a file, or -1 if it does not exist. */
+  default long findFileSizeBytes(String path) throws IOException {
+    try {
+      return getFileSizeBytes(path);
+    } catch (NoSuchFileException e) {
+      return -1;
+    }
+  }
 
   long getFreeBytes() throws IOException;
 

@@ -53,6 +53,18 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public OutputFile overwriteFile(String path, long sizeBytes) throws IOException {
+    FileChannel channel =
+        FileChannel.open(root.resolve(path), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      return new ChannelFile(channel.truncate(sizeBytes));
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  @Override
   public InputFile openFile(String path) throws IOException {
     return new ChannelFile(FileChannel.open(root.resolve(path)));
   }
@@ -117,6 +129,12 @@ public final class LocalDisk implements Disk {
   @Override
   public long getFileSizeBytes(String path) throws IOException {
     return Files.size(root.resolve(path));
+  }
+
+  @Override
+  public long findFileSizeBytes(String path) throws IOException {
+    // The exceptions for a missing file cost a tenth of a small put.
+    return Files.exists(root.resolve(path)) ? Disk.super.findFileSizeBytes(path) : -1;
   }
 
   @Override

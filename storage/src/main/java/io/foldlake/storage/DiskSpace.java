@@ -41,6 +41,11 @@ final class DiskSpace {
     return readFreeBytes() < reserveBytes;
   }
 
+  /** Returns the space that the files of deleted objects may keep; none near the reserve. */
+  long getMaxRecycledBytes() {
+    return readFreeBytes() < 2 * reserveBytes ? 0 : reserveBytes / 8;
+  }
+
   /** Throws BACKPRESSURE if an object of {@code sizeBytes} does not fit. */
   void checkSpace(int sizeBytes) {
     long freeBytes = readFreeBytes();

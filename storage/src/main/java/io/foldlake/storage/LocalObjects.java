@@ -82,7 +82,7 @@ final class LocalObjects {
   ObjectFileWriter createWriter(String name, int sizeBytes) throws IOException {
     String namespace = ObjectName.parseName(name).namespace();
     String directory = getDirectory(namespace);
-    String recycledPath = recycledFiles.takePath(namespace);
+    String recycledPath = recycledFiles.takePath(namespace, sizeBytes);
     String path = recycledPath != null ? recycledPath : createTemporaryPath(namespace);
     if (durableNamespaces.contains(namespace)) {
       try {
@@ -102,7 +102,7 @@ final class LocalObjects {
     String name = writer.getName();
     ObjectName parsedName = ObjectName.parseName(name);
     String path = getPath(parsedName);
-    long replacedBytes = findFileSizeBytes(path);
+    long replacedBytes = disk.findFileSizeBytes(path);
     usedBytes.addAndGet(writer.renameFile(path) - Math.max(0, replacedBytes));
     if (replacedBytes < 0) {
       objectCount.incrementAndGet();
@@ -175,7 +175,7 @@ final class LocalObjects {
   }
 
   boolean hasFile(String name) throws IOException {
-    return findFileSizeBytes(getPath(ObjectName.parseName(name))) >= 0;
+    return disk.findFileSizeBytes(getPath(ObjectName.parseName(name))) >= 0;
   }
 
   /** Returns a live view of the names whose copies failed a read. */
@@ -186,8 +186,10 @@ final class LocalObjects {
   /**
    * Deletes the copies of deleted objects and remembers the names, so that repair does not restore
    * them.
+   *
+   * @param maxRecycledBytes the disk space that the files which wait for reuse may keep
    */
-  void deleteObjects(List<String> names) throws IOException {
+  void deleteObjects(List<String> names, long maxRecycledBytes) throws IOException {
     Map<String, List<String>> namesByNamespace = new TreeMap<>();
     for (String name : names) {
       namesByNamespace
@@ -200,11 +202,12 @@ final class LocalObjects {
       }
     }
     for (Map.Entry<String, List<String>> entry : namesByNamespace.entrySet()) {
-      recycleFiles(entry.getKey(), entry.getValue());
+      recycleFiles(entry.getKey(), entry.getValue(), maxRecycledBytes);
     }
   }
 
-  private void recycleFiles(String namespace, List<String> names) throws IOException {
+  private void recycleFiles(String namespace, List<String> names, long maxRecycledBytes)
+      throws IOException {
     List<String> renamedPaths = new ArrayList<>();
     try {
       for (String name : names) {
@@ -214,12 +217,16 @@ final class LocalObjects {
         }
       }
       if (!renamedPaths.isEmpty()) {
-        // Otherwise a power loss could leave an emptied file under an object's name.
+        // Otherwise a power loss could leave a reused file under an object's name.
         syncNamespace(namespace);
       }
       while (!renamedPaths.isEmpty()) {
-        disk.createFile(renamedPaths.getLast()).close();
-        recycledFiles.addPath(namespace, renamedPaths.removeLast());
+        long sizeBytes = disk.getFileSizeBytes(renamedPaths.getLast());
+        if (recycledFiles.getTotalBytes() + sizeBytes > maxRecycledBytes) {
+          disk.createFile(renamedPaths.getLast()).close();
+          sizeBytes = 0;
+        }
+        recycledFiles.addPath(namespace, renamedPaths.removeLast(), sizeBytes);
       }
     } catch (IOException e) {
       // A full disk can refuse a rename or a sync, and must still be able to free space.
@@ -233,7 +240,7 @@ final class LocalObjects {
     }
   }
 
-  /** Deletes the recycled files of the namespaces that had no write since the previous call. */
+  /** Deletes the recycled files that have waited since before the previous call. */
   void deleteIdleFiles() throws IOException {
     for (String path : recycledFiles.takeIdlePaths()) {
       disk.delete(path);
@@ -254,7 +261,7 @@ final class LocalObjects {
   /** Deletes an object's file, or renames it to {@code targetPath}. Returns whether it existed. */
   private boolean removeFile(String name, @Nullable String targetPath) throws IOException {
     String path = getPath(ObjectName.parseName(name));
-    long fileBytes = findFileSizeBytes(path);
+    long fileBytes = disk.findFileSizeBytes(path);
     if (fileBytes >= 0) {
       if (targetPath == null) {
         disk.delete(path);
@@ -305,7 +312,7 @@ final class LocalObjects {
     long bytesError = usedBytes.get();
     for (String name : listAllNames()) {
       countError--;
-      bytesError -= Math.max(0, findFileSizeBytes(getPath(ObjectName.parseName(name))));
+      bytesError -= Math.max(0, disk.findFileSizeBytes(getPath(ObjectName.parseName(name))));
     }
     objectCount.addAndGet(-countError);
     usedBytes.addAndGet(-bytesError);
@@ -334,15 +341,6 @@ final class LocalObjects {
 
   private List<String> listNamespaces() throws IOException {
     return disk.list(ROOT);
-  }
-
-  /** Returns the size of a file, or -1 if it does not exist. */
-  private long findFileSizeBytes(String path) throws IOException {
-    try {
-      return disk.getFileSizeBytes(path);
-    } catch (NoSuchFileException e) {
-      return -1;
-    }
   }
 
   private String createTemporaryPath(String namespace) {

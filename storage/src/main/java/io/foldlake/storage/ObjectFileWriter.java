@@ -41,7 +41,7 @@ final class ObjectFileWriter implements AutoCloseable {
     this.buffers = buffers;
     format = new ObjectFormat(name);
     totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
-    file = disk.createFile(temporaryPath);
+    file = disk.overwriteFile(temporaryPath, ObjectFormat.computeFileBytes(totalPayloadBytes));
   }
 
   String getName() {

@@ -1,61 +1,91 @@
 package io.foldlake.storage;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The emptied files of deleted objects, which later objects of the same namespace are written to.
- * Thread-safe.
+ * The files of deleted objects, which later objects of the same namespace overwrite. Thread-safe.
  *
- * <p>Without a journal, ext4 searches past all recently deleted inodes on every creation, which
- * doubles the CPU time of a small put while expiry runs (journal/storage-write-path.md).
+ * <p>Overwriting allocates no inode, disk block or cached page, which together are more than half
+ * of the CPU time of a put while expiry runs (journal/storage-write-path.md).
  */
 final class RecycledFiles {
   private static final int MAX_FILE_COUNT = 4096;
 
-  /** By namespace, oldest first. */
-  private final Map<String, Deque<String>> pathsByNamespace = new TreeMap<>();
+  /** A file that has seen this many calls of {@link #takeIdlePaths} is idle. */
+  private static final int IDLE_SWEEP_COUNT = 2;
 
-  private final Set<String> usedNamespaces = new HashSet<>();
+  private static final Comparator<RecycledFile> SIZE_ORDER =
+      Comparator.comparingLong(RecycledFile::sizeBytes).thenComparing(RecycledFile::path);
+
+  private record RecycledFile(String path, long sizeBytes, long sweepNumber) {}
+
+  private final Map<String, NavigableSet<RecycledFile>> filesByNamespace = new TreeMap<>();
   private int fileCount;
+  private long totalBytes;
+  private long sweepNumber;
 
   synchronized boolean hasCapacity() {
     return fileCount < MAX_FILE_COUNT;
   }
 
-  synchronized void addPath(String namespace, String path) {
-    pathsByNamespace.computeIfAbsent(namespace, _ -> new ArrayDeque<>()).addLast(path);
-    fileCount++;
+  synchronized long getTotalBytes() {
+    return totalBytes;
   }
 
-  synchronized @Nullable String takePath(String namespace) {
-    usedNamespaces.add(namespace);
-    Deque<String> paths = pathsByNamespace.get(namespace);
-    if (paths == null || paths.isEmpty()) {
+  synchronized void addPath(String namespace, String path, long sizeBytes) {
+    filesByNamespace
+        .computeIfAbsent(namespace, _ -> new TreeSet<>(SIZE_ORDER))
+        .add(new RecycledFile(path, sizeBytes, sweepNumber));
+    fileCount++;
+    totalBytes += sizeBytes;
+  }
+
+  /** Removes and returns the file whose size is nearest to {@code sizeBytes}, if there is any. */
+  synchronized @Nullable String takePath(String namespace, long sizeBytes) {
+    NavigableSet<RecycledFile> files = filesByNamespace.get(namespace);
+    if (files == null || files.isEmpty()) {
       return null;
     }
-    fileCount--;
-    return paths.removeLast();
+    RecycledFile probe = new RecycledFile("", sizeBytes, 0);
+    RecycledFile smaller = files.lower(probe);
+    RecycledFile larger = files.ceiling(probe);
+    RecycledFile nearest =
+        larger == null
+                || (smaller != null
+                    && sizeBytes - smaller.sizeBytes() < larger.sizeBytes() - sizeBytes)
+            ? smaller
+            : larger;
+    return removeFile(files, requireNonNull(nearest));
   }
 
-  /** Removes and returns the paths of the namespaces that had no write since the previous call. */
+  /** Removes and returns the paths that were added before the previous call. */
   synchronized List<String> takeIdlePaths() {
+    sweepNumber++;
     List<String> idlePaths = new ArrayList<>();
-    pathsByNamespace.forEach((namespace, paths) -> {
-      if (!usedNamespaces.contains(namespace)) {
-        idlePaths.addAll(paths);
+    for (NavigableSet<RecycledFile> files : filesByNamespace.values()) {
+      for (RecycledFile file : List.copyOf(files)) {
+        if (sweepNumber - file.sweepNumber() >= IDLE_SWEEP_COUNT) {
+          idlePaths.add(removeFile(files, file));
+        }
       }
-    });
-    pathsByNamespace.keySet().retainAll(usedNamespaces);
-    usedNamespaces.clear();
-    fileCount -= idlePaths.size();
+    }
+    filesByNamespace.values().removeIf(NavigableSet::isEmpty);
     return idlePaths;
+  }
+
+  private String removeFile(NavigableSet<RecycledFile> files, RecycledFile file) {
+    files.remove(file);
+    fileCount--;
+    totalBytes -= file.sizeBytes();
+    return file.path();
   }
 }

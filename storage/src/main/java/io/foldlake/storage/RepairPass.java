@@ -71,7 +71,7 @@ final class RepairPass {
           names.remove(copy.name());
         }
       }
-      objects.deleteObjects(deletedNames);
+      objects.deleteObjects(deletedNames, 0);
       deletedNames.clear();
     }
   }

@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
 public final class StorageNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageNode.class);
   private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+  /** As long as the longest interval between two expiries of a table. */
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
+
   private static final long SCRUB_BYTES_PER_SECOND = 4L << 20;
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
@@ -91,6 +95,7 @@ public final class StorageNode implements AutoCloseable {
     membership.addViewListener(_ -> repairLoop.wakeTask());
     startTask(() -> repairLoop.runPasses(this::reportStatus));
     startTask(this::scrubCopies);
+    startTask(this::sweepRecycledFiles);
     startTask(() -> {
       do {
         reportStatus();
@@ -165,7 +170,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private Empty handleDelete(Names request) throws IOException {
-    objects.deleteObjects(request.names());
+    objects.deleteObjects(request.names(), space.getMaxRecycledBytes());
     return new Empty();
   }
 
@@ -223,16 +228,25 @@ public final class StorageNode implements AutoCloseable {
     membership.setStorageStatus(getStatus());
   }
 
+  private void sweepRecycledFiles() {
+    while (!scheduler.await(closed, SWEEP_INTERVAL)) {
+      try {
+        objects.deleteIdleFiles();
+      } catch (IOException e) {
+        LOG.warn("Cannot delete idle recycled files: {}", e.toString());
+      }
+    }
+  }
+
   /** Verifies all copies repeatedly, pausing four times as long as each cycle takes. */
   private void scrubCopies() {
     RateLimiter rateLimiter = new RateLimiter(scheduler, SCRUB_BYTES_PER_SECOND);
     Duration pause = FIRST_SCRUB_DELAY;
     while (true) {
       try {
-        objects.deleteIdleFiles();
         objects.recountUsage();
       } catch (IOException e) {
-        LOG.warn("Cannot delete idle files or compute the disk usage: {}", e.toString());
+        LOG.warn("Cannot compute the disk usage: {}", e.toString());
       }
       if (scheduler.await(closed, pause)) {
         return;

@@ -51,7 +51,16 @@ final class FaultyDisk implements Disk {
   @Override
   public OutputFile createFile(String path) throws IOException {
     injectFailure(failsWrites);
-    OutputFile file = disk.createFile(path);
+    return trackWrites(path, disk.createFile(path));
+  }
+
+  @Override
+  public OutputFile overwriteFile(String path, long sizeBytes) throws IOException {
+    injectFailure(failsWrites);
+    return trackWrites(path, disk.overwriteFile(path, sizeBytes));
+  }
+
+  private OutputFile trackWrites(String path, OutputFile file) {
     unsyncedEntries.add(path);
     return new OutputFile() {
       @Override

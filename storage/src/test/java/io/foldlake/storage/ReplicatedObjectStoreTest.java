@@ -101,11 +101,17 @@ class ReplicatedObjectStoreTest {
       TestNode node = cluster.getNode("n0");
       var namespaceDirectory = directory.resolve("n0/objects/t").toFile();
       node.store.delete(cluster.putObjects("n0", "large", 5, 100_000));
-      assertThat(namespaceDirectory.listFiles()).hasSize(5).allMatch(file -> file.length() == 0);
+      assertThat(namespaceDirectory.listFiles())
+          .hasSize(5)
+          .allMatch(file -> file.length() > 100_000);
 
+      List<String> largerNames = cluster.putObjects("n0", "larger", 1, 150_000);
       List<String> names = cluster.putObjects("n0", "small", 3, 100);
       assertThat(namespaceDirectory.list()).hasSize(5);
+      cluster.assertCopiesAreIntact(largerNames, 150_000);
       cluster.assertCopiesAreIntact(names, 100);
+      assertThat(namespaceDirectory.listFiles(file -> file.length() < 1000)).hasSize(3);
+      node.store.delete(largerNames);
       node.storage.getObjects().deleteIdleFiles();
       node.storage.getObjects().deleteIdleFiles();
       assertThat(namespaceDirectory.list()).hasSize(3);
@@ -113,6 +119,21 @@ class ReplicatedObjectStoreTest {
       node.disk.failsSyncs = true;
       node.store.delete(names);
       assertThat(namespaceDirectory.list()).isEmpty();
+    }
+  }
+
+  @Test
+  void emptiesFilesOfDeletedObjectsNearTheReserve() {
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      TestNode node = cluster.getNode("n0");
+      List<String> names = cluster.putObjects("n0", "large", 5, 100_000);
+      node.disk.freeBytes = FaultyDisk.CAPACITY_BYTES / 5;
+
+      node.store.delete(names);
+
+      assertThat(directory.resolve("n0/objects/t").toFile().listFiles())
+          .hasSize(5)
+          .allMatch(file -> file.length() == 0);
     }
   }
 
