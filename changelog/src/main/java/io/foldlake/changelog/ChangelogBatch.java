@@ -80,7 +80,7 @@ public final class ChangelogBatch {
     return Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
   }
 
-  private Column decodeColumn(ColumnDefinition column) {
+  Column decodeColumn(ColumnDefinition column) {
     Integer index = columnIndexesByFieldId.get(column.fieldId());
     if (index == null) {
       return ColumnDecoder.createNullColumn(column, stored.rowCount(), null);

@@ -44,7 +44,13 @@ final class ChangesCommand extends SingleTableCommand {
       description = "Resume from this consumer, or create it, and move it past what was printed.")
   @Nullable String consumer;
 
+  @Option(
+      names = "--skip-unchanged-updates",
+      description = "Omit updates that change none of the printed columns.")
+  boolean skipsUnchangedUpdates;
+
   @Mixin RowSelection selection = new RowSelection();
+  @Mixin FilterSelection filters = new FilterSelection();
 
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
@@ -65,12 +71,15 @@ final class ChangesCommand extends SingleTableCommand {
       // A start after the latest snapshot is left for the server to refuse as SNAPSHOT_NOT_FOUND.
       end = Math.max(description.snapshotId(), start == null ? 0 : start);
     }
+    long schemaSnapshotId = Math.min(description.snapshotId(), end == null ? Long.MAX_VALUE : end);
     ChangelogRequest request =
-        new ChangelogRequest(
-            start != null ? start : description.earliestAfterSnapshotId(),
-            end,
-            selection.columns,
-            selection.buckets);
+        ChangelogRequest.startAfter(start != null ? start : description.earliestAfterSnapshotId())
+            .withEndSnapshotId(end)
+            .withColumns(selection.columns)
+            .withBuckets(selection.buckets)
+            .withSchemaSnapshotId(schemaSnapshotId)
+            .withFilters(filters.parseFilters(table, schemaSnapshotId, allocator))
+            .withSkipUnchangedUpdates(skipsUnchangedUpdates);
     try (ChangelogReader reader = table.openChangelogReader(request)) {
       printChanges(table, reader);
     }
@@ -86,6 +95,13 @@ final class ChangesCommand extends SingleTableCommand {
     while (!reader.isFinished() && rows.getRowCount() < maxRowCount) {
       ChangelogBatch batch = reader.readBatch(SAVE_INTERVAL);
       if (batch != null) {
+        if (batch.isSchemaChange()) {
+          rows.flushRows();
+          System.err.printf(
+              "Snapshot %d changed the columns to %s%n",
+              batch.snapshotId(), describeColumns(table, batch.snapshotId()));
+        }
+        rows.adoptSchema(batch.rows().getSchema());
         boolean isComplete = batch.rows().getRowCount() <= maxRowCount - rows.getRowCount();
         rows.printBatch(batch.rows(), maxRowCount);
         printedPosition = isComplete ? reader.getPosition() : printedPosition;
@@ -102,6 +118,13 @@ final class ChangesCommand extends SingleTableCommand {
     }
     rows.finishRows();
     savePosition(table, printedPosition);
+  }
+
+  private static String describeColumns(Table table, long snapshotId) {
+    return Printer.formatText(
+        table.describeTable(snapshotId).columns().stream()
+            .map(column -> column.name() + ":" + column.type())
+            .toList());
   }
 
   private long savePosition(Table table, long position) {

@@ -29,7 +29,11 @@ final class GetCommand extends SingleTableCommand {
     try (LookupSession session =
         snapshotId == null ? table.openLookupSession() : table.openLookupSession(snapshotId)) {
       var row = session.lookUpRow(keyValues.toArray());
-      Printer.RowPrinter rows = printer.startRows(table.getSchema());
+      Printer.RowPrinter rows =
+          row.isPresent()
+              ? printer.startRows(List.copyOf(row.get().keySet()))
+              : printer.startRows(
+                  snapshotId == null ? table.getSchema() : table.getSchema(snapshotId));
       if (row.isPresent()) {
         rows.printRow(new ArrayList<@Nullable Object>(row.get().values()));
       }

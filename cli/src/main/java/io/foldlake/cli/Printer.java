@@ -77,7 +77,11 @@ final class Printer {
   }
 
   RowPrinter startRows(Schema schema) {
-    return startRows(schema.getFields().stream().map(Field::getName).toList());
+    return startRows(listNames(schema));
+  }
+
+  private static List<String> listNames(Schema schema) {
+    return schema.getFields().stream().map(Field::getName).toList();
   }
 
   RowPrinter startRows(List<String> columns) {
@@ -122,17 +126,30 @@ final class Printer {
    * unterminated.
    */
   final class RowPrinter {
-    private final List<String> columns;
+    private List<String> columns = List.of();
     private final List<List<String>> bufferedLines = new ArrayList<>();
-    private final int[] widths;
+    private int[] widths = new int[0];
     private long rowCount;
     private long bufferedCharacterCount;
 
     private RowPrinter(List<String> columns) {
-      this.columns = columns;
-      this.widths = new int[columns.size()];
+      setColumns(columns);
+    }
+
+    private void setColumns(List<String> names) {
+      columns = names;
+      widths = new int[names.size()];
       if (isText()) {
-        bufferLine(columns);
+        bufferLine(names);
+      }
+    }
+
+    /** Continues with the columns of {@code schema}, under a new header if their names differ. */
+    void adoptSchema(Schema schema) throws IOException {
+      List<String> names = listNames(schema);
+      if (!names.equals(columns)) {
+        flushRows();
+        setColumns(names);
       }
     }
 

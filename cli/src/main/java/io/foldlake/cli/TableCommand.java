@@ -1,5 +1,6 @@
 package io.foldlake.cli;
 
+import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
@@ -17,12 +18,13 @@ import picocli.CommandLine.Parameters;
 /** {@code foldlake table}. */
 @Command(
     name = "table",
-    description = "Create, inspect, maintain and drop tables.",
+    description = "Create, inspect, alter, maintain and drop tables.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.ListTables.class,
       TableCommand.Describe.class,
+      AlterCommand.class,
       TableCommand.Drop.class,
       TableCommand.Compact.class,
       TableCommand.Expire.class
@@ -37,7 +39,7 @@ final class TableCommand {
         names = "--columns",
         required = true,
         paramLabel = "NAME:TYPE,...",
-        description = "A type is " + SchemaParser.TYPES + ", and can be followed by 'not null'.")
+        description = "A type is " + TypeNames.TYPES + ", and can be followed by 'not null'.")
     String columns = "";
 
     @Option(

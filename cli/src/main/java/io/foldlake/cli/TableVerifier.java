@@ -61,9 +61,10 @@ final class TableVerifier {
       try {
         return verifyFrom(baseSnapshotId != null ? baseSnapshotId : selectBaseSnapshot(attempt));
       } catch (FoldlakeException e) {
-        if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED
-            || baseSnapshotId != null
-            || attempt + 1 == MAX_ATTEMPT_COUNT) {
+        boolean isRetryable =
+            e.getCode() == ErrorCode.SCHEMA_CHANGED
+                || (e.getCode() == ErrorCode.SNAPSHOT_EXPIRED && baseSnapshotId == null);
+        if (!isRetryable || attempt + 1 == MAX_ATTEMPT_COUNT) {
           throw e;
         }
       }
@@ -82,18 +83,29 @@ final class TableVerifier {
   }
 
   private Report verifyFrom(@Nullable Long baseSnapshotId) {
+    // All three reads get this schema, unless the table is altered before they are open.
+    table.refreshSchema();
+    long schemaSnapshotId = table.getSchemaSnapshotId();
     List<String> columns = table.getSchema().getFields().stream().map(Field::getName).toList();
     RowDigest folded = new RowDigest(columns);
     RowDigest scanned = new RowDigest(columns);
     AtomicLong changeCount = new AtomicLong();
     AtomicReference<VerificationResult> serverResult = new AtomicReference<>();
     try (TableScanner base =
-            table.openScanner(ScanRequest.ALL_ROWS.withSnapshotId(baseSnapshotId));
+            table.openScanner(
+                ScanRequest.ALL_ROWS
+                    .withSnapshotId(baseSnapshotId)
+                    .withSchemaSnapshotId(schemaSnapshotId));
         TableScanner latest = table.openScanner(ScanRequest.ALL_ROWS);
         ChangelogReader changes =
             table.openChangelogReader(
                 ChangelogRequest.startAfter(base.getSnapshotId())
                     .withEndSnapshotId(latest.getSnapshotId()))) {
+      if (table.describeTable(latest.getSnapshotId()).schemaSnapshotId() != schemaSnapshotId) {
+        throw new FoldlakeException(
+            ErrorCode.SCHEMA_CHANGED,
+            "table=%s was altered while its verification began".formatted(table.getName()));
+      }
       runConcurrently(
           () -> base.readBatchesInParallel(folded::addBatch),
           () -> latest.readBatchesInParallel(scanned::addBatch),

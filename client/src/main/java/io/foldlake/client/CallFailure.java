@@ -44,7 +44,12 @@ record CallFailure(@Nullable FoldlakeException error, String description) {
   boolean isRetryable() {
     return error == null
         || error.getCode().isRetryable()
-        || error.getCode() == ErrorCode.DATA_UNAVAILABLE;
+        || error.getCode() == ErrorCode.DATA_UNAVAILABLE
+        || isSchemaChange();
+  }
+
+  boolean isSchemaChange() {
+    return error != null && error.getCode() == ErrorCode.SCHEMA_CHANGED;
   }
 
   /** Returns whether a request that was sent can still take effect. */

@@ -2,6 +2,7 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,19 @@ public final class ChangelogReader implements AutoCloseable {
   private final Table table;
   private final ChangelogRequest request;
   private final ResumableStream stream;
+  private final long schemaSnapshotId;
   private long position;
 
   ChangelogReader(Table table, ChangelogRequest request) {
     this.table = table;
     this.request = request;
     this.position = request.afterSnapshotId();
+    this.schemaSnapshotId =
+        Objects.requireNonNullElse(
+            request.schemaSnapshotId(),
+            Math.min(
+                table.getSchemaSnapshotId(),
+                Objects.requireNonNullElse(request.endSnapshotId(), Long.MAX_VALUE)));
     this.stream = new ResumableStream(table, unused -> encodeTicket());
     try {
       stream.startAttempt();
@@ -42,9 +50,16 @@ public final class ChangelogReader implements AutoCloseable {
         "columns",
         request.columns(),
         "buckets",
-        request.buckets());
+        request.buckets(),
+        "filter",
+        request.filters().stream().map(Filter::encodeFilter).toList(),
+        "skip_unchanged_updates",
+        request.skipsUnchangedUpdates(),
+        "schema_snapshot_id",
+        schemaSnapshotId);
   }
 
+  /** Returns the schema of the last batch, or at first that of the next. */
   public Schema getSchema() {
     return stream.getRows().getSchema();
   }
@@ -77,7 +92,8 @@ public final class ChangelogReader implements AutoCloseable {
       stream.completeSection();
       position = snapshotId;
     }
-    return new ChangelogBatch(stream.getRows(), snapshotId, marker != null);
+    return new ChangelogBatch(
+        stream.getRows(), snapshotId, marker != null, metadata.path("schema_changed").asBoolean());
   }
 
   /**

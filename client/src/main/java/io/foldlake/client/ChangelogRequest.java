@@ -8,27 +8,89 @@ import org.jspecify.annotations.Nullable;
  *
  * @param afterSnapshotId the last snapshot that the caller has processed
  * @param endSnapshotId the last snapshot to read, inclusive
+ * @param filters conditions that all hold; a row that enters them arrives as an insert, and one
+ *     that leaves them as a delete
+ * @param skipsUnchangedUpdates whether to omit updates that change no selected column
+ * @param schemaSnapshotId the snapshot whose column names the request uses, and to whose schema
+ *     earlier changes are converted; null for the schema of the table handle, or of an earlier end
+ *     snapshot
  */
 public record ChangelogRequest(
     long afterSnapshotId,
     @Nullable Long endSnapshotId,
     @Nullable List<String> columns,
-    @Nullable List<Integer> buckets) {
-
+    @Nullable List<Integer> buckets,
+    List<Filter> filters,
+    boolean skipsUnchangedUpdates,
+    @Nullable Long schemaSnapshotId) {
   /** Returns a request that follows every change after the snapshot. */
   public static ChangelogRequest startAfter(long snapshotId) {
-    return new ChangelogRequest(snapshotId, null, null, null);
+    return new ChangelogRequest(snapshotId, null, null, null, List.of(), false, null);
   }
 
   public ChangelogRequest withEndSnapshotId(@Nullable Long endSnapshotId) {
-    return new ChangelogRequest(afterSnapshotId, endSnapshotId, columns, buckets);
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
   }
 
   public ChangelogRequest withColumns(@Nullable List<String> columns) {
-    return new ChangelogRequest(afterSnapshotId, endSnapshotId, columns, buckets);
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
   }
 
   public ChangelogRequest withBuckets(@Nullable List<Integer> buckets) {
-    return new ChangelogRequest(afterSnapshotId, endSnapshotId, columns, buckets);
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
+  }
+
+  public ChangelogRequest withFilters(List<Filter> filters) {
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
+  }
+
+  public ChangelogRequest withSkipUnchangedUpdates(boolean skipsUnchangedUpdates) {
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
+  }
+
+  public ChangelogRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
+    return new ChangelogRequest(
+        afterSnapshotId,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId);
   }
 }

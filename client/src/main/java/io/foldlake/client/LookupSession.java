@@ -27,7 +27,7 @@ public final class LookupSession implements AutoCloseable {
   private final RequestPipeline<LookupResult> pipeline;
 
   LookupSession(Table table, @Nullable Long snapshotId) {
-    this.table = table;
+    this.table = table.copyHandle();
     this.snapshotId = snapshotId;
     this.decoder = new BatchDecoder(table.getAllocator());
     this.pipeline =
@@ -87,7 +87,13 @@ public final class LookupSession implements AutoCloseable {
     @Override
     public byte[] encodeCommand(long sequence) {
       replyBatches.clear();
-      return table.encodeRequest("op", "lookup", "snapshot_id", snapshotId);
+      return table.encodeRequest(
+          "op",
+          "lookup",
+          "snapshot_id",
+          snapshotId,
+          "schema_snapshot_id",
+          table.getSchemaSnapshotId());
     }
 
     @Override

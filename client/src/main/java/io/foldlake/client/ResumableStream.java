@@ -217,7 +217,10 @@ final class ResumableStream implements AutoCloseable {
       if (schema == null) {
         return message;
       }
-      if (rows == null) {
+      if (rows == null || !rows.getSchema().getFields().equals(schema.getFields())) {
+        if (rows != null) {
+          rows.close();
+        }
         rows = VectorSchemaRoot.create(schema, allocator);
       }
       acceptedNanos = System.nanoTime();
@@ -238,8 +241,14 @@ final class ResumableStream implements AutoCloseable {
         && System.nanoTime() - acceptedNanos > TimeUnit.SECONDS.toNanos(1)) {
       retryPolicy.recordProgress();
     }
+    boolean wasAccepted = acceptedNanos != null;
     acceptedNanos = null;
     finalFailure = failure;
+    if (failure.isSchemaChange() && !wasAccepted) {
+      // The request names a dropped column. An accepted call only needs a new one for its new
+      // schema.
+      throw failure.createException();
+    }
     retryPolicy.awaitRetry(failure);
     startAttempt();
     finalFailure = null;

@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param filters conditions joined by AND
  * @param parallelism the number of bucket splits that are read concurrently; each owner of the
  *     buckets has at least one split
+ * @param schemaSnapshotId the snapshot whose column names the request uses, and to whose schema the
+ *     rows are converted if it is later; null for the scanned one
  */
 public record ScanRequest(
     @Nullable Long snapshotId,
     @Nullable List<String> columns,
     List<Filter> filters,
     @Nullable List<Integer> buckets,
-    int parallelism) {
+    int parallelism,
+    @Nullable Long schemaSnapshotId) {
   /** Every row and column of the latest snapshot. */
-  public static final ScanRequest ALL_ROWS = new ScanRequest(null, null, List.of(), null, 4);
+  public static final ScanRequest ALL_ROWS = new ScanRequest(null, null, List.of(), null, 4, null);
 
   public ScanRequest {
     if (parallelism < 1) {
@@ -29,22 +32,26 @@ public record ScanRequest(
   }
 
   public ScanRequest withSnapshotId(@Nullable Long snapshotId) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withColumns(@Nullable List<String> columns) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withFilters(List<Filter> filters) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withBuckets(@Nullable List<Integer> buckets) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withParallelism(int parallelism) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism);
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+  }
+
+  public ScanRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
+    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 }

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One table, identified by its id: once it is dropped, every call fails with TABLE_NOT_FOUND, even
  * if its name is used again. Thread-safe; needs no closing.
+ *
+ * <p>A handle keeps the schema that it was opened with until {@link #alterTable} or {@link
+ * #refreshSchema}. Writers, lookup sessions and changelog readers name columns as the handle did
+ * when they were opened.
  */
 public final class Table {
   private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -35,9 +39,9 @@ public final class Table {
       List.of(ErrorCode.SEQUENCE_REUSED, ErrorCode.SEQUENCE_TOO_OLD, ErrorCode.COMMIT_UNKNOWN);
 
   private final FoldlakeClient client;
-  private final TableDescription definition;
+  private final Map<Long, Schema> schemasBySnapshotId = new ConcurrentHashMap<>();
   private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
-  private volatile @Nullable Schema schema;
+  private volatile TableDescription definition;
   private volatile List<String> bucketOwners;
   private volatile long describedNanos = System.nanoTime();
 
@@ -63,10 +67,22 @@ public final class Table {
     return definition.bucketCount();
   }
 
+  /** Returns the snapshot that introduced the schema of this handle. */
+  public long getSchemaSnapshotId() {
+    return definition.schemaSnapshotId();
+  }
+
   public Schema getSchema() {
-    Schema cached = schema;
+    return getSchema(getSchemaSnapshotId());
+  }
+
+  /** Returns the schema that the table had at a snapshot, which can have expired. */
+  public Schema getSchema(long snapshotId) {
+    Schema cached = schemasBySnapshotId.get(snapshotId);
     if (cached == null) {
-      byte[] request = MessageEncoder.encodeDescriptor(encodeRequest()).toByteArray();
+      byte[] request =
+          MessageEncoder.encodeDescriptor(encodeRequest("schema_snapshot_id", snapshotId))
+              .toByteArray();
       try {
         Flight.SchemaResult result =
             Flight.SchemaResult.parseFrom(
@@ -77,19 +93,69 @@ public final class Table {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      schema = cached;
+      if (snapshotId == getSchemaSnapshotId()) {
+        schemasBySnapshotId.put(snapshotId, cached);
+      }
     }
     return cached;
   }
 
   /** Returns the key columns in key order, which is the schema of a lookup. */
   public Schema getKeySchema() {
-    return new Schema(getPrimaryKey().stream().map(getSchema()::findField).toList());
+    TableDescription current = definition;
+    return new Schema(
+        current.primaryKey().stream()
+            .map(getSchema(current.schemaSnapshotId())::findField)
+            .toList());
+  }
+
+  /** Moves this handle to the latest schema. */
+  public synchronized void refreshSchema() {
+    definition = describeTable();
+  }
+
+  /** Returns a new handle with the schema that the table had at a snapshot. */
+  public Table withSchemaOf(long snapshotId) {
+    return new Table(client, describeTable(snapshotId));
+  }
+
+  /**
+   * Applies all changes or none, in order, and moves this handle to the new schema. Returns the
+   * snapshot at which they take effect.
+   */
+  public long alterTable(List<TableChange> changes) {
+    long snapshotId =
+        runAction(
+                "alter_table",
+                "changes",
+                TableChange.encodeColumnChanges(changes),
+                "options",
+                TableChange.encodeOptions(changes),
+                "writer_id",
+                "alter-" + UUID.randomUUID())
+            .required("snapshot_id")
+            .asLong();
+    refreshSchema();
+    return snapshotId;
+  }
+
+  /** Returns a handle whose schema later calls on this one do not move. */
+  Table copyHandle() {
+    Table copy = new Table(client, definition);
+    copy.schemasBySnapshotId.putAll(schemasBySnapshotId);
+    return copy;
   }
 
   /** Returns the current state, which includes every commit acknowledged before the call. */
   public TableDescription describeTable() {
     return Json.convertValue(runAction("describe_table"), TableDescription.class);
+  }
+
+  /** Returns the current state, with the columns that the table had at a snapshot. */
+  public TableDescription describeTable(long schemaSnapshotId) {
+    return Json.convertValue(
+        runAction("describe_table", "schema_snapshot_id", schemaSnapshotId),
+        TableDescription.class);
   }
 
   /** Opens a writer with a new random writer id. */
@@ -140,7 +206,8 @@ public final class Table {
 
   /** Returns the last published commit of a writer. */
   public WriterDescription describeWriter(String writerId) {
-    return Json.convertValue(runAction("describe_writer", "writer_id", writerId), WriterDescription.class);
+    return Json.convertValue(
+        runAction("describe_writer", "writer_id", writerId), WriterDescription.class);
   }
 
   public TableScanner openScanner(ScanRequest request) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param earliestAfterSnapshotId the oldest position from which the changelog can be read
  * @param maxSortedRunCount the sorted runs of the bucket that has the most
  * @param storedRowCount the rows in data files, deleted ones included
+ * @param schemaSnapshotId the snapshot that introduced {@code columns}
  */
 public record TableDescription(
     String table,
@@ -29,7 +30,8 @@ public record TableDescription(
     List<ColumnDescription> columns,
     Map<String, String> options,
     @Nullable String committer,
-    List<String> bucketOwners) {
+    List<String> bucketOwners,
+    long schemaSnapshotId) {
 
   /** One column of a table. */
   public record ColumnDescription(

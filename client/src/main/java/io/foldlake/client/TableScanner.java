@@ -220,6 +220,8 @@ public final class TableScanner implements AutoCloseable {
           true,
           "snapshot_id",
           snapshotId,
+          "schema_snapshot_id",
+          request.schemaSnapshotId(),
           "columns",
           request.columns(),
           "filter",

@@ -1,6 +1,5 @@
 package io.foldlake.client;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -13,6 +12,7 @@ import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits rows to a table in order, each commit exactly once, through any gateway.
@@ -33,12 +33,15 @@ public final class TableWriter implements AutoCloseable {
   private final Table table;
   private final String writerId;
   private final @Nullable String initialSourcePosition;
+  private final long schemaSnapshotId;
   private final RequestPipeline<CommitResult> pipeline;
 
-  TableWriter(Table table, String writerId, long firstSequence, @Nullable String initialSourcePosition) {
- this.initialSourcePosition = initialSourcePosition;
+  TableWriter(
+      Table table, String writerId, long firstSequence, @Nullable String initialSourcePosition) {
+    this.initialSourcePosition = initialSourcePosition;
     this.table = table;
     this.writerId = writerId;
+    this.schemaSnapshotId = table.getSchemaSnapshotId();
     this.pipeline =
         new RequestPipeline<>(
             table.getPool(), FlightMethod.DO_PUT, new CommitProtocol(), firstSequence);
@@ -76,7 +79,8 @@ public final class TableWriter implements AutoCloseable {
     return submitCommit(List.of(rows), null, false);
   }
 
-  public CompletableFuture<CommitResult> commitRowsAsync(VectorSchemaRoot rows, String sourcePosition) {
+  public CompletableFuture<CommitResult> commitRowsAsync(
+      VectorSchemaRoot rows, String sourcePosition) {
     return submitCommit(List.of(rows), sourcePosition, false);
   }
 
@@ -88,7 +92,8 @@ public final class TableWriter implements AutoCloseable {
     return submitCommit(batches, null, false);
   }
 
-  public CompletableFuture<CommitResult> commitBatchesAsync(Iterable<VectorSchemaRoot> batches, String sourcePosition) {
+  public CompletableFuture<CommitResult> commitBatchesAsync(
+      Iterable<VectorSchemaRoot> batches, String sourcePosition) {
     return submitCommit(batches, sourcePosition, false);
   }
 
@@ -117,11 +122,14 @@ public final class TableWriter implements AutoCloseable {
 
   CommitResult commitNoRows(@Nullable String sourcePosition) {
     byte[] message = MessageEncoder.addMetadata(new byte[0], encodeMarker(sourcePosition));
-    return UnaryCall.awaitResult(pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
+    return UnaryCall.awaitResult(
+        pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
   }
 
   private static byte[] encodeMarker(@Nullable String sourcePosition) {
-    return sourcePosition == null ? COMMIT_MARKER : Json.encodeObject("commit", true, "source_position", sourcePosition);
+    return sourcePosition == null
+        ? COMMIT_MARKER
+        : Json.encodeObject("commit", true, "source_position", sourcePosition);
   }
 
   private CompletableFuture<CommitResult> submitCommit(
@@ -145,7 +153,9 @@ public final class TableWriter implements AutoCloseable {
       throw new FoldlakeException(ErrorCode.INVALID_ARGUMENT, "batches=[] must not be empty");
     }
     int lastIndex = messages.size() - 1;
-    messages.set(lastIndex, MessageEncoder.addMetadata(messages.get(lastIndex), encodeMarker(sourcePosition)));
+    messages.set(
+        lastIndex,
+        MessageEncoder.addMetadata(messages.get(lastIndex), encodeMarker(sourcePosition)));
     return pipeline.submitRequest(schema, messages, isSynchronous);
   }
 
@@ -169,7 +179,14 @@ public final class TableWriter implements AutoCloseable {
     @Override
     public byte[] encodeCommand(long sequence) {
       return table.encodeRequest(
-          "op", "commit_stream", "writer_id", writerId, "sequence", sequence);
+          "op",
+          "commit_stream",
+          "writer_id",
+          writerId,
+          "sequence",
+          sequence,
+          "schema_snapshot_id",
+          schemaSnapshotId);
     }
 
     @Override

@@ -16,7 +16,8 @@ public enum ErrorCode {
   SNAPSHOT_NOT_FOUND,
   DATA_UNAVAILABLE,
   UNAUTHENTICATED,
-  PERMISSION_DENIED;
+  PERMISSION_DENIED,
+  SCHEMA_CHANGED;
 
   /** Returns whether the same request can succeed later. */
   public boolean isRetryable() {

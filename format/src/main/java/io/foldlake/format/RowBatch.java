@@ -1,6 +1,7 @@
 package io.foldlake.format;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /** Immutable rows, stored by column. */
@@ -113,5 +114,33 @@ public record RowBatch(int rowCount, List<Column> columns) {
       columns[index] = batches.get(index).columns.get(columnIndex);
     }
     return columns;
+  }
+
+  /** Returns whether two rows of the same columns are equal bit for bit. */
+  public boolean isSameRow(int row, RowBatch other, int otherRow) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (!isSameValue(columns.get(index), row, other.columns.get(index), otherRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isSameValue(Column first, int firstRow, Column second, int secondRow) {
+    return first.isNull(firstRow) == second.isNull(secondRow)
+        && switch (first) {
+          case LongColumn longs ->
+              longs.values()[firstRow] == ((LongColumn) second).values()[secondRow];
+          case BytesColumn bytes -> {
+            BytesColumn other = (BytesColumn) second;
+            yield Arrays.equals(
+                bytes.data(),
+                bytes.offsets()[firstRow],
+                bytes.offsets()[firstRow + 1],
+                other.data(),
+                other.offsets()[secondRow],
+                other.offsets()[secondRow + 1]);
+          }
+        };
   }
 }

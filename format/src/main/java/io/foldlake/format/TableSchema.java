@@ -22,7 +22,29 @@ public record TableSchema(List<ColumnDefinition> columns, List<Integer> keyIndex
             .formatted(name, columns.stream().map(ColumnDefinition::name).toList()));
   }
 
+  public ColumnDefinition getColumn(String name) {
+    return columns.get(getColumnIndex(name));
+  }
+
+  /** Returns a schema of {@code newColumns}, whose key has the same field ids. */
+  public TableSchema withColumns(List<ColumnDefinition> newColumns) {
+    TableSchema keyless = new TableSchema(List.copyOf(newColumns), List.of());
+    return new TableSchema(
+        keyless.columns,
+        getKeyColumns().stream().map(key -> keyless.findFieldIndex(key.fieldId())).toList());
+  }
+
   public List<ColumnDefinition> getKeyColumns() {
     return keyIndexes.stream().map(columns::get).toList();
+  }
+
+  /** Returns the index of the column with that field id, or -1. */
+  public int findFieldIndex(int fieldId) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).fieldId() == fieldId) {
+        return index;
+      }
+    }
+    return -1;
   }
 }

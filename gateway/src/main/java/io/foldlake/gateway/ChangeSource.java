@@ -1,15 +1,20 @@
 package io.foldlake.gateway;
 
+import static io.foldlake.gateway.JsonRequest.buildObject;
+
 import io.foldlake.changelog.ChangeColumns;
+import io.foldlake.changelog.ChangeFilter;
 import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.changelog.arrow.EncodedBatch;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -36,14 +41,28 @@ final class ChangeSource implements MessageSource {
 
   private record ListingKey(String tableId, long snapshotId) {}
 
-  private record Listing(long snapshotId, Entry<List<ChangelogSegment>> segments) {}
+  private record Listing(long snapshotId, Entry<SnapshotChanges> changes) {}
+
+  /** The segments of a snapshot, or the new schema of one that changes columns. */
+  private record SnapshotChanges(
+      List<ChangelogSegment> segments, @Nullable TableSchema newSchema) {}
 
   /** A segment to send; {@code content} is null for a snapshot without selected changes. */
   private record Delivery(
-      long snapshotId, boolean endsSnapshot, @Nullable Entry<ChangelogSegment.Content> content) {}
+      long snapshotId,
+      boolean endsSnapshot,
+      @Nullable TableSchema newSchema,
+      @Nullable Entry<ChangelogSegment.Content> content) {}
 
   private final GatewayContext context;
   private final TableHandle table;
+  private final ColumnBinding binding;
+  private final boolean skipsUnchangedUpdates;
+
+  /** The snapshot whose schema the stream has. Earlier changes are converted to it. */
+  private final long schemaSnapshotId;
+
+  private final ChangeFilter filter;
   private final List<ColumnDefinition> columns;
   private final BitSet buckets = new BitSet();
   private final boolean allowsCompression;
@@ -61,25 +80,49 @@ final class ChangeSource implements MessageSource {
 
   ChangeSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
-        "after_snapshot_id", "end_snapshot_id", "columns", "buckets", "uncompressed");
+        "after_snapshot_id",
+        "end_snapshot_id",
+        "columns",
+        "buckets",
+        "uncompressed",
+        "filter",
+        "skip_unchanged_updates",
+        ColumnBinding.SCHEMA_SNAPSHOT_ID);
     long afterSnapshotId = request.getSnapshotId("after_snapshot_id");
     Long requestedEnd = request.findLong("end_snapshot_id", afterSnapshotId, Long.MAX_VALUE);
     this.context = context;
     this.table = context.openTable(request);
-    TableSchema schema = table.getDefinition().schema();
-    this.columns =
-        ChangeColumns.appendChangeColumns(
-            request.getProjection(schema).stream().map(schema.columns()::get).toList());
-    request.getBuckets(table.getDefinition().bucketCount()).forEach(buckets::set);
+    this.skipsUnchangedUpdates = request.getFlag("skip_unchanged_updates");
     this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
     TableState state = table.readHead().state();
     state.checkChangelogRange(afterSnapshotId, requestedEnd);
     this.latestSnapshotId = state.headSnapshotId();
     this.listedSnapshotId = afterSnapshotId;
+    TableDefinition naming =
+        ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, requestedEnd);
+    TableDefinition latest = table.getDefinition();
+    request.getBuckets(latest.bucketCount()).forEach(buckets::set);
+    this.binding = new ColumnBinding(naming, request);
+    this.schemaSnapshotId = Math.max(afterSnapshotId, naming.getSchemaSnapshotId());
+    this.filter = createFilter(latest.revertColumnsTo(schemaSnapshotId).schema());
+    this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
     this.sender =
-        new BatchSender(call, context.memory(), columns, Map.of("table_id", table.getTableId()));
+        new BatchSender(
+            call,
+            context.memory(),
+            columns,
+            Map.of(
+                "table_id",
+                table.getTableId(),
+                ColumnBinding.SCHEMA_SNAPSHOT_ID,
+                Long.toString(naming.getSchemaSnapshotId())));
     context.changelogCache().addReaders(1);
+  }
+
+  private ChangeFilter createFilter(TableSchema schema) {
+    return new ChangeFilter(
+        binding.selectColumns(schema), binding.parseFilters(schema), skipsUnchangedUpdates);
   }
 
   @Override
@@ -95,7 +138,7 @@ final class ChangeSource implements MessageSource {
       return newerSnapshot;
     }
     // A failed listing is reported only now, after everything before it has been sent.
-    CompletableFuture<?> listing = listings.getFirst().segments().getValue();
+    CompletableFuture<?> listing = listings.getFirst().changes().getValue();
     if (listing.isDone()) {
       Futures.join(listing);
     }
@@ -108,7 +151,7 @@ final class ChangeSource implements MessageSource {
     if (newerSnapshot != null) {
       newerSnapshot.cancel(false);
     }
-    listings.forEach(listing -> listing.segments().releaseEntry());
+    listings.forEach(listing -> listing.changes().releaseEntry());
     deliveries.forEach(this::releaseDelivery);
   }
 
@@ -126,37 +169,53 @@ final class ChangeSource implements MessageSource {
     while (listings.size() < READ_AHEAD_LISTING_COUNT
         && listedSnapshotId < Math.min(latestSnapshotId, endSnapshotId)) {
       long snapshotId = ++listedSnapshotId;
-      Entry<List<ChangelogSegment>> segments =
+      Entry<SnapshotChanges> changes =
           context
               .changelogCache()
               .acquireEntry(
                   new ListingKey(table.getTableId(), snapshotId),
                   ENTRY_OVERHEAD_BYTES,
                   isLive(snapshotId),
-                  () -> ChangelogSegment.listSegments(table, snapshotId),
+                  () -> listChanges(snapshotId),
                   _ -> {});
-      listings.addLast(new Listing(snapshotId, segments));
+      listings.addLast(new Listing(snapshotId, changes));
     }
+  }
+
+  private SnapshotChanges listChanges(long snapshotId) {
+    List<ChangelogSegment> segments = ChangelogSegment.listSegments(table, snapshotId);
+    if (!segments.isEmpty()) {
+      return new SnapshotChanges(segments, null);
+    }
+    TableDefinition definition = table.getDefinition();
+    return new SnapshotChanges(
+        segments,
+        definition.history().findSchemaSnapshotId(snapshotId) == snapshotId
+            ? definition.revertColumnsTo(snapshotId).schema()
+            : null);
   }
 
   private void requestSegments() {
     while (readAheadBytes < context.changelogCache().getReadAheadBytes()
         && deliveries.size() < READ_AHEAD_SEGMENT_COUNT) {
+      TableSchema newSchema = null;
       if (unrequestedSegments.isEmpty()) {
         if (listings.isEmpty()
-            || listings.getFirst().segments().getValue().state() != Future.State.SUCCESS) {
+            || listings.getFirst().changes().getValue().state() != Future.State.SUCCESS) {
           return;
         }
         Listing listing = listings.removeFirst();
-        listing.segments().getValue().resultNow().stream()
+        newSchema = listing.changes().getValue().resultNow().newSchema();
+        listing.changes().getValue().resultNow().segments().stream()
             .filter(segment -> segment.intersectsBuckets(buckets))
             .forEach(unrequestedSegments::addLast);
-        listing.segments().releaseEntry();
+        listing.changes().releaseEntry();
         requestedSnapshotId = listing.snapshotId();
       }
       ChangelogSegment segment = unrequestedSegments.pollFirst();
       Entry<ChangelogSegment.Content> content = segment == null ? null : acquireContent(segment);
-      deliveries.addLast(new Delivery(requestedSnapshotId, unrequestedSegments.isEmpty(), content));
+      deliveries.addLast(
+          new Delivery(requestedSnapshotId, unrequestedSegments.isEmpty(), newSchema, content));
     }
   }
 
@@ -183,6 +242,11 @@ final class ChangeSource implements MessageSource {
 
   /** Sends the next batch of the first delivery, once it is loaded. */
   private CompletableFuture<?> sendDelivery(Delivery delivery) {
+    if (delivery.newSchema() != null) {
+      deliveries.removeFirst();
+      sendSchemaChange(delivery.snapshotId(), delivery.newSchema());
+      return READY;
+    }
     Entry<ChangelogSegment.Content> entry = delivery.content();
     if (entry != null && !entry.getValue().isDone()) {
       return entry.getValue();
@@ -208,10 +272,31 @@ final class ChangeSource implements MessageSource {
     return READY;
   }
 
+  /**
+   * An Arrow stream has one schema, so the call ends if the change concerns a column that it uses.
+   */
+  private void sendSchemaChange(long snapshotId, TableSchema newSchema) {
+    sender.sendMetadata(
+        JsonRequest.encodeJson(buildObject("end_of_snapshot", snapshotId, "schema_changed", true)));
+    if (snapshotId > schemaSnapshotId
+        && snapshotId < endSnapshotId
+        && !createFilter(newSchema).listUsedColumns().equals(filter.listUsedColumns())) {
+      throw new FoldlakeException(
+          ErrorCode.SCHEMA_CHANGED,
+          "table=%s changed columns of this stream; continue with after_snapshot_id=%d"
+              .formatted(table.getTableName(), snapshotId));
+    }
+  }
+
   /** Sends the selected changes of a batch, and returns false if there are none. */
   private boolean sendChanges(
       ChangelogSegment.Content content, ChangelogBatch batch, byte @Nullable [] marker) {
     int rowCount = batch.getBucketRanges().countRows(buckets);
+    ChangeFilter.Selection selection = null;
+    if (rowCount > 0 && !filter.isEmpty()) {
+      selection = selectChanges(batch);
+      rowCount = selection.getRowCount();
+    }
     if (rowCount == 0) {
       return false;
     }
@@ -220,15 +305,15 @@ final class ChangeSource implements MessageSource {
     if (stored != null) {
       sender.sendBatch(stored, content.memory(), marker);
     } else {
-      RowBatch rows = batch.decodeRows(columns);
       sender.sendUnsplitRows(
-          isWhole
-              ? rows
-              : rows.selectRows(batch.getBucketRanges().selectRows(buckets), 0, rowCount),
-          marker);
+          (selection == null ? selectChanges(batch) : selection).decodeRows(columns), marker);
     }
     context.counters().sentChanges.add(rowCount);
     return true;
+  }
+
+  private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
+    return filter.selectChanges(batch, batch.getBucketRanges().selectRows(buckets));
   }
 
   private void releaseDelivery(Delivery delivery) {

@@ -70,7 +70,7 @@ record ChangelogSegment(
                             reader,
                             batchIndex,
                             table.readSkippedRows(snapshotId, file),
-                            table.getDefinition().schema(),
+                            table.getDefinition().revertColumnsTo(snapshotId).schema(),
                             snapshotId)
                     : () -> reader.readBatchBytes(batchIndex),
                 isEarly

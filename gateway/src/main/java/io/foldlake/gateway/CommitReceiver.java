@@ -8,6 +8,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -46,7 +47,7 @@ final class CommitReceiver implements CallListener {
   private @Nullable Throwable inputFailure;
 
   CommitReceiver(GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
-    request.allowFields("writer_id", "sequence");
+    request.allowFields("writer_id", "sequence", ColumnBinding.SCHEMA_SNAPSHOT_ID);
     String writerId = request.findName("writer_id");
     Long sequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
     if (isStream || writerId != null || sequence != null) {
@@ -56,8 +57,11 @@ final class CommitReceiver implements CallListener {
     TableHandle table = context.openTable(request);
     this.call = call;
     this.isStream = isStream;
-    this.decoder = new RowDecoder(table.getDefinition().schema(), true, call::reserveBytes);
-    this.builder = table.beginCommit(writerId, nextReplySequence);
+    TableDefinition definition =
+        ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null);
+    this.decoder = new RowDecoder(definition.schema(), true, call::reserveBytes);
+    decoder.allowMissingColumns(definition.history().collectAddedFieldIds());
+    this.builder = table.beginCommit(definition, writerId, nextReplySequence);
     if (isStream) {
       call.allowInlineEvents(MAX_INLINE_BYTES);
     }

@@ -38,6 +38,7 @@ final class ErrorStatuses {
           case TABLE_EXISTS -> Status.ALREADY_EXISTS;
           case BACKPRESSURE, TEMPORARILY_REFUSED, DATA_UNAVAILABLE -> Status.UNAVAILABLE;
           case COMMIT_UNKNOWN -> Status.UNKNOWN;
+          case SCHEMA_CHANGED -> Status.FAILED_PRECONDITION;
           case UNAUTHENTICATED -> Status.UNAUTHENTICATED;
           case PERMISSION_DENIED -> Status.PERMISSION_DENIED;
         };

@@ -8,33 +8,35 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnFilter.Operator;
 import io.foldlake.format.ColumnValues;
-import io.foldlake.format.TableSchema;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the {@code filter} of a scan to conjuncts on the columns' own types. */
+/**
+ * Converts the {@code filter} of a scan or a change stream to conjuncts on the columns' own types.
+ */
 final class FilterParser {
   private static final int MAX_CONJUNCT_COUNT = 1024;
 
   private FilterParser() {}
 
-  static List<ColumnFilter> parseFilters(TableSchema schema, List<JsonNode> conjuncts) {
+  static List<ColumnFilter> parseFilters(
+      Function<String, ColumnDefinition> columnsByName, List<JsonNode> conjuncts) {
     if (conjuncts.size() > MAX_CONJUNCT_COUNT) {
       throw FoldlakeException.limitExceeded(
           "filter has conjunct_count=%d; limit=%d", conjuncts.size(), MAX_CONJUNCT_COUNT);
     }
-    return conjuncts.stream().map(conjunct -> parseConjunct(schema, conjunct)).toList();
+    return conjuncts.stream().map(conjunct -> parseConjunct(columnsByName, conjunct)).toList();
   }
 
-  private static ColumnFilter parseConjunct(TableSchema schema, JsonNode conjunct) {
+  private static ColumnFilter parseConjunct(
+      Function<String, ColumnDefinition> columnsByName, JsonNode conjunct) {
     if (!conjunct.isArray() || conjunct.size() < 2 || conjunct.size() > 3) {
       throw FoldlakeException.invalidArgument(
           "filter element=%.200s is not [column, operator, value]", conjunct);
     }
     ColumnDefinition column =
-        schema
-            .columns()
-            .get(schema.getColumnIndex(JsonRequest.readString("filter column", conjunct.get(0))));
+        columnsByName.apply(JsonRequest.readString("filter column", conjunct.get(0)));
     Operator operator = parseOperator(JsonRequest.readString("filter operator", conjunct.get(1)));
     JsonNode value = conjunct.path(2);
     return switch (operator) {

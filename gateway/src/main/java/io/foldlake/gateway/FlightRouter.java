@@ -8,6 +8,7 @@ import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import java.io.InputStream;
@@ -53,6 +54,7 @@ final class FlightRouter {
             sql.sendFlightInfo(call, parseProtobuf(Flight.FlightDescriptor.parser(), message)));
     new TableActions(context).registerActions(actions);
     new TagActions(context).registerActions(actions);
+    actions.put("alter_table", request -> AlterAction.alterTable(context, request));
     new ClusterActions(context).registerActions(actions);
     addMethod(FlightServiceGrpc.getDoPutMethod(), ErrorCode.COMMIT_UNKNOWN, this::startPut);
     addMethod(FlightServiceGrpc.getDoActionMethod(), ErrorCode.COMMIT_UNKNOWN, this::runAction);
@@ -139,9 +141,12 @@ final class FlightRouter {
     if (FlightSqlService.isSqlCommand(command)) {
       return sql.sendSchema(call, command);
     }
-    TableHandle table = context.openTable(parseCommand(message).allowFields());
+    JsonRequest request = parseCommand(message).allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    TableHandle table = context.openTable(request);
+    TableDefinition definition =
+        ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null);
     byte[] schema =
-        ArrowTypes.toArrowSchema(table.getDefinition().schema().columns(), false, Map.of())
+        ArrowTypes.toArrowSchema(definition.schema().columns(), false, Map.of())
             .serializeAsMessage();
     call.sendProtobuf(
         Flight.SchemaResult.newBuilder().setSchema(ByteString.copyFrom(schema)).build());

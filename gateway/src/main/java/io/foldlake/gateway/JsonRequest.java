@@ -63,6 +63,17 @@ final class JsonRequest {
     return new JsonRequest(root);
   }
 
+  /** Returns the elements of an array of objects; none by default. */
+  List<JsonRequest> getObjects(String name) {
+    List<JsonNode> elements = Objects.requireNonNullElse(findArray(name), List.of());
+    for (JsonNode element : elements) {
+      if (!element.isObject()) {
+        throw createTypeError(name, element, "an object");
+      }
+    }
+    return elements.stream().map(JsonRequest::new).toList();
+  }
+
   static byte[] encodeJson(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);

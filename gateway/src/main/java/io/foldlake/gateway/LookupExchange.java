@@ -1,6 +1,7 @@
 package io.foldlake.gateway;
 
 import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -10,6 +11,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +62,8 @@ final class LookupExchange implements CallListener, MessageSource {
   private final FlightCall call;
   private final TableHandle table;
   private final @Nullable Long snapshotId;
-  private final List<Integer> columnIndexes;
+  private final ColumnBinding binding;
+  private final List<ColumnDefinition> selectedColumns;
   private final List<ColumnDefinition> keyColumns;
   private final RowDecoder decoder;
   private final BatchSender sender;
@@ -72,24 +75,39 @@ final class LookupExchange implements CallListener, MessageSource {
   private volatile boolean isInputEnded;
   private volatile @Nullable RuntimeException inputFailure;
   private int runningKeyCount;
+  private TableSchema schema;
+  private List<Integer> columnIndexes;
 
   LookupExchange(GatewayContext context, FlightCall call, JsonRequest request) {
-    request.allowFields("snapshot_id", "columns");
+    request.allowFields("snapshot_id", "columns", ColumnBinding.SCHEMA_SNAPSHOT_ID);
     this.context = context;
     this.call = call;
     this.snapshotId = request.findSnapshotId("snapshot_id");
     this.table = context.openTable(request);
-    TableSchema schema = table.getDefinition().schema();
-    this.columnIndexes = request.getProjection(schema);
-    this.keyColumns = schema.getKeyColumns();
+    TableDefinition naming =
+        ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, snapshotId);
+    TableDefinition latest = table.getDefinition();
+    this.schema = (snapshotId == null ? latest : latest.revertColumnsTo(snapshotId)).schema();
+    this.binding = new ColumnBinding(naming, request);
+    this.columnIndexes = binding.selectIndexes(schema);
+    this.selectedColumns = binding.selectColumns(schema);
+    // Widening keeps the encoding of a key, so the latest types serve every snapshot.
+    this.keyColumns =
+        naming.schema().getKeyColumns().stream()
+            .map(key ->
+                new ColumnDefinition(
+                    key.fieldId(),
+                    key.name(),
+                    binding.getColumn(key.name(), latest.schema()).type(),
+                    false))
+            .toList();
     this.decoder =
         new RowDecoder(
             new TableSchema(keyColumns, IntStream.range(0, keyColumns.size()).boxed().toList()),
             false,
             call::reserveBytes);
     List<ColumnDefinition> columns =
-        Stream.concat(columnIndexes.stream().map(schema.columns()::get), Stream.of(REQUEST_INDEX))
-            .toList();
+        Stream.concat(selectedColumns.stream(), Stream.of(REQUEST_INDEX)).toList();
     this.sender = new BatchSender(call, context.memory(), columns, Map.of());
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
     this.pump = new StreamPump(call, this, Runnable::run);
@@ -212,7 +230,23 @@ final class LookupExchange implements CallListener, MessageSource {
         });
   }
 
+  /** Continues in another schema if the columns of the reply stay the same. */
+  private void adoptSchema(TableHandle.LookupResponse response) {
+    if (!binding.selectColumns(response.schema()).equals(selectedColumns)) {
+      throw new FoldlakeException(
+          ErrorCode.SCHEMA_CHANGED,
+          "table=%s has other columns in snapshot_id=%d; start a new exchange"
+              .formatted(table.getTableName(), response.snapshotId()));
+    }
+    columnIndexes = binding.selectIndexes(response.schema());
+  }
+
   private void sendReply(Part part, TableHandle.LookupResponse response) {
+    if (!response.schema().equals(schema)) {
+      adoptSchema(response);
+    }
+    // An equal schema is kept too, so that the next comparison is by identity.
+    schema = response.schema();
     RowBatch rows = response.result().rows();
     byte[] metadata =
         part.isLast() ? BatchSender.encodeMetadata("snapshot_id", response.snapshotId()) : null;

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -51,6 +52,7 @@ final class RowDecoder {
 
   private @Nullable List<ArrowField> fields;
   private int stringFieldCount;
+  private Set<Integer> optionalFieldIds = Set.of();
 
   /** Whether a few bytes of a record batch can stand for a long value. */
   private boolean hasIndirectValues;
@@ -61,6 +63,11 @@ final class RowDecoder {
     this.reserveBytes = reserveBytes;
     this.bindings = new Binding[schema.columns().size() + 1];
     schema.keyIndexes().forEach(keyColumns::set);
+  }
+
+  /** Lets upserts omit these columns, which are then null. */
+  void allowMissingColumns(Set<Integer> fieldIds) {
+    optionalFieldIds = fieldIds;
   }
 
   /**
@@ -203,9 +210,10 @@ final class RowDecoder {
     return operations.buildChanges(new RowBatch(rowCount, columns));
   }
 
-  private static Column createMissingColumn(
+  private Column createMissingColumn(
       ColumnDefinition column, int rowCount, long @Nullable [] usedRows) {
-    if (usedRows == null || Bitmaps.countBits(usedRows, rowCount) > 0) {
+    if (!optionalFieldIds.contains(column.fieldId())
+        && (usedRows == null || Bitmaps.countBits(usedRows, rowCount) > 0)) {
       throw FoldlakeException.invalidArgument(
           "column=%s is missing; a key column is always required, and an upsert needs every column",
           column.name());

@@ -9,6 +9,7 @@ import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,7 +17,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,6 +41,7 @@ final class ScanSource implements MessageSource {
   private record PendingChunk(int bucket, CompletableFuture<Chunk> result) {}
 
   private final GatewayContext context;
+  private final TableDefinition definition;
   private final List<Integer> columnIndexes;
   private final List<ColumnFilter> filters;
   private final Iterator<Integer> unstartedBuckets;
@@ -54,21 +55,31 @@ final class ScanSource implements MessageSource {
   private volatile boolean isClosed;
 
   ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
-    request.allowFields("snapshot_id", "columns", "filter", "buckets", "ordered", "compressed");
+    request.allowFields(
+        "snapshot_id",
+        "columns",
+        "filter",
+        "buckets",
+        "ordered",
+        "compressed",
+        ColumnBinding.SCHEMA_SNAPSHOT_ID);
     TableHandle table = context.openTable(request);
-    TableSchema schema = table.getDefinition().schema();
     this.context = context;
-    this.columnIndexes = request.getProjection(schema);
-    this.filters =
-        FilterParser.parseFilters(
-            schema, Objects.requireNonNullElse(request.findArray("filter"), List.of()));
-    var buckets = request.getBuckets(table.getDefinition().bucketCount());
-    this.unstartedBuckets = buckets.iterator();
-    this.matchingBuckets = KeyFilters.findBuckets(table.getDefinition(), filters);
     this.isOrdered = request.getFlag("ordered");
     boolean isCompressed = request.getFlag("compressed");
     this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
     try {
+      TableDefinition stored = snapshot.getSnapshot().getDefinition();
+      TableDefinition naming = ColumnBinding.findNamingDefinition(table, stored, request, null);
+      this.definition =
+          naming.getSchemaSnapshotId() > stored.getSchemaSnapshotId() ? naming : stored;
+      TableSchema schema = definition.schema();
+      ColumnBinding binding = new ColumnBinding(naming, request);
+      this.columnIndexes = binding.selectIndexes(schema);
+      this.filters = binding.parseFilters(schema);
+      var buckets = request.getBuckets(definition.bucketCount());
+      this.unstartedBuckets = buckets.iterator();
+      this.matchingBuckets = KeyFilters.findBuckets(definition, filters);
       memoryRelease =
           HeapGuard.awaitStreamMemory(
               buckets.stream()
@@ -117,7 +128,8 @@ final class ScanSource implements MessageSource {
       int bucket = unstartedBuckets.next();
       pending.addLast(
           matchingBuckets.get(bucket)
-              ? startChunk(bucket, () -> snapshot.scanBucket(bucket, columnIndexes, filters))
+              ? startChunk(
+                  bucket, () -> snapshot.scanBucket(definition, bucket, columnIndexes, filters))
               : new PendingChunk(
                   bucket, CompletableFuture.completedFuture(new Chunk(List.of(), null))));
     }

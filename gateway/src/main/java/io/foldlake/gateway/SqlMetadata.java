@@ -9,7 +9,6 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.QueryParameter;
-import io.foldlake.table.metadata.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -116,9 +115,9 @@ final class SqlMetadata {
         .toList();
   }
 
-  private static Schema describeColumns(TableState table) {
+  private Schema describeColumns(TableState table) {
     return new Schema(
-        TableDefinition.decodeDefinition(table.definition()).schema().columns().stream()
+        tables.openTable(table.tableName(), null).getDefinition().schema().columns().stream()
             .map(column -> {
               var metadata =
                   new FlightSqlColumnMetadata.Builder()

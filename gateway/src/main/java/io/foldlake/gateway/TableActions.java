@@ -65,9 +65,10 @@ final class TableActions {
   }
 
   private Object describeTable(JsonRequest request) {
-    TableHandle table = context.openTable(request.allowFields());
+    TableHandle table = context.openTable(request.allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID));
     TableHandle.TableHead head = table.readHead();
-    TableDefinition definition = head.snapshot().getDefinition();
+    TableDefinition definition =
+        ColumnBinding.findNamingDefinition(table, head.snapshot().getDefinition(), request, null);
     List<BucketState> buckets = head.snapshot().getBuckets();
     List<Slice> slices =
         buckets.stream()
@@ -96,6 +97,7 @@ final class TableActions {
     reply.put(
         "columns",
         definition.schema().columns().stream().map(TableActions::describeColumn).toList());
+    reply.put(ColumnBinding.SCHEMA_SNAPSHOT_ID, definition.getSchemaSnapshotId());
     reply.put("options", definition.options().formatOptions());
     reply.put("committer", head.state().committerNodeId());
     reply.put("bucket_owners", table.getBucketOwners());

@@ -53,6 +53,8 @@ final class FakeTable {
               new ColumnDefinition(2, "value", ColumnType.of(Kind.BINARY), true)),
           List.of(0));
   static final int BUCKET_COUNT = 4;
+  private static final TableDefinition DEFINITION =
+      new TableDefinition(SCHEMA, BUCKET_COUNT, TableOptions.parseOptions(Map.of()));
 
   final BlockingQueue<CompletableFuture<CommitResult>> submittedCommits =
       new LinkedBlockingQueue<>();
@@ -111,8 +113,7 @@ final class FakeTable {
   }
 
   TableService createService() {
-    TableDefinition definition =
-        new TableDefinition(SCHEMA, BUCKET_COUNT, TableOptions.parseOptions(Map.of()));
+
     TableHandle handle =
         createStub(
             TableHandle.class,
@@ -120,7 +121,7 @@ final class FakeTable {
                 "getTableId",
                 _ -> "0123",
                 "getDefinition",
-                _ -> definition,
+                _ -> DEFINITION,
                 "beginCommit",
                 _ -> beginCommit(),
                 "openSnapshot",
@@ -200,6 +201,8 @@ final class FakeTable {
                         Map.of(
                             "getSnapshotId",
                             _ -> 1L,
+                            "getDefinition",
+                            _ -> DEFINITION,
                             "getBuckets",
                             _ ->
                                 Collections.nCopies(

@@ -156,7 +156,7 @@ class FilterParserTest {
   private static ColumnFilter parseConjunct(String conjunct) {
     String json = ("{'filter':[[" + conjunct + "]]}").replace('\'', '"');
     return FilterParser.parseFilters(
-            SCHEMA,
+            SCHEMA::getColumn,
             JsonRequest.parseRequest(json.getBytes(StandardCharsets.UTF_8)).findArray("filter"))
         .getFirst();
   }

@@ -53,7 +53,9 @@ class KeyFiltersTest {
     new ObjectMapper().readTree(filter.replace('\'', '"')).forEach(conjuncts::add);
     TableDefinition definition =
         new TableDefinition(schema, BUCKET_COUNT, TableOptions.parseOptions(Map.of()));
-    return KeyFilters.findBuckets(definition, FilterParser.parseFilters(schema, conjuncts)).stream()
+    return KeyFilters.findBuckets(
+            definition, FilterParser.parseFilters(schema::getColumn, conjuncts))
+        .stream()
         .toArray();
   }
 

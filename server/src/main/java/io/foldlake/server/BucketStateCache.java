@@ -5,11 +5,14 @@ import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketStateCache {
   private static final int STATES_PER_BUCKET = 6;
+  private static final int CACHED_DEFINITION_COUNT = 4;
 
   private final SnapshotLog snapshotLog;
   private final Map<Integer, ArrayDeque<BucketState>> statesByBucket = new HashMap<>();
+  private volatile List<TableDefinition> definitions;
 
   BucketStateCache(SnapshotLog snapshotLog) {
     this.snapshotLog = snapshotLog;
+    definitions = List.of(snapshotLog.loadSnapshot(null).getDefinition());
   }
 
   /** Returns exactly the named versions, loading the snapshot if one is not cached. */
@@ -36,10 +42,7 @@ public final class BucketStateCache {
       BucketState state = findState(bucket, versions.versions()[index]);
       if (state == null) {
         if (snapshot == null) {
-          NonBlocking.checkBlockingAllowed();
-          snapshot =
-              snapshotLog.loadEarlierSnapshot(
-                  snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());
+          snapshot = loadSnapshot(versions);
         }
         state = snapshot.getBuckets().get(bucket);
         if (state.version() != versions.versions()[index]) {
@@ -53,6 +56,26 @@ public final class BucketStateCache {
       states.put(bucket, state);
     }
     return states;
+  }
+
+  /** Returns the definition of the named snapshot, loading that snapshot if it is not cached. */
+  public TableDefinition resolveDefinition(BucketVersions versions) {
+    List<TableDefinition> cached = definitions;
+    for (TableDefinition definition : cached) {
+      if (definition.history().snapshotId() == versions.definitionSnapshotId()) {
+        return definition;
+      }
+    }
+    TableDefinition loaded = loadSnapshot(versions).getDefinition();
+    definitions =
+        Stream.concat(Stream.of(loaded), cached.stream()).limit(CACHED_DEFINITION_COUNT).toList();
+    return loaded;
+  }
+
+  private Snapshot loadSnapshot(BucketVersions versions) {
+    NonBlocking.checkBlockingAllowed();
+    return snapshotLog.loadEarlierSnapshot(
+        snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());
   }
 
   public synchronized void addState(BucketState state) {

@@ -8,7 +8,7 @@ import io.foldlake.table.metadata.TableDefinition;
 public record LocalTable(
     String tableId,
     String tableName,
-    TableDefinition definition,
+    TableDefinition initialDefinition,
     SnapshotLog snapshotLog,
     TableEngine engine,
     BucketStateCache bucketStates) {}

@@ -4,21 +4,29 @@ import io.foldlake.changelog.ChangeColumns;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.TableHandle;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 
-/** The changes after {@code afterSnapshotId} and up to {@code endSnapshotId}, in order. */
+/**
+ * The changes after {@code afterSnapshotId} and up to {@code endSnapshotId}, in order and in the
+ * schema of the latter.
+ */
 record ChangesSource(
-    ChangelogAccess changelogs, TableHandle table, long afterSnapshotId, long endSnapshotId)
+    ChangelogAccess changelogs,
+    TableHandle table,
+    TableSchema schema,
+    long afterSnapshotId,
+    long endSnapshotId)
     implements RowSource {
   private static final int ASSUMED_CHANGES_PER_SNAPSHOT = 1000;
   private static final RowBatch NO_ROWS = new RowBatch(0, List.of());
 
   @Override
   public List<ColumnDefinition> getColumns() {
-    return ChangeColumns.appendChangeColumns(table.getDefinition().schema().columns());
+    return ChangeColumns.appendChangeColumns(schema.columns());
   }
 
   @Override

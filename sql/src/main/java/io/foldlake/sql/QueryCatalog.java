@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
@@ -86,7 +87,7 @@ final class QueryCatalog implements AutoCloseable {
   /**
    * Returns the rows of a function call.
    *
-   * @param isSchemaOnly whether the rows are not read, so that only the table name matters
+   * @param isSchemaOnly whether the rows are not read, so that a position can be unknown
    */
   RowSource createSource(
       TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
@@ -96,7 +97,8 @@ final class QueryCatalog implements AutoCloseable {
     String tableName = (String) getArgument(function, arguments, 0);
     if (isSchemaOnly && function == TableFunction.READ_TABLE) {
       // The head is not needed, which saves a round trip to the coordinator.
-      return new SnapshotSource(this, openTable(tableName), 0, 0);
+      TableHandle handle = openTable(tableName);
+      return new SnapshotSource(this, handle, handle.getDefinition(), 0, 0);
     }
     BoundTable table = resolveTable(tableName);
     TableState state = table.state();
@@ -108,14 +110,19 @@ final class QueryCatalog implements AutoCloseable {
       case TAGS -> SystemTable.listTags(state);
       case CHANGES ->
           isSchemaOnly
-              ? createChangesSource(table, latestId, latestId)
+              ? new ChangesSource(
+                  changelogs,
+                  table.handle(),
+                  getSchemaAt(table, (Long) Objects.requireNonNullElse(arguments.get(2), latestId)),
+                  latestId,
+                  latestId)
               : createChangesSource(
                   table,
                   (Long) getArgument(function, arguments, 1),
                   (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
       default -> {
         long snapshotId =
-            isSchemaOnly || function == TableFunction.READ_TABLE
+            function == TableFunction.READ_TABLE || (isSchemaOnly && arguments.get(1) == null)
                 ? latestId
                 : findSnapshotId(table, function, getArgument(function, arguments, 1));
         Snapshot snapshot =
@@ -125,10 +132,15 @@ final class QueryCatalog implements AutoCloseable {
         yield new SnapshotSource(
             this,
             table.handle(),
+            snapshot.getDefinition(),
             snapshotId,
             snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
       }
     };
+  }
+
+  private static TableSchema getSchemaAt(BoundTable table, long snapshotId) {
+    return table.snapshot().getDefinition().revertColumnsTo(snapshotId).schema();
   }
 
   private static Object getArgument(
@@ -190,7 +202,12 @@ final class QueryCatalog implements AutoCloseable {
       throw FoldlakeException.invalidArgument(
           "end_snapshot_id=%d is before after_snapshot_id=%d", endSnapshotId, afterSnapshotId);
     }
-    return new ChangesSource(changelogs, table.handle(), afterSnapshotId, endSnapshotId);
+    return new ChangesSource(
+        changelogs,
+        table.handle(),
+        getSchemaAt(table, endSnapshotId),
+        afterSnapshotId,
+        endSnapshotId);
   }
 
   @Override

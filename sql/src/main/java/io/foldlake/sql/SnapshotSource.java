@@ -10,6 +10,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,14 +21,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a snapshot, which are looked up if filters fix the whole key, and else scanned. */
-record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, long rowCount)
+record SnapshotSource(
+    QueryCatalog catalog,
+    TableHandle table,
+    TableDefinition definition,
+    long snapshotId,
+    long rowCount)
     implements RowSource {
   private static final int MAX_LOOKUP_KEY_COUNT = 8192;
   private static final int KEYS_PER_SPLIT = 512;
 
   @Override
   public List<ColumnDefinition> getColumns() {
-    return table.getDefinition().schema().columns();
+    return definition.schema().columns();
   }
 
   @Override
@@ -52,7 +58,7 @@ record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, 
           .toList();
     }
     SnapshotReader reader = catalog.openSnapshot(table, snapshotId);
-    return IntStream.range(0, table.getDefinition().bucketCount())
+    return IntStream.range(0, definition.bucketCount())
         .<Split>mapToObj(bucket -> () -> reader.scanBucket(bucket, columnIndexes, filters))
         .toList();
   }
@@ -67,7 +73,7 @@ record SnapshotSource(QueryCatalog catalog, TableHandle table, long snapshotId, 
   private @Nullable RowBatch findKeys(List<ColumnFilter> filters) {
     List<Column> candidates = new ArrayList<>();
     long keyCount = 1;
-    for (ColumnDefinition keyColumn : table.getDefinition().schema().getKeyColumns()) {
+    for (ColumnDefinition keyColumn : definition.schema().getKeyColumns()) {
       Column values =
           filters.stream()
               .filter(filter ->

@@ -194,7 +194,7 @@ final class SimulatedTable {
                             stored,
                             index,
                             readSkippedRows(table, snapshotId, file),
-                            table.getDefinition().schema(),
+                            table.getDefinition().revertColumnsTo(snapshotId).schema(),
                             snapshotId)))
                 .toList();
     List<ChangelogBatch> batches = new ArrayList<>();

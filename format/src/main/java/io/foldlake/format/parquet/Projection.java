@@ -1,7 +1,6 @@
 package io.foldlake.format.parquet;
 
 import io.foldlake.format.Bitmaps;
-import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -10,6 +9,7 @@ import io.foldlake.format.ColumnValues;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.SchemaConversion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -120,7 +120,7 @@ final class Projection {
         && layout.physicalType() != PhysicalType.BYTE_ARRAY) {
       return layout.fixedLength() == ColumnValues.DECIMAL_BYTES && stored instanceof BytesColumn
           ? stored
-          : widenDecimals(stored);
+          : SchemaConversion.widenDecimals(stored);
     }
     if (stored instanceof LongColumn longs && type.isStoredAsLong()) {
       long[] values = longs.values();
@@ -130,9 +130,7 @@ final class Projection {
         }
       } else if (layout.physicalType() == PhysicalType.FLOAT
           && type.kind() == ColumnType.Kind.DOUBLE) {
-        for (int row = 0; row < longs.rowCount(); row++) {
-          values[row] = Double.doubleToRawLongBits(Float.intBitsToFloat((int) values[row]));
-        }
+        SchemaConversion.widenFloats(values, longs.rowCount());
       }
       return stored;
     }
@@ -145,27 +143,6 @@ final class Projection {
         new IllegalArgumentException(
             "column=%s of type=%s has physical_type=%s"
                 .formatted(column.name(), type.kind(), layout.physicalType())));
-  }
-
-  private static BytesColumn widenDecimals(Column stored) {
-    int rowCount = stored.rowCount();
-    int[] offsets = new int[rowCount + 1];
-    byte[] data = Bytes.allocatePadded((long) rowCount * ColumnValues.DECIMAL_BYTES);
-    for (int row = 0; row < rowCount; row++) {
-      int offset = offsets[row];
-      offsets[row + 1] = offset + (stored.isNull(row) ? 0 : ColumnValues.DECIMAL_BYTES);
-      if (stored instanceof LongColumn longs) {
-        Bytes.putLong(data, offset, longs.values()[row] >> 63);
-        Bytes.putBigEndianLong(data, offset + Long.BYTES, longs.values()[row]);
-      } else if (stored instanceof BytesColumn bytes && !bytes.isNull(row)) {
-        int start = bytes.offsets()[row];
-        int length = bytes.offsets()[row + 1] - start;
-        Bytes.putLong(data, offset, bytes.data()[start] >> 7);
-        Bytes.putLong(data, offset + Long.BYTES, bytes.data()[start] >> 7);
-        Bytes.copyValue(bytes.data(), start, data, offsets[row + 1] - length, length);
-      }
-    }
-    return new BytesColumn(rowCount, offsets, data, stored.validity());
   }
 
   /** Looks up the dictionary codes {@code codes[0, count)}. */

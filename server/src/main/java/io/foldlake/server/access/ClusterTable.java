@@ -12,6 +12,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.protocol.CommitterProtocol;
@@ -19,6 +20,7 @@ import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.prepare.EarlyCommit;
 import java.time.Duration;
@@ -54,8 +56,11 @@ final class ClusterTable implements TableHandle {
     lookups =
         new LookupBatcher(context.scheduler(), resolver, new LookupRouter(context, table, channel));
     commitTarget =
-        new StagingCommitBuilder.Target(
-            context.scheduler(), stagingArea, table.definition(), channel, counters);
+        new StagingCommitBuilder.Target(context.scheduler(), stagingArea, channel, counters);
+  }
+
+  void observeState(TableState state) {
+    headTracker.observeState(state);
   }
 
   CommitterChannel getChannel() {
@@ -74,7 +79,7 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public TableDefinition getDefinition() {
-    return table.definition();
+    return resolver.readThroughHead(Snapshot::getDefinition);
   }
 
   @Override
@@ -83,8 +88,16 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
-  public CommitBuilder beginCommit(@Nullable String writerId, long sequence) {
-    return new StagingCommitBuilder(commitTarget, writerId, sequence, null);
+  public CommitBuilder beginCommit(
+      TableDefinition definition, @Nullable String writerId, long sequence) {
+    return new StagingCommitBuilder(commitTarget, definition, writerId, sequence, null);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> alterTable(
+      TableAlteration alteration, @Nullable String writerId) {
+    return new StagingCommitBuilder(commitTarget, table.initialDefinition(), writerId, 1, null)
+        .submitAlteration(alteration);
   }
 
   @Override

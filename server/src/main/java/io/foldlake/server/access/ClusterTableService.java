@@ -60,8 +60,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
 
   private TableHandle getHandle(TableState state) {
     LocalTable table = registry.getTable(state);
-    return tables.computeIfAbsent(
-        state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
+    ClusterTable handle =
+        tables.computeIfAbsent(
+            state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
+    handle.observeState(state);
+    return handle;
   }
 
   @Override

@@ -179,7 +179,9 @@ final class LookupBatcher {
           .response()
           .complete(
               new TableHandle.LookupResponse(
-                  found.snapshotId(), found.selectKeys(firstKey, request.keyRows().rowCount())));
+                  found.snapshot().getSnapshotId(),
+                  found.snapshot().getDefinition().schema(),
+                  found.selectKeys(firstKey, request.keyRows().rowCount())));
       firstKey += request.keyRows().rowCount();
     }
     return firstKey;

@@ -43,7 +43,8 @@ final class LookupRouter {
   private final CommitterChannel channel;
 
   /** For each key, the index of its source batch, or -1 if it has no row, and its row there. */
-  record FoundRows(long snapshotId, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
+  record FoundRows(
+      Snapshot snapshot, List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes) {
     TableEngine.LookupResult selectKeys(int firstKey, int keyCount) {
       int[] keys = new int[keyCount];
       int foundCount = 0;
@@ -127,7 +128,7 @@ final class LookupRouter {
   FoundRows awaitRows(StartedLookup lookup) {
     FoundRows found =
         new FoundRows(
-            lookup.snapshot().getSnapshotId(),
+            lookup.snapshot(),
             new ArrayList<>(),
             new int[lookup.keyCount()],
             new int[lookup.keyCount()]);

@@ -8,6 +8,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -38,14 +39,14 @@ final class PinnedSnapshotReader implements SnapshotReader {
 
   @Override
   public Iterator<RowBatch> scanBucket(
-      int bucket, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+      TableDefinition definition,
+      int bucket,
+      List<Integer> columnIndexes,
+      List<ColumnFilter> filters) {
     Iterator<RowBatch> batches =
         readFiles(() ->
             engine.scanBucket(
-                snapshot.getDefinition(),
-                snapshot.getBuckets().get(bucket),
-                columnIndexes,
-                filters));
+                definition, snapshot.getBuckets().get(bucket), columnIndexes, filters));
     return new Iterator<>() {
       @Override
       public boolean hasNext() {

@@ -11,6 +11,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Stages one commit and hands it to the table's channel. */
 final class StagingCommitBuilder implements CommitBuilder {
   private final Target target;
+  private final TableDefinition definition;
   private final @Nullable String writerId;
   private final long sequence;
   private final @Nullable Long previousContentHash;
@@ -31,21 +33,25 @@ final class StagingCommitBuilder implements CommitBuilder {
   record Target(
       Scheduler scheduler,
       StagingArea stagingArea,
-      TableDefinition definition,
       CommitterChannel channel,
       ServerCounters counters) {}
 
   StagingCommitBuilder(
-      Target target, @Nullable String writerId, long sequence, @Nullable Long previousContentHash) {
+      Target target,
+      TableDefinition definition,
+      @Nullable String writerId,
+      long sequence,
+      @Nullable Long previousContentHash) {
     if (writerId != null && sequence < 1) {
       throw FoldlakeException.invalidArgument(
           "sequence=%d of writer_id=%s must be at least 1", sequence, writerId);
     }
     this.target = target;
+    this.definition = definition;
     this.writerId = writerId;
     this.sequence = sequence;
     this.previousContentHash = previousContentHash;
-    staged = target.stagingArea().beginCommit(target.definition());
+    staged = target.stagingArea().beginCommit(definition);
   }
 
   @Override
@@ -79,19 +85,34 @@ final class StagingCommitBuilder implements CommitBuilder {
     checkNotFinished();
     isFinished = true;
     descriptor = staged.sealCommit(writerId, sequence, previousContentHash, sourcePosition);
+    return submitDescriptor(descriptor);
+  }
+
+  /** Submits this commit, which has no rows, as the carrier of {@code alteration}. */
+  CompletableFuture<CommitResult> submitAlteration(TableAlteration alteration) {
+    return submitDescriptor(
+        staged.sealCommit(writerId, sequence, null, null).withAlteration(alteration));
+  }
+
+  private CompletableFuture<CommitResult> submitDescriptor(
+      CommitterProtocol.CommitDescriptor sealed) {
     CompletableFuture<CommitResult> outcome = new CompletableFuture<>();
     target.counters().addCount("submitted_rows", staged.getRowCount());
     target
         .channel()
         .submitCommit(
-            new SubmittedCommit(staged, descriptor, target.scheduler().getNanoTime(), outcome));
+            new SubmittedCommit(staged, sealed, target.scheduler().getNanoTime(), outcome));
     return outcome;
   }
 
   @Override
   public CommitBuilder beginNextCommit() {
     return new StagingCommitBuilder(
-        target, requireNonNull(writerId), sequence + 1, requireNonNull(descriptor).contentHash());
+        target,
+        definition,
+        requireNonNull(writerId),
+        sequence + 1,
+        requireNonNull(descriptor).contentHash());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.foldlake.format.parquet.DataFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
@@ -18,8 +19,17 @@ public interface SnapshotReader extends AutoCloseable {
   Snapshot getSnapshot();
 
   /** See {@link TableEngine#scanBucket}. */
+  default Iterator<RowBatch> scanBucket(
+      int bucket, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    return scanBucket(getSnapshot().getDefinition(), bucket, columnIndexes, filters);
+  }
+
+  /** Scans with the columns of {@code definition}, which is of this snapshot or a later one. */
   Iterator<RowBatch> scanBucket(
-      int bucket, List<Integer> columnIndexes, List<ColumnFilter> filters);
+      TableDefinition definition,
+      int bucket,
+      List<Integer> columnIndexes,
+      List<ColumnFilter> filters);
 
   /** See {@link TableEngine#verifyBucket}. */
   List<String> verifyBucket(int bucket);

@@ -3,9 +3,11 @@ package io.foldlake.server.api;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +24,10 @@ public interface TableHandle {
 
   String getTableName();
 
+  /**
+   * Returns the definition at the latest snapshot that this node has heard of, which is at least
+   * the head when the table was opened. It describes the columns of all earlier snapshots too.
+   */
   TableDefinition getDefinition();
 
   /** The coordinator's state and the latest snapshot, from one linearizable read. */
@@ -29,14 +35,29 @@ public interface TableHandle {
 
   TableHead readHead();
 
-  /** Begins a commit; {@code sequence} is ignored without a writer id. Does not block. */
-  CommitBuilder beginCommit(@Nullable String writerId, long sequence);
+  /** Begins a commit of rows in the latest schema. */
+  default CommitBuilder beginCommit(@Nullable String writerId, long sequence) {
+    return beginCommit(getDefinition(), writerId, sequence);
+  }
+
+  /**
+   * Begins a commit of rows with the columns of {@code definition}, which are converted if the
+   * table has a later schema when they are applied. {@code sequence} is ignored without a writer
+   * id. Does not block.
+   */
+  CommitBuilder beginCommit(TableDefinition definition, @Nullable String writerId, long sequence);
+
+  /**
+   * Alters the table in a snapshot of its own. With a writer id it is that writer's first commit,
+   * so repetitions are applied once.
+   */
+  CompletableFuture<CommitResult> alterTable(TableAlteration alteration, @Nullable String writerId);
 
   /** Opens a retained snapshot, or the latest for null. */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 
   /** The result of a lookup and the snapshot that it read. */
-  record LookupResponse(long snapshotId, TableEngine.LookupResult result) {}
+  record LookupResponse(long snapshotId, TableSchema schema, TableEngine.LookupResult result) {}
 
   /**
    * Looks up keys, given as the key columns in key order, in a retained snapshot or the latest for

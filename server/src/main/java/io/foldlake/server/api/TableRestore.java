@@ -1,15 +1,15 @@
 package io.foldlake.server.api;
 
-import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.Columns;
-import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.SchemaConversion;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -32,10 +32,10 @@ public final class TableRestore {
   /** The commit in {@code snapshotId} undid the changes up to {@code baseSnapshotId}. */
   public record Result(long snapshotId, long baseSnapshotId, long upsertCount, long deleteCount) {}
 
-  private TableRestore(TableHandle table, CommitBuilder commit) {
+  private TableRestore(TableHandle table, TableSchema schema, CommitBuilder commit) {
     this.table = table;
     this.commit = commit;
-    schema = table.getDefinition().schema();
+    this.schema = schema;
   }
 
   /**
@@ -53,8 +53,11 @@ public final class TableRestore {
       @Nullable String writerId) {
     try (SnapshotReader target = table.openSnapshot(snapshotId);
         SnapshotReader base = table.openSnapshot(baseSnapshotId);
-        CommitBuilder commit = table.beginCommit(writerId, writerId == null ? 0 : 1)) {
-      TableRestore restore = new TableRestore(table, commit);
+        CommitBuilder commit =
+            table.beginCommit(
+                getLaterDefinition(target, base), writerId, writerId == null ? 0 : 1)) {
+      TableRestore restore =
+          new TableRestore(table, getLaterDefinition(target, base).schema(), commit);
       for (BucketState bucket : base.getSnapshot().getBuckets()) {
         if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
           restore.restoreBucket(bucket.bucket(), target, base);
@@ -68,22 +71,38 @@ public final class TableRestore {
     }
   }
 
+  /** A restore changes no columns: both snapshots are compared in the later one's. */
+  private static TableDefinition getLaterDefinition(SnapshotReader first, SnapshotReader second) {
+    return (first.getSnapshot().getSnapshotId() > second.getSnapshot().getSnapshotId()
+            ? first
+            : second)
+        .getSnapshot()
+        .getDefinition();
+  }
+
+  private static TableSchema getSchema(SnapshotReader reader) {
+    return reader.getSnapshot().getDefinition().schema();
+  }
+
   private void restoreBucket(int bucket, SnapshotReader target, SnapshotReader base) {
-    List<Integer> columnIndexes = IntStream.range(0, schema.columns().size()).boxed().toList();
+    List<Integer> columnIndexes =
+        IntStream.range(0, getSchema(target).columns().size()).boxed().toList();
     target
         .scanBucket(bucket, columnIndexes, List.of())
-        .forEachRemaining(rows -> appendUpserts(rows, base));
-    base.scanBucket(bucket, schema.keyIndexes(), List.of())
+        .forEachRemaining(rows ->
+            appendUpserts(SchemaConversion.convertRows(rows, getSchema(target), schema), base));
+    base.scanBucket(bucket, getSchema(base).keyIndexes(), List.of())
         .forEachRemaining(keyRows -> appendDeletes(keyRows, target));
   }
 
   private void appendUpserts(RowBatch rows, SnapshotReader base) {
     TableEngine.LookupResult current = lookUpRows(base, rows.selectColumns(schema.keyIndexes()));
+    RowBatch currentRows = SchemaConversion.convertRows(current.rows(), getSchema(base), schema);
     BitSet equalRows = new BitSet();
     for (int index = 0; index < current.rows().rowCount(); index++) {
       equalRows.set(
           current.requestIndexes()[index],
-          isSameRow(rows, current.requestIndexes()[index], current.rows(), index));
+          rows.isSameRow(current.requestIndexes()[index], currentRows, index));
     }
     RowBatch upserts = removeRows(rows, equalRows);
     commit.appendChanges(new ChangeBatch(upserts, new BitSet()));
@@ -116,33 +135,5 @@ public final class TableRestore {
     int[] rowIndexes =
         IntStream.range(0, rows.rowCount()).filter(row -> !removedRows.get(row)).toArray();
     return rows.selectRows(rowIndexes, 0, rowIndexes.length);
-  }
-
-  private static boolean isSameRow(RowBatch first, int firstRow, RowBatch second, int secondRow) {
-    for (int index = 0; index < first.columns().size(); index++) {
-      if (!isSameValue(
-          first.columns().get(index), firstRow, second.columns().get(index), secondRow)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isSameValue(Column first, int firstRow, Column second, int secondRow) {
-    return first.isNull(firstRow) == second.isNull(secondRow)
-        && switch (first) {
-          case LongColumn longs ->
-              longs.values()[firstRow] == ((LongColumn) second).values()[secondRow];
-          case BytesColumn bytes -> {
-            BytesColumn other = (BytesColumn) second;
-            yield Arrays.equals(
-                bytes.data(),
-                bytes.offsets()[firstRow],
-                bytes.offsets()[firstRow + 1],
-                other.data(),
-                other.offsets()[secondRow],
-                other.offsets()[secondRow + 1]);
-          }
-        };
   }
 }

@@ -1,9 +1,12 @@
 package io.foldlake.server.committer;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableAlteration;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ final class CommitGroup {
   private int commitCount;
   private boolean hasBacklog;
   private @Nullable PendingCommit nextLargeCommit;
+  private @Nullable TableDefinition newDefinition;
 
   /**
    * What restricts a group at one instant. A commit of at least {@code largeCommitBytes} is not
@@ -78,6 +82,11 @@ final class CommitGroup {
   /** Returns the oldest large commit that could be published next. */
   @Nullable PendingCommit getNextLargeCommit() {
     return nextLargeCommit;
+  }
+
+  /** Returns the altered definition, if the only commit is an alteration. */
+  @Nullable TableDefinition getNewDefinition() {
+    return newDefinition;
   }
 
   BitSet getBuckets() {
@@ -153,7 +162,37 @@ final class CommitGroup {
     }
   }
 
+  /** An alteration is admitted only to an empty group, and nothing follows it. */
+  private boolean admitAlteration(PendingCommit commit, TableAlteration alteration) {
+    if (commitCount > 0) {
+      hasBacklog = true;
+      return false;
+    }
+    try {
+      newDefinition = alteration.applyTo(base);
+    } catch (FoldlakeException e) {
+      historyAnswers.add(
+          () -> commit.failCommit(e.getCode(), "table=%s: %s".formatted(tableName, e.getDetail())));
+      return false;
+    }
+    commitsByGateway.put(commit.getGatewayNodeId(), List.of(commit));
+    commitCount++;
+    return true;
+  }
+
   private boolean admitCommit(PendingCommit commit) {
+    if (commit.getDescriptor().schemaSnapshotId() > base.getSnapshotId()) {
+      commit.failCommit(
+          ErrorCode.TEMPORARILY_REFUSED, "table=%s has a later committer".formatted(tableName));
+      return false;
+    }
+    if (commit.getDescriptor().alteration() != null) {
+      return admitAlteration(commit, commit.getDescriptor().alteration());
+    }
+    if (newDefinition != null) {
+      hasBacklog = true;
+      return false;
+    }
     if (!limits.hasDiskSpace()) {
       delayCommit(commit, "free disk space is at the reserve for compaction");
       return false;

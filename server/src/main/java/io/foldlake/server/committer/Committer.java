@@ -16,6 +16,7 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +106,7 @@ final class Committer {
     retryNanos = scheduler.getNanoTime();
     pendingReviewNanos = retryNanos;
     queue = new CommitQueue(retryNanos);
-    admission = new AdmissionControl(table.definition().bucketCount(), retryNanos);
+    admission = new AdmissionControl(table.initialDefinition().bucketCount(), retryNanos);
     assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
     compactions = new CompactionTracker(context, this::wakeUp);
     maintenance =
@@ -388,7 +389,7 @@ final class Committer {
     List<PendingCommit> commits = group.getCommits();
     SnapshotLog.WrittenSnapshot written;
     try {
-      written = writeSnapshot(head, commits, preparation.get());
+      written = writeSnapshot(head, commits, group.getNewDefinition(), preparation.get());
     } catch (FoldlakeException e) {
       ErrorCode code =
           e.getCode() == ErrorCode.BACKPRESSURE
@@ -401,6 +402,10 @@ final class Committer {
                   .formatted(table.tableName(), e.getDetail())));
       retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
       return;
+    }
+    if (written != null && group.getNewDefinition() != null) {
+      // The early chunks have the previous columns, so the large commit is prepared again.
+      endLargeCommit();
     }
     if (written != null && updateHead(written, commits)) {
       admission.recordCommits(group.getBuckets(), closeNanos);
@@ -416,7 +421,10 @@ final class Committer {
    * commit was lost.
    */
   private SnapshotLog.@Nullable WrittenSnapshot writeSnapshot(
-      Snapshot head, List<PendingCommit> commits, PrepareRound.Result result) {
+      Snapshot head,
+      List<PendingCommit> commits,
+      @Nullable TableDefinition newDefinition,
+      PrepareRound.Result result) {
     if (!result.lostStageIds().isEmpty()) {
       Set<Long> lostStageIds = new HashSet<>(result.lostStageIds());
       refuseCommits(
@@ -446,7 +454,8 @@ final class Committer {
             Math.max(context.membership().getClusterTimeMillis(), head.getTimestampMillis()),
             result.buckets(),
             result.changelogFiles(),
-            writerCommits);
+            writerCommits,
+            newDefinition);
     return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch());
   }
 

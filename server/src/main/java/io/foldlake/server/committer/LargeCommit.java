@@ -86,6 +86,10 @@ final class LargeCommit {
     for (int round = 0; round < MAX_EARLY_ROUND_COUNT; round++) {
       long startNanos = context.scheduler().getNanoTime();
       Snapshot base = head.get();
+      if (isCancelled) {
+        // Checked after the read of the head, which can have other columns than the cached chunks.
+        return List.of();
+      }
       List<Long> lost = runRound(base, false, () -> isCancelled).lostStageIds();
       if (!lost.isEmpty()
           || head.get().getSnapshotId() == base.getSnapshotId()

@@ -73,7 +73,7 @@ final class OwnerAssignment {
     this.context = context;
     this.table = table;
     this.bytesPerOwner = bytesPerOwner;
-    bucketBytes = new long[table.definition().bucketCount()];
+    bucketBytes = new long[table.initialDefinition().bucketCount()];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
   }
 
@@ -179,7 +179,7 @@ final class OwnerAssignment {
   }
 
   private void addOwners(long sizeBytes) {
-    while (ownerCount < table.definition().bucketCount()
+    while (ownerCount < table.initialDefinition().bucketCount()
         && sizeBytes > ownerCount * bytesPerOwner) {
       ownerCount *= 2;
     }
@@ -201,7 +201,7 @@ final class OwnerAssignment {
   }
 
   private List<String> computeOwners(ClusterView view) {
-    int bucketCount = table.definition().bucketCount();
+    int bucketCount = table.initialDefinition().bucketCount();
     List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
     if (excludedUntilNanos.keySet().containsAll(workers)) {
       return Collections.nCopies(bucketCount, context.getLocalNodeId());

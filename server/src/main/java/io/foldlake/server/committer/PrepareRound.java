@@ -245,6 +245,7 @@ final class PrepareRound {
             .add(index);
       }
     }
+    long schemaSnapshotId = base.getDefinition().getSchemaSnapshotId();
     return indexesByGateway.entrySet().stream()
         .map(entry ->
             new OwnerProtocol.StageGroup(
@@ -252,7 +253,10 @@ final class PrepareRound {
                 entry.getValue().stream()
                     .mapToLong(index -> commits.get(index).getDescriptor().stageId())
                     .toArray(),
-                entry.getValue().stream().mapToInt(Integer::intValue).toArray()))
+                entry.getValue().stream().mapToInt(Integer::intValue).toArray(),
+                entry.getValue().stream()
+                    .anyMatch(index ->
+                        commits.get(index).getDescriptor().schemaSnapshotId() != schemaSnapshotId)))
         .toList();
   }
 

@@ -57,7 +57,7 @@ final class TableMaintenance implements AutoCloseable {
     previousRetention = describeRetention(state, head);
     long intervalMillis =
         Math.clamp(
-            table.definition().options().snapshotRetentionMillis() / 8,
+            head.getDefinition().options().snapshotRetentionMillis() / 8,
             MIN_EXPIRY_INTERVAL_MILLIS,
             MAX_EXPIRY_INTERVAL_MILLIS);
     expiryTask =

@@ -71,7 +71,7 @@ final class OwnedTable {
         table
             .engine()
             .planCompactions(
-                table.definition(),
+                table.bucketStates().resolveDefinition(request.buckets()),
                 states,
                 request.epoch(),
                 request.orphanFloor(),

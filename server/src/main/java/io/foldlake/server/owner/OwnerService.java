@@ -93,7 +93,7 @@ public final class OwnerService {
         table
             .engine()
             .lookUpRows(
-                table.definition(),
+                table.bucketStates().resolveDefinition(request.buckets()),
                 bucket -> requireNonNull(states.get(bucket)),
                 request.keyRows());
     counters.addCount("owner_lookup_keys", request.keyRows().rowCount());

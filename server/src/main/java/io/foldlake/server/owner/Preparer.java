@@ -95,7 +95,10 @@ final class Preparer {
     SortedMap<Integer, BucketState> states = table.bucketStates().resolveStates(request.base());
     TableEngine.PrepareBase base =
         new TableEngine.PrepareBase(
-            table.definition(), request.base().snapshotId() + 1, request.epoch(), states);
+            table.bucketStates().resolveDefinition(request.base()),
+            request.base().snapshotId() + 1,
+            request.epoch(),
+            states);
     TableEngine.PrepareResult result;
     try {
       result =
@@ -125,7 +128,10 @@ final class Preparer {
                 runWithMemory(
                     memory,
                     countPermits(chunk.sizeBytes(), memoryKibibytes),
-                    () -> table.engine().prepareChunk(base, fetchRows(request, buckets, chunk))));
+                    () ->
+                        table
+                            .engine()
+                            .prepareChunk(base, fetchRows(request, base, buckets, chunk))));
     return table.engine().finishPrepare(base, chunks);
   }
 
@@ -167,7 +173,8 @@ final class Preparer {
                 runWithEarlyMemory(
                     chunk.sizeBytes(),
                     () -> {
-                      List<TableEngine.CommitRows> rows = fetchRows(request, missingBuckets, chunk);
+                      List<TableEngine.CommitRows> rows =
+                          fetchRows(request, base, missingBuckets, chunk);
                       return rows.isEmpty()
                           ? List.<EarlyChunk>of()
                           : List.of(table.engine().prepareEarlyChunk(base, rows));
@@ -270,7 +277,10 @@ final class Preparer {
   }
 
   private List<TableEngine.CommitRows> fetchRows(
-      OwnerProtocol.PrepareRequest request, BitSet buckets, Chunk chunk) {
+      OwnerProtocol.PrepareRequest request,
+      TableEngine.PrepareBase base,
+      BitSet buckets,
+      Chunk chunk) {
     long startNanos = context.scheduler().getNanoTime();
     Duration timeout =
         FETCH_TIMEOUT.plusNanos(
@@ -285,7 +295,11 @@ final class Preparer {
                     group.gatewayNodeId(),
                     StagingProtocol.FETCH,
                     new StagingProtocol.FetchRequest(
-                        group.stageIds(), buckets.toLongArray(), chunk.from(), chunk.to()),
+                        group.stageIds(),
+                        buckets.toLongArray(),
+                        chunk.from(),
+                        chunk.to(),
+                        group.hasEarlierSchema() ? base.definition().schema() : null),
                     timeout))
             .toList();
     List<TableEngine.CommitRows> rows = new ArrayList<>();

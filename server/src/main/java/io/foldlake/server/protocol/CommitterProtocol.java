@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class CommitterProtocol {
    * @param previousContentHash if set, the hash that the writer's preceding sequence must have
    * @param buckets the bit set of the buckets that have rows
    * @param samples for a spilled commit, the distribution of its rows; else none
+   * @param schemaSnapshotId identifies the schema of the staged rows
    */
   public record CommitDescriptor(
       long stageId,
@@ -52,7 +54,25 @@ public final class CommitterProtocol {
       @Nullable String sourcePosition,
       long sizeBytes,
       long[] buckets,
-      List<SizeSample> samples) {}
+      List<SizeSample> samples,
+      long schemaSnapshotId,
+      @Nullable TableAlteration alteration) {
+    /** Returns this commit, which has no rows, as the carrier of an alteration. */
+    public CommitDescriptor withAlteration(TableAlteration carried) {
+      return new CommitDescriptor(
+          stageId,
+          writerId,
+          sequence,
+          carried.computeHash(),
+          previousContentHash,
+          sourcePosition,
+          sizeBytes,
+          buckets,
+          samples,
+          schemaSnapshotId,
+          carried);
+    }
+  }
 
   /** Commits in order. {@code submitNumber} starts at 0 and rises by 1 after each answer. */
   public record SubmitRequest(long sessionId, long submitNumber, List<CommitDescriptor> commits) {}

@@ -30,8 +30,13 @@ public final class OwnerProtocol {
 
   private OwnerProtocol() {}
 
-  /** Consecutive commits of an attempt that one gateway holds. */
-  public record StageGroup(String gatewayNodeId, long[] stageIds, int[] commitIndexes) {}
+  /**
+   * Consecutive commits of an attempt that one gateway holds.
+   *
+   * @param hasEarlierSchema whether one of them was staged before the last change of columns
+   */
+  public record StageGroup(
+      String gatewayNodeId, long[] stageIds, int[] commitIndexes, boolean hasEarlierSchema) {}
 
   /**
    * Asks an owner to apply commits to {@code base}.

@@ -1,6 +1,7 @@
 package io.foldlake.server.protocol;
 
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import java.util.List;
@@ -17,8 +18,17 @@ public final class StagingProtocol {
 
   private StagingProtocol() {}
 
-  /** Asks for the rows in {@code [from, to)} of the buckets in the bit set {@code buckets}. */
-  public record FetchRequest(long[] stageIds, long[] buckets, KeyPosition from, KeyPosition to) {}
+  /**
+   * Asks for the rows in {@code [from, to)} of the buckets in the bit set {@code buckets}.
+   *
+   * @param schema the schema to convert the rows to; null if all commits were staged in it
+   */
+  public record FetchRequest(
+      long[] stageIds,
+      long[] buckets,
+      KeyPosition from,
+      KeyPosition to,
+      @Nullable TableSchema schema) {}
 
   /**
    * The selected rows, in the order of the request.

@@ -1,11 +1,17 @@
 package io.foldlake.server.staging;
 
+import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
+import io.foldlake.format.SchemaConversion;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -13,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the hash of a commit's rows, which does not depend on batch boundaries. Manifests store
- * it.
+ * it. It stays the same when a column is renamed, widened, or added and left null, so that a
+ * repetition in a later schema is recognized.
  */
 final class ContentHasher {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -27,10 +34,17 @@ final class ContentHasher {
   private static final long DELETE_MARKER = 0xD6E8FEB86659FD93L;
 
   private final Map<Integer, ByteChecksums> checksumsByColumn = new TreeMap<>();
+  private final List<ColumnDefinition> definitions;
+  private final Set<Integer> addedFieldIds;
   private long rowsHash;
 
   /** Two checksums with different polynomials over all bytes of one column. */
   private record ByteChecksums(CRC32C first, CRC32 second) {}
+
+  ContentHasher(TableDefinition definition) {
+    definitions = definition.schema().columns();
+    addedFieldIds = definition.history().collectAddedFieldIds();
+  }
 
   void addChanges(ChangeBatch changes) {
     int rowCount = changes.rows().rowCount();
@@ -38,22 +52,18 @@ final class ContentHasher {
     changes.deletes().stream().forEach(row -> rowHashes[row] = DELETE_MARKER);
     List<Column> columns = changes.rows().columns();
     for (int index = 0; index < columns.size(); index++) {
+      ColumnDefinition definition = definitions.get(index);
       Column column = columns.get(index);
-      switch (column) {
-        case LongColumn longs -> mixValues(rowHashes, longs.values());
-        case BytesColumn bytes -> {
-          mixLengths(rowHashes, bytes.offsets());
-          ByteChecksums checksums =
-              checksumsByColumn.computeIfAbsent(
-                  index, _ -> new ByteChecksums(new CRC32C(), new CRC32()));
-          checksums.first().update(bytes.data(), 0, bytes.offsets()[rowCount]);
-          checksums.second().update(bytes.data(), 0, bytes.offsets()[rowCount]);
-        }
-      }
-      if (column.validity() != null) {
+      if (addedFieldIds.contains(definition.fieldId())) {
+        long[] mixedHashes = rowHashes.clone();
+        mixColumn(mixedHashes, definition, column);
         for (int row = 0; row < rowCount; row++) {
-          rowHashes[row] += column.isNull(row) ? NULL_MARKER : 0;
+          if (!column.isNull(row) && !changes.deletes().get(row)) {
+            rowHashes[row] = mixedHashes[row] + definition.fieldId();
+          }
         }
+      } else {
+        mixColumn(rowHashes, definition, column);
       }
     }
     long hash = rowsHash;
@@ -61,6 +71,50 @@ final class ContentHasher {
       hash = mixValue(hash, rowHash) + 1;
     }
     rowsHash = hash;
+  }
+
+  private void mixColumn(long[] rowHashes, ColumnDefinition definition, Column column) {
+    ColumnType type = definition.type();
+    switch (column) {
+      case LongColumn _ when type.kind() == ColumnType.Kind.FLOAT ->
+          mixValues(
+              rowHashes,
+              ((LongColumn)
+                      SchemaConversion.widenColumn(
+                          column, type, ColumnType.of(ColumnType.Kind.DOUBLE)))
+                  .values());
+      case LongColumn longs -> mixValues(rowHashes, longs.values());
+      case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL ->
+          mixWideDecimals(rowHashes, bytes);
+      case BytesColumn bytes -> {
+        mixLengths(rowHashes, bytes.offsets());
+        int length = bytes.offsets()[rowHashes.length];
+        if (length > 0) {
+          ByteChecksums checksums =
+              checksumsByColumn.computeIfAbsent(
+                  definition.fieldId(), _ -> new ByteChecksums(new CRC32C(), new CRC32()));
+          checksums.first().update(bytes.data(), 0, length);
+          checksums.second().update(bytes.data(), 0, length);
+        }
+      }
+    }
+    if (column.validity() != null) {
+      for (int row = 0; row < rowHashes.length; row++) {
+        rowHashes[row] += column.isNull(row) ? NULL_MARKER : 0;
+      }
+    }
+  }
+
+  /** A value that fits 64 bits is mixed like that of a narrow decimal. */
+  private static void mixWideDecimals(long[] rowHashes, BytesColumn column) {
+    for (int row = 0; row < rowHashes.length; row++) {
+      int offset = column.offsets()[row];
+      boolean isEmpty = offset == column.offsets()[row + 1];
+      long high = isEmpty ? 0 : Bytes.getBigEndianLong(column.data(), offset);
+      long low = isEmpty ? 0 : Bytes.getBigEndianLong(column.data(), offset + Long.BYTES);
+      long hash = mixValue(rowHashes[row], low);
+      rowHashes[row] = high == low >> 63 ? hash : mixValue(hash, high) + 1;
+    }
   }
 
   long getHash() {

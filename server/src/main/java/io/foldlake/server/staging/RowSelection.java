@@ -3,17 +3,21 @@ package io.foldlake.server.staging;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.SchemaConversion;
+import io.foldlake.format.TableSchema;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the rows of staged blocks that are in a bucket set and a position range. */
 final class RowSelection {
   private final KeyPosition from;
   private final KeyPosition to;
+  private final @Nullable TableSchema targetSchema;
   private final BitSet buckets;
   private final byte[] bucketFlags;
   private final List<RowBatch> sources = new ArrayList<>();
@@ -23,7 +27,12 @@ final class RowSelection {
   private int rowCount;
   private int sourceRowCount;
 
-  RowSelection(BitSet requestedBuckets, KeyPosition from, KeyPosition to) {
+  RowSelection(
+      BitSet requestedBuckets,
+      KeyPosition from,
+      KeyPosition to,
+      @Nullable TableSchema targetSchema) {
+    this.targetSchema = targetSchema;
     this.from = from;
     this.to = to;
     buckets = new BitSet();
@@ -69,7 +78,10 @@ final class RowSelection {
         }
       }
     }
-    sources.add(block.changes().rows());
+    sources.add(
+        targetSchema == null
+            ? block.changes().rows()
+            : SchemaConversion.convertRows(block.changes().rows(), block.schema(), targetSchema));
     sourceRowCount += rowBuckets.length;
     rowCount = end;
   }

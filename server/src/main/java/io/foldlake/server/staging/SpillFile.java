@@ -56,7 +56,8 @@ final class SpillFile {
         new RowSelection(
             createFullBucketSet(),
             KeyPosition.atBucketStart(0),
-            KeyPosition.atBucketStart(definition.bucketCount()));
+            KeyPosition.atBucketStart(definition.bucketCount()),
+            null);
     staged.forEach(selection::addBlock);
     ChangeBatch changes = selection.buildChanges();
     int[] buckets = staged.stream().flatMapToInt(block -> Arrays.stream(block.buckets())).toArray();

@@ -24,7 +24,7 @@ public final class StagedCommit {
   private final StagingArea area;
   private final long stageId;
   private final TableDefinition definition;
-  private final ContentHasher hasher = new ContentHasher();
+  private final ContentHasher hasher;
   private final long[] bucketBits;
   private final List<StagedBlock> blocks = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
@@ -36,6 +36,7 @@ public final class StagedCommit {
     this.area = area;
     this.stageId = stageId;
     this.definition = definition;
+    hasher = new ContentHasher(definition);
     bucketBits = new long[Math.ceilDiv(definition.bucketCount(), Long.SIZE)];
   }
 
@@ -120,7 +121,9 @@ public final class StagedCommit {
         sourcePosition,
         sizeBytes,
         bucketBits,
-        mergeSamples());
+        mergeSamples(),
+        definition.getSchemaSnapshotId(),
+        null);
   }
 
   /** Returns the distribution of the spilled rows, coarse enough to keep the descriptor small. */

@@ -66,7 +66,8 @@ public final class StagingArea {
 
   private StagingProtocol.FetchResponse fetchRows(StagingProtocol.FetchRequest request) {
     RowSelection selection =
-        new RowSelection(BitSet.valueOf(request.buckets()), request.from(), request.to());
+        new RowSelection(
+            BitSet.valueOf(request.buckets()), request.from(), request.to(), request.schema());
     int[] rowCounts = new int[request.stageIds().length];
     List<Long> lostStageIds = new ArrayList<>();
     for (int index = 0; index < rowCounts.length; index++) {

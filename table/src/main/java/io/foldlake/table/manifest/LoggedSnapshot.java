@@ -70,17 +70,19 @@ final class LoggedSnapshot implements Snapshot {
       List<ObjectRef> files, List<Manifest> manifests, List<BucketState> buckets) {
     List<ChainLink> links = new ArrayList<>(chain);
     Checkpoint lastCheckpoint = checkpoint;
+    TableDefinition definition = content.definition();
     for (int index = 0; index < files.size(); index++) {
       links.add(new ChainLink(files.get(index), manifests.get(index)));
       lastCheckpoint =
           Objects.requireNonNullElse(manifests.get(index).newCheckpoint(), lastCheckpoint);
+      definition = Objects.requireNonNullElse(manifests.get(index).newDefinition(), definition);
     }
     long checkpointSnapshotId = lastCheckpoint.snapshotId();
     links.removeIf(link -> link.entry.summary().snapshotId() <= checkpointSnapshotId);
     return new LoggedSnapshot(
         tableId,
         writerHistory,
-        new Checkpoint.Content(content.definition(), buckets),
+        new Checkpoint.Content(definition, buckets),
         links.getLast().getTimestampMillis(),
         lastCheckpoint,
         links);
@@ -97,7 +99,7 @@ final class LoggedSnapshot implements Snapshot {
 
   /** Returns the timestamp of the oldest snapshot whose writer commits are retained. */
   long getWriterCutoffMillis() {
-    return timestampMillis - content.definition().options().writerRetentionMillis();
+    return content.definition().getWriterCutoffMillis(timestampMillis);
   }
 
   @Override

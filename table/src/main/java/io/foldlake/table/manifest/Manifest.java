@@ -2,6 +2,7 @@ package io.foldlake.table.manifest;
 
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     it; null for snapshot 1
  * @param ancestors the manifests after the checkpoint, up to the predecessor's
  * @param newCheckpoint set in the first manifest that uses a checkpoint
+ * @param newDefinition set in the manifest of an alteration
  */
 record Manifest(
     SnapshotSummary summary,
@@ -22,6 +24,7 @@ record Manifest(
     @Nullable ObjectRef parent,
     List<ObjectRef> ancestors,
     @Nullable Checkpoint newCheckpoint,
+    @Nullable TableDefinition newDefinition,
     List<BucketDelta> buckets,
     List<WriterCommit> writerCommits) {
   void writeTo(MetadataOutput output) {
@@ -31,6 +34,9 @@ record Manifest(
     output.writeList(ancestors, output::writeObject);
     output.writeList(
         Stream.ofNullable(newCheckpoint).toList(), checkpoint -> checkpoint.writeTo(output));
+    output.writeList(
+        Stream.ofNullable(newDefinition).toList(),
+        definition -> output.writeBytes(definition.encodeDefinition()));
     output.writeList(buckets, bucket -> BucketCodec.writeDelta(output, bucket));
     output.writeList(
         writerCommits,
@@ -51,6 +57,8 @@ record Manifest(
         getOptionalElement(input.readList(MetadataInput::readObject)),
         input.readList(MetadataInput::readObject),
         getOptionalElement(input.readList(Checkpoint::readFrom)),
+        getOptionalElement(
+            input.readList(_ -> TableDefinition.decodeDefinition(input.readBytes()))),
         input.readList(BucketCodec::readDelta),
         input.readList(_ ->
             new WriterCommit(

@@ -214,6 +214,7 @@ public final class SnapshotLog {
             parent,
             ancestors,
             newCheckpoint,
+            delta.newDefinition(),
             delta.buckets(),
             List.copyOf(delta.writerCommits()));
     ObjectRef file = store.writeObject(ObjectRef.Kind.MANIFEST, epoch, manifest::writeTo);

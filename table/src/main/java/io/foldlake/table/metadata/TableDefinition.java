@@ -7,17 +7,20 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.RecordCodec;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * The schema, bucket count and options of a table. An invalid one is refused with INVALID_ARGUMENT
  * or LIMIT_EXCEEDED.
  */
-public record TableDefinition(TableSchema schema, int bucketCount, TableOptions options) {
+public record TableDefinition(
+    TableSchema schema, int bucketCount, TableOptions options, DefinitionHistory history) {
   public static final int DEFAULT_BUCKET_COUNT = 16;
   public static final int MAX_BUCKET_COUNT = 4096;
   public static final int MAX_COLUMN_COUNT = 1024;
@@ -27,7 +30,10 @@ public record TableDefinition(TableSchema schema, int bucketCount, TableOptions 
 
   /** The stored form, whose options keep their public names so that new ones get their defaults. */
   private record StoredDefinition(
-      TableSchema schema, int bucketCount, SortedMap<String, String> options) {}
+      TableSchema schema,
+      int bucketCount,
+      SortedMap<String, String> options,
+      DefinitionHistory history) {}
 
   public TableDefinition {
     if (bucketCount < 1 || bucketCount > MAX_BUCKET_COUNT) {
@@ -36,6 +42,55 @@ public record TableDefinition(TableSchema schema, int bucketCount, TableOptions 
     }
     validateColumns(schema.columns());
     validatePrimaryKey(schema);
+  }
+
+  /** Creates the definition of a new table. */
+  public TableDefinition(TableSchema schema, int bucketCount, TableOptions options) {
+    this(schema, bucketCount, options, DefinitionHistory.EMPTY);
+  }
+
+  /** Returns the snapshot that last changed a column, or 0, which identifies the schema. */
+  public long getSchemaSnapshotId() {
+    return history.findSchemaSnapshotId(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the time of the oldest writer commits that a snapshot of {@code timestampMillis}
+   * retains.
+   */
+  public long getWriterCutoffMillis(long timestampMillis) {
+    return Math.max(
+        history.writerCutoffMillis(), timestampMillis - options.writerRetentionMillis());
+  }
+
+  /** Returns the highest field id that the table has ever had. */
+  public int getLastFieldId() {
+    return Stream.concat(
+            schema.columns().stream(),
+            history.revisions().stream().flatMap(revision -> Stream.ofNullable(revision.before())))
+        .mapToInt(ColumnDefinition::fieldId)
+        .max()
+        .orElseThrow();
+  }
+
+  /** Returns this definition with the columns that the table had at {@code snapshotId}. */
+  public TableDefinition revertColumnsTo(long snapshotId) {
+    List<DefinitionHistory.Revision> revisions = history.revisions();
+    int keptCount = history.countRevisions(snapshotId);
+    if (keptCount == revisions.size()) {
+      return this;
+    }
+    List<ColumnDefinition> columns = new ArrayList<>(schema.columns());
+    revisions
+        .subList(keptCount, revisions.size())
+        .reversed()
+        .forEach(revision -> revision.revertIn(columns));
+    return new TableDefinition(
+        schema.withColumns(columns),
+        bucketCount,
+        options,
+        new DefinitionHistory(
+            history.snapshotId(), history.writerCutoffMillis(), revisions.subList(0, keptCount)));
   }
 
   private static void validateColumns(List<ColumnDefinition> columns) {
@@ -93,7 +148,7 @@ public record TableDefinition(TableSchema schema, int bucketCount, TableOptions 
   public byte[] encodeDefinition() {
     byte[] body =
         RecordCodec.encodeRecord(
-            new StoredDefinition(schema, bucketCount, options.formatOptions()));
+            new StoredDefinition(schema, bucketCount, options.formatOptions(), history));
     return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
   }
 
@@ -107,6 +162,9 @@ public record TableDefinition(TableSchema schema, int bucketCount, TableOptions 
         RecordCodec.decodeRecord(
             Arrays.copyOfRange(bytes, 1, bytes.length), StoredDefinition.class);
     return new TableDefinition(
-        stored.schema(), stored.bucketCount(), TableOptions.parseOptions(stored.options()));
+        stored.schema(),
+        stored.bucketCount(),
+        TableOptions.parseOptions(stored.options()),
+        stored.history());
   }
 }

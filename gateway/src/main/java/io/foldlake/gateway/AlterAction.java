@@ -1,0 +1,75 @@
+package io.foldlake.gateway;
+
+import static io.foldlake.gateway.JsonRequest.buildObject;
+
+import io.foldlake.changelog.arrow.ArrowField;
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.changelog.arrow.TypeNames;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnType;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.table.metadata.ColumnChange;
+import io.foldlake.table.metadata.TableAlteration;
+import java.util.Arrays;
+import java.util.Locale;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+
+/** Serves {@code alter_table}. The committer checks the changes against the latest definition. */
+final class AlterAction {
+  private static final String[] OPERATIONS =
+      Arrays.stream(ColumnChange.Operation.values())
+          .map(operation -> operation.name().toLowerCase(Locale.ROOT))
+          .toArray(String[]::new);
+
+  private AlterAction() {}
+
+  static Object alterTable(GatewayContext context, JsonRequest request) {
+    request.allowFields("changes", "options", "writer_id");
+    TableAlteration alteration =
+        new TableAlteration(
+            request.getObjects("changes").stream().map(AlterAction::parseChange).toList(),
+            request.getStringMap("options"));
+    if (alteration.changes().isEmpty() && alteration.options().isEmpty()) {
+      throw FoldlakeException.invalidArgument("alter_table needs changes or options");
+    }
+    CommitResult result =
+        Futures.join(
+            context.openTable(request).alterTable(alteration, request.findName("writer_id")));
+    return buildObject("snapshot_id", result.snapshotId(), "duplicate", result.isDuplicate());
+  }
+
+  private static ColumnChange parseChange(JsonRequest change) {
+    ColumnChange.Operation operation =
+        ColumnChange.Operation.valueOf(change.getChoice("op", OPERATIONS).toUpperCase(Locale.ROOT));
+    String name = getString(change, "name");
+    return switch (operation) {
+      case ADD_COLUMN, WIDEN_COLUMN ->
+          new ColumnChange(
+              operation,
+              name,
+              null,
+              parseType(name, getString(change.allowFields("name", "type"), "type")));
+      case RENAME_COLUMN ->
+          ColumnChange.renameColumn(
+              name, getString(change.allowFields("name", "new_name"), "new_name"));
+      case DROP_COLUMN, MAKE_NULLABLE -> {
+        change.allowFields("name");
+        yield new ColumnChange(operation, name, null, null);
+      }
+    };
+  }
+
+  private static ColumnType parseType(String columnName, String text) {
+    ArrowType type = TypeNames.parseType(text);
+    if (type == null) {
+      throw FoldlakeException.invalidArgument(
+          "type=%.200s of column=%s is not one of %s", text, columnName, TypeNames.TYPES);
+    }
+    return ArrowTypes.toColumnType(new ArrowField(columnName, type, true, null, 0));
+  }
+
+  private static String getString(JsonRequest change, String field) {
+    return JsonRequest.requireField(field, change.findString(field));
+  }
+}
