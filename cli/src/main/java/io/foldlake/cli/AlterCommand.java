@@ -3,7 +3,6 @@ package io.foldlake.cli;
 import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
-import io.foldlake.coordinator.state.Command;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import org.apache.arrow.memory.BufferAllocator;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code foldlake table alter}. */
 @Command(
