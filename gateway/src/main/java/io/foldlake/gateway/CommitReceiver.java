@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ChangeBatch;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
@@ -59,7 +60,8 @@ final class CommitReceiver implements CallListener {
     this.isStream = isStream;
     TableDefinition definition =
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null);
-    this.decoder = new RowDecoder(definition.schema(), true, call::reserveBytes);
+    this.decoder =
+        new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
     decoder.allowMissingColumns(definition.history().collectAddedFieldIds());
     this.builder = table.beginCommit(definition, writerId, nextReplySequence);
     if (isStream) {
@@ -88,8 +90,7 @@ final class CommitReceiver implements CallListener {
     }
     try {
       FlightData data = FlightData.parseMessage(message);
-      hasRecordBatch |=
-          decoder.decodeMessage(data, changes -> getOpenBuilder().appendChanges(changes));
+      hasRecordBatch |= decoder.decodeMessage(data, this::appendChanges);
       if (data.metadata().getLength() > 0
           && requestsCommit(FlightData.copyControlBytes(data.metadata()))) {
         submitCommit(getOpenBuilder());
@@ -135,6 +136,12 @@ final class CommitReceiver implements CallListener {
   @Override
   public void onClose() {
     builder.close();
+  }
+
+  private void appendChanges(ChangeBatch changes) {
+    CommitBuilder commit = getOpenBuilder();
+    commit.setWriteMode(decoder.getWriteMode());
+    commit.appendChanges(changes);
   }
 
   private CommitBuilder getOpenBuilder() {

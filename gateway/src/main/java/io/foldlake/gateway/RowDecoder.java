@@ -10,9 +10,13 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
+import io.foldlake.table.metadata.MergeOptions;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowDecoder {
   /** The limit of the strings and binary values of one row, and so of one decoded batch. */
-  static final int MAX_ROW_BYTES = 32 << 20;
+  static final int MAX_ROW_BYTES = TableDefinition.MAX_ROW_BYTES;
 
   static final int MAX_KEY_BYTES = 64 << 10;
   private static final int MAX_DICTIONARY_BYTES = 128 << 20;
@@ -45,7 +50,12 @@ final class RowDecoder {
   private final TableSchema schema;
   private final boolean acceptsOperations;
   private final LongConsumer reserveBytes;
-  private final BitSet keyColumns = new BitSet();
+  private final MergeOptions merge;
+
+  /** The columns that deletes carry too, and that are never null: the key and the version. */
+  private final BitSet requiredColumns = new BitSet();
+
+  private WriteMode writeMode = WriteMode.DEFAULT;
 
   /** By column index, with the operation last; null for a column that the stream lacks. */
   private final @Nullable Binding[] bindings;
@@ -58,11 +68,28 @@ final class RowDecoder {
   private boolean hasIndirectValues;
 
   RowDecoder(TableSchema schema, boolean acceptsOperations, LongConsumer reserveBytes) {
+    this(schema, MergeOptions.DEFAULT, acceptsOperations, reserveBytes);
+  }
+
+  RowDecoder(
+      TableSchema schema,
+      MergeOptions merge,
+      boolean acceptsOperations,
+      LongConsumer reserveBytes) {
     this.schema = schema;
+    this.merge = merge;
     this.acceptsOperations = acceptsOperations;
     this.reserveBytes = reserveBytes;
     this.bindings = new Binding[schema.columns().size() + 1];
-    schema.keyIndexes().forEach(keyColumns::set);
+    schema.keyIndexes().forEach(requiredColumns::set);
+    if (merge.versionColumn() != null) {
+      requiredColumns.set(merge.findVersionIndex(schema));
+    }
+  }
+
+  /** Returns the mode of the decoded rows. */
+  WriteMode getWriteMode() {
+    return writeMode;
   }
 
   /** Lets upserts omit these columns, which are then null. */
@@ -109,7 +136,7 @@ final class RowDecoder {
         throw FoldlakeException.invalidArgument("column=%s is given twice", field.name());
       }
       ColumnDefinition column = isOperation ? OPERATION : schema.columns().get(index);
-      if (keyColumns.get(index)) {
+      if (requiredColumns.get(index)) {
         column = new ColumnDefinition(column.fieldId(), column.name(), column.type(), false);
       }
       bindings[index] = new Binding(fieldIndex, field, new ColumnDecoder(field, column));
@@ -120,6 +147,16 @@ final class RowDecoder {
               || field.type() instanceof ArrowType.BinaryView;
     }
     fields = received;
+    if (merge.rule() == MergeOptions.Rule.PARTIAL_UPDATE) {
+      writeMode =
+          new WriteMode(
+              false,
+              IntStream.range(0, schema.columns().size())
+                  .filter(index -> bindings[index] != null)
+                  .mapToObj(index -> schema.columns().get(index).fieldId())
+                  .sorted()
+                  .toList());
+    }
   }
 
   private void loadDictionary(IpcMessage.Dictionary dictionary) {
@@ -182,6 +219,11 @@ final class RowDecoder {
         return null;
       }
       operations = RowOperations.parseOperations((BytesColumn) names, from);
+      if (operations.hasIgnoredRows()
+          && merge.aggregates().containsValue(MergeOptions.Aggregate.SUM)) {
+        throw FoldlakeException.invalidArgument(
+            "_op=-U cannot be written to a table with a sum, which would count the row twice; upsert the difference instead");
+      }
     }
     long[] keyRows = operations.getAppliedRows();
     long[] valueRows = operations.getUpsertRows();
@@ -189,10 +231,10 @@ final class RowDecoder {
     int remainingBytes = MAX_ROW_BYTES;
     for (ColumnDefinition definition : schema.columns()) {
       Binding binding = bindings[columns.size()];
-      long[] usedRows = keyColumns.get(columns.size()) ? keyRows : valueRows;
+      long[] usedRows = requiredColumns.get(columns.size()) ? keyRows : valueRows;
       Column column =
           binding == null
-              ? createMissingColumn(definition, rowCount, usedRows)
+              ? createMissingColumn(columns.size(), rowCount, usedRows)
               : binding
                   .decoder()
                   .decodeRows(
@@ -210,12 +252,17 @@ final class RowDecoder {
     return operations.buildChanges(new RowBatch(rowCount, columns));
   }
 
-  private Column createMissingColumn(
-      ColumnDefinition column, int rowCount, long @Nullable [] usedRows) {
+  private Column createMissingColumn(int columnIndex, int rowCount, long @Nullable [] usedRows) {
+    ColumnDefinition column = schema.columns().get(columnIndex);
+    if (merge.allowsOmittedColumns() && !requiredColumns.get(columnIndex)) {
+      return Columns.createNulls(column.type(), rowCount);
+    }
     if (!optionalFieldIds.contains(column.fieldId())
         && (usedRows == null || Bitmaps.countBits(usedRows, rowCount) > 0)) {
       throw FoldlakeException.invalidArgument(
-          "column=%s is missing; a key column is always required, and an upsert needs every column",
+          column.name().equals(merge.versionColumn())
+              ? "column=%s is missing; upserts and deletes both need the version_column"
+              : "column=%s is missing; a key column is always required, and an upsert needs every column",
           column.name());
     }
     return ColumnDecoder.createNullColumn(column, rowCount, usedRows);

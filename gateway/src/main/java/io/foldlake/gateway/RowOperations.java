@@ -53,6 +53,10 @@ final class RowOperations {
     return operations;
   }
 
+  boolean hasIgnoredRows() {
+    return !ignored.isEmpty();
+  }
+
   /** Returns the bitmap of the rows that are upserts or deletes, or null for all. */
   long @Nullable [] getAppliedRows() {
     return invertRows(ignored);

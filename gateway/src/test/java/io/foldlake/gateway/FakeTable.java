@@ -220,15 +220,20 @@ final class FakeTable {
     return createStub(
         CommitBuilder.class,
         Map.of(
-            "appendChanges", _ -> null,
-            "beginNextCommit", _ -> beginCommit(),
-            "close", _ -> openCommitCount.decrementAndGet(),
+            "setWriteMode",
+            _ -> null,
+            "appendChanges",
+            _ -> null,
+            "beginNextCommit",
+            _ -> beginCommit(),
+            "close",
+            _ -> openCommitCount.decrementAndGet(),
             "submitCommit",
-                _ -> {
-                  CompletableFuture<CommitResult> result = new CompletableFuture<>();
-                  submittedCommits.add(result);
-                  return result;
-                }));
+            _ -> {
+              CompletableFuture<CommitResult> result = new CompletableFuture<>();
+              submittedCommits.add(result);
+              return result;
+            }));
   }
 
   /** Implements the named methods of an interface. */

@@ -15,26 +15,34 @@ import io.foldlake.table.files.TableObjects;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.prepare.BucketAssembler;
 import io.foldlake.table.prepare.ChunkOutput;
 import io.foldlake.table.prepare.ChunkPreparer;
+import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
+import io.foldlake.table.prepare.MergedChunkPreparer;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
 import io.foldlake.table.read.PointLookup;
+import io.foldlake.table.read.Tombstones;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -86,8 +94,15 @@ public final class TableEngine {
   /**
    * Changes of any number of commits. The commit indexes never decrease, within a batch and from
    * one batch to the next.
+   *
+   * @param writeModes by commit index, for the commits that do not have the default
    */
-  public record CommitRows(ChangeBatch changes, int[] commitIndexes) {}
+  public record CommitRows(
+      ChangeBatch changes, int[] commitIndexes, Map<Integer, WriteMode> writeModes) {
+    public CommitRows(ChangeBatch changes, int[] commitIndexes) {
+      this(changes, commitIndexes, Map.of());
+    }
+  }
 
   /** The data, changes and deleted positions of one chunk. */
   public interface PreparedChunk {}
@@ -130,7 +145,8 @@ public final class TableEngine {
   /**
    * Resolves before-images and starts to write the files of one chunk; {@link #finishPrepare} waits
    * for them. All rows of a key are in one chunk, and the chunks of an attempt cover disjoint
-   * ranges of (bucket, key). Chunks can be prepared in parallel.
+   * ranges of (bucket, key). Chunks can be prepared in parallel. Throws {@link
+   * CommitRefusedException}.
    */
   public PreparedChunk prepareChunk(PrepareBase base, List<CommitRows> rows) {
     if (rows.isEmpty()) {
@@ -138,8 +154,15 @@ public final class TableEngine {
     }
     TableDefinition definition = internDefinition(base.definition());
     SortedChanges incoming = sortChanges(definition, rows);
+    if (definition.options().merge().rule() != MergeOptions.Rule.LAST_WRITE) {
+      Map<Integer, WriteMode> writeModes = new HashMap<>();
+      rows.forEach(batch -> writeModes.putAll(batch.writeModes()));
+      return new Chunk(
+          new MergedChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
+              .prepareChunk(base.snapshotId(), writeModes));
+    }
     return new Chunk(
-        new ChunkPreparer(sliceStore, definition.schema(), base.epoch(), base.buckets(), incoming)
+        new ChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
             .prepareChunk(base.snapshotId()));
   }
 
@@ -233,6 +256,18 @@ public final class TableEngine {
     PointLookup lookup =
         PointLookup.lookUpRows(sliceStore, internDefinition(definition), buckets, keyRows);
     return new LookupResult(lookup.rows(), lookup.requestIndexes());
+  }
+
+  /** See {@link Tombstones#lookUpVersions}. */
+  public Tombstones.Versions lookUpTombstones(
+      TableDefinition definition, BucketState bucket, RowBatch keyRows) {
+    return Tombstones.lookUpVersions(sliceStore, internDefinition(definition), bucket, keyRows);
+  }
+
+  /** See {@link Tombstones#visitKeys}. */
+  public void visitTombstoneKeys(
+      TableDefinition definition, BucketState bucket, Consumer<RowBatch> visitor) {
+    Tombstones.visitKeys(sliceStore, internDefinition(definition).schema(), bucket, visitor);
   }
 
   /** Returns the live rows of one bucket that match all filters, in batches of bounded size. */

@@ -26,6 +26,12 @@ public final class DataFileWriter {
    * preserved.
    */
   public static EncodedFile writeFile(TableSchema schema, List<ChangeBatch> batches) {
+    return writeFile(schema, batches, -1);
+  }
+
+  /** Also preserves the tombstones' values of the column {@code versionIndex}, unless it is -1. */
+  public static EncodedFile writeFile(
+      TableSchema schema, List<ChangeBatch> batches, int versionIndex) {
     List<RowBatch> rows = new ArrayList<>(batches.size());
     long totalRowCount = 0;
     long decodedSizeBytes = 0;
@@ -39,7 +45,8 @@ public final class DataFileWriter {
     output.bytes.writeInt(FileDirectory.PARQUET_MAGIC);
     output.endBlock();
     List<ColumnChunk> chunks =
-        writeColumns(schema, rows, concatenateTombstones(batches, rowCount), rowCount, output);
+        writeColumns(
+            schema, rows, concatenateTombstones(batches, rowCount), versionIndex, rowCount, output);
     FooterWriter footer = new FooterWriter(output, chunks, schema.keyIndexes(), rowCount);
     writeKeyIndex(schema, rows, rowCount, footer, output);
     footer.writePageIndex();
@@ -72,7 +79,12 @@ public final class DataFileWriter {
   }
 
   private static List<ColumnChunk> writeColumns(
-      TableSchema schema, List<RowBatch> rows, BitSet tombstones, int rowCount, FileOutput output) {
+      TableSchema schema,
+      List<RowBatch> rows,
+      BitSet tombstones,
+      int versionIndex,
+      int rowCount,
+      FileOutput output) {
     PageWriter pages = new PageWriter(output, rowCount);
     long[] scratch = new long[rowCount];
     LongChunkWriter longWriter = new LongChunkWriter(pages, scratch);
@@ -87,7 +99,7 @@ public final class DataFileWriter {
               column,
               RowBatch.getColumns(rows, index),
               rowCount,
-              isKey ? new BitSet() : tombstones);
+              isKey || index == versionIndex ? new BitSet() : tombstones);
       chunks.add(
           column.type().isStoredAsLong()
               ? longWriter.writeChunk(input)

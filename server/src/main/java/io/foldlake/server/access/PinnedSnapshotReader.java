@@ -9,10 +9,12 @@ import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.read.Tombstones;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -58,6 +60,22 @@ final class PinnedSnapshotReader implements SnapshotReader {
         return readFiles(batches::next);
       }
     };
+  }
+
+  @Override
+  public Tombstones.Versions lookUpTombstones(int bucket, RowBatch keyRows) {
+    return readFiles(() ->
+        engine.lookUpTombstones(
+            snapshot.getDefinition(), snapshot.getBuckets().get(bucket), keyRows));
+  }
+
+  @Override
+  public void visitTombstoneKeys(int bucket, Consumer<RowBatch> visitor) {
+    readFiles(() -> {
+      engine.visitTombstoneKeys(
+          snapshot.getDefinition(), snapshot.getBuckets().get(bucket), visitor);
+      return bucket;
+    });
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ final class StagingCommitBuilder implements CommitBuilder {
     this.sequence = sequence;
     this.previousContentHash = previousContentHash;
     staged = target.stagingArea().beginCommit(definition);
+  }
+
+  @Override
+  public void setWriteMode(WriteMode mode) {
+    staged.setWriteMode(mode);
   }
 
   @Override

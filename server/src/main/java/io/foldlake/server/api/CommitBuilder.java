@@ -1,6 +1,7 @@
 package io.foldlake.server.api;
 
 import io.foldlake.format.ChangeBatch;
+import io.foldlake.table.metadata.WriteMode;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 public interface CommitBuilder extends AutoCloseable {
   long MAX_COMMIT_BYTES = 2L << 30;
   int MAX_SOURCE_POSITION_BYTES = 1024;
+
+  /** Sets the mode of all rows of this commit, before the first is added. */
+  void setWriteMode(WriteMode mode);
 
   /** Adds validated rows. Can block to spill. Throws LIMIT_EXCEEDED or BACKPRESSURE. */
   void appendChanges(ChangeBatch changes);

@@ -7,9 +7,11 @@ import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.read.Tombstones;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -30,6 +32,12 @@ public interface SnapshotReader extends AutoCloseable {
       int bucket,
       List<Integer> columnIndexes,
       List<ColumnFilter> filters);
+
+  /** See {@link TableEngine#lookUpTombstones}. */
+  Tombstones.Versions lookUpTombstones(int bucket, RowBatch keyRows);
+
+  /** See {@link TableEngine#visitTombstoneKeys}. */
+  void visitTombstoneKeys(int bucket, Consumer<RowBatch> visitor);
 
   /** See {@link TableEngine#verifyBucket}. */
   List<String> verifyBucket(int bucket);

@@ -2,7 +2,9 @@ package io.foldlake.server.api;
 
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
+import io.foldlake.format.ColumnType;
 import io.foldlake.format.Columns;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.SchemaConversion;
 import io.foldlake.format.TableSchema;
@@ -10,32 +12,40 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.read.Tombstones;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns a table to an earlier snapshot by committing the difference. It is an ordinary commit, so
- * its changelog is exact and consumers stay right. Buckets are compared a batch at a time, by
- * scanning one snapshot and looking up the keys in the other.
+ * Returns a table to an earlier snapshot by committing the difference. It is an ordinary commit
+ * except that it bypasses the merge rule, so its changelog is exact and consumers stay right.
+ * Buckets are compared a batch at a time, by scanning one snapshot and looking up the keys in the
+ * other.
  */
 public final class TableRestore {
   private final TableHandle table;
   private final TableSchema schema;
   private final CommitBuilder commit;
+  private final int versionIndex;
   private long upsertCount;
   private long deleteCount;
 
   /** The commit in {@code snapshotId} undid the changes up to {@code baseSnapshotId}. */
   public record Result(long snapshotId, long baseSnapshotId, long upsertCount, long deleteCount) {}
 
-  private TableRestore(TableHandle table, TableSchema schema, CommitBuilder commit) {
+  private TableRestore(TableHandle table, TableDefinition definition, CommitBuilder commit) {
     this.table = table;
     this.commit = commit;
-    this.schema = schema;
+    schema = definition.schema();
+    versionIndex = definition.options().merge().findVersionIndex(schema);
+    commit.setWriteMode(WriteMode.VERBATIM);
   }
 
   /**
@@ -56,8 +66,7 @@ public final class TableRestore {
         CommitBuilder commit =
             table.beginCommit(
                 getLaterDefinition(target, base), writerId, writerId == null ? 0 : 1)) {
-      TableRestore restore =
-          new TableRestore(table, getLaterDefinition(target, base).schema(), commit);
+      TableRestore restore = new TableRestore(table, getLaterDefinition(target, base), commit);
       for (BucketState bucket : base.getSnapshot().getBuckets()) {
         if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
           restore.restoreBucket(bucket.bucket(), target, base);
@@ -92,7 +101,20 @@ public final class TableRestore {
         .forEachRemaining(rows ->
             appendUpserts(SchemaConversion.convertRows(rows, getSchema(target), schema), base));
     base.scanBucket(bucket, getSchema(base).keyIndexes(), List.of())
-        .forEachRemaining(keyRows -> appendDeletes(keyRows, target));
+        .forEachRemaining(keyRows -> {
+          RowBatch keys = removeLiveKeys(keyRows, target);
+          appendDeletes(keys, versionIndex < 0 ? null : readDeleteVersions(bucket, target, keys));
+          deleteCount += keys.rowCount();
+        });
+    if (versionIndex >= 0) {
+      for (SnapshotReader snapshot : List.of(target, base)) {
+        snapshot.visitTombstoneKeys(
+            bucket,
+            keyRows ->
+                restoreTombstones(
+                    bucket, removeLiveKeys(removeLiveKeys(keyRows, target), base), target, base));
+      }
+    }
   }
 
   private void appendUpserts(RowBatch rows, SnapshotReader base) {
@@ -109,10 +131,52 @@ public final class TableRestore {
     upsertCount += upserts.rowCount();
   }
 
-  private void appendDeletes(RowBatch keyRows, SnapshotReader target) {
-    BitSet keptKeys = new BitSet();
-    Arrays.stream(lookUpRows(target, keyRows).requestIndexes()).forEach(keptKeys::set);
-    RowBatch keys = removeRows(keyRows, keptKeys);
+  /** Gives keys that have a row in neither snapshot the delete version of {@code target}. */
+  private void restoreTombstones(
+      int bucket, RowBatch keys, SnapshotReader target, SnapshotReader base) {
+    LongColumn versions = readDeleteVersions(bucket, target, keys);
+    long[] baseVersions = readDeleteVersions(bucket, base, keys).values();
+    int[] rows =
+        IntStream.range(0, keys.rowCount())
+            .filter(row -> versions.values()[row] != baseVersions[row])
+            .toArray();
+    appendDeletes(
+        keys.selectRows(rows, 0, rows.length), Columns.selectRows(versions, rows, 0, rows.length));
+  }
+
+  /** Returns the version of each key's tombstone, or one that no later write loses to. */
+  private LongColumn readDeleteVersions(int bucket, SnapshotReader snapshot, RowBatch keys) {
+    long[] versions = new long[keys.rowCount()];
+    Arrays.fill(versions, getLeastVersion(schema.columns().get(versionIndex).type()));
+    if (keys.rowCount() > 0) {
+      Tombstones.Versions tombstones = snapshot.lookUpTombstones(bucket, keys);
+      tombstones.keys().stream().forEach(row -> versions[row] = tombstones.versions()[row]);
+    }
+    return new LongColumn(versions.length, versions, null);
+  }
+
+  /** Dates and timestamps stop before the year 1, so that Iceberg readers can decode them. */
+  private static long getLeastVersion(ColumnType type) {
+    long epochDay = LocalDate.of(0, 12, 31).toEpochDay();
+    return switch (type.kind()) {
+      case INT8 -> Byte.MIN_VALUE;
+      case INT16 -> Short.MIN_VALUE;
+      case INT32 -> Integer.MIN_VALUE;
+      case DATE -> epochDay;
+      case TIMESTAMP -> (long) (TimeUnit.DAYS.toSeconds(epochDay) * Math.pow(10, type.scale()));
+      default -> Long.MIN_VALUE;
+    };
+  }
+
+  private RowBatch removeLiveKeys(RowBatch keyRows, SnapshotReader snapshot) {
+    BitSet liveKeys = new BitSet();
+    if (keyRows.rowCount() > 0) {
+      Arrays.stream(lookUpRows(snapshot, keyRows).requestIndexes()).forEach(liveKeys::set);
+    }
+    return removeRows(keyRows, liveKeys);
+  }
+
+  private void appendDeletes(RowBatch keys, @Nullable Column versions) {
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < schema.columns().size(); index++) {
       int keyIndex = schema.keyIndexes().indexOf(index);
@@ -121,10 +185,12 @@ public final class TableRestore {
               ? keys.columns().get(keyIndex)
               : Columns.createNulls(schema.columns().get(index).type(), keys.rowCount()));
     }
+    if (versions != null) {
+      columns.set(versionIndex, versions);
+    }
     BitSet deletes = new BitSet();
     deletes.set(0, keys.rowCount());
     commit.appendChanges(new ChangeBatch(new RowBatch(keys.rowCount(), columns), deletes));
-    deleteCount += keys.rowCount();
   }
 
   private TableEngine.LookupResult lookUpRows(SnapshotReader snapshot, RowBatch keyRows) {

@@ -41,6 +41,10 @@ final class CommitGroup {
   private long sizeBytes;
   private int commitCount;
   private boolean hasBacklog;
+
+  /** Whether an isolated commit was reached, which no later commit passes. */
+  private boolean isClosed;
+
   private @Nullable PendingCommit nextLargeCommit;
   private @Nullable TableDefinition newDefinition;
 
@@ -221,7 +225,10 @@ final class CommitGroup {
               + base.getDefinition().options().maxSortedRuns());
       return false;
     }
-    if (sizeBytes >= limits.maxSizeBytes() || commitCount == MAX_COMMIT_COUNT) {
+    isClosed |= commit.isIsolated();
+    if ((isClosed && commitCount > 0)
+        || sizeBytes >= limits.maxSizeBytes()
+        || commitCount == MAX_COMMIT_COUNT) {
       hasBacklog = true;
       return false;
     }

@@ -14,10 +14,12 @@ import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
+import io.foldlake.table.prepare.CommitRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -338,7 +340,9 @@ final class Committer {
             admission.findDelayedBuckets(head, closeNanos),
             context.store().hasSpaceForCommits(),
             getMaxGroupBytes(),
-            settings.largeCommitBytes(),
+            head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
+                ? settings.largeCommitBytes()
+                : Long.MAX_VALUE,
             closeNanos);
     CommitGroup group = new CommitGroup(table.tableName(), head, limits, pendingCommits);
     if (!group.getHistoryAnswers().isEmpty()) {
@@ -390,6 +394,9 @@ final class Committer {
     SnapshotLog.WrittenSnapshot written;
     try {
       written = writeSnapshot(head, commits, group.getNewDefinition(), preparation.get());
+    } catch (CommitRefusedException e) {
+      isolateOrRefuseCommit(commits, e);
+      return;
     } catch (FoldlakeException e) {
       ErrorCode code =
           e.getCode() == ErrorCode.BACKPRESSURE
@@ -413,6 +420,25 @@ final class Committer {
       counters.addCount("snapshots", 1);
       counters.addCount("commits", commits.size());
       counters.addCount("snapshot_us", (scheduler.getNanoTime() - closeNanos) / 1000);
+    }
+  }
+
+  /**
+   * Refuses a commit only if the head alone is the cause: not a commit that may never be published,
+   * and not a stale base, on which a retry of a published commit would be applied again.
+   */
+  private void isolateOrRefuseCommit(List<PendingCommit> commits, CommitRefusedException refusal) {
+    counters.addCount("refused_attempts", 1);
+    PendingCommit commit = commits.get(refusal.getCommitIndex());
+    if (commits.size() > 1) {
+      commit.isolateCommit();
+      return;
+    }
+    observeState(context.coordinator().getTable(table.tableId()));
+    if (!isStopping) {
+      commit.failCommit(
+          refusal.getCode(), "table=%s %s".formatted(table.tableName(), refusal.getDetail()));
+      sessions.forEach(GatewaySession::answerPoll);
     }
   }
 

@@ -13,6 +13,7 @@ final class PendingCommit {
   private final BitSet buckets;
   private @Nullable Long delayedSinceNanos;
   private boolean isResolved;
+  private boolean isIsolated;
 
   PendingCommit(GatewaySession session, CommitterProtocol.CommitDescriptor descriptor) {
     this.session = session;
@@ -34,6 +35,15 @@ final class PendingCommit {
 
   boolean isResolved() {
     return isResolved;
+  }
+
+  /** Makes the commit the only one of its later attempts. */
+  void isolateCommit() {
+    isIsolated = true;
+  }
+
+  boolean isIsolated() {
+    return isIsolated;
   }
 
   /** Records that backpressure delays the commit, and returns for how long it has. */

@@ -14,6 +14,7 @@ import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.prepare.CommitRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -105,8 +106,8 @@ final class PrepareRound {
   }
 
   /**
-   * Prepares {@code buckets}, with all other buckets of their owners. Throws TEMPORARILY_REFUSED or
-   * BACKPRESSURE.
+   * Prepares {@code buckets}, with all other buckets of their owners. Throws TEMPORARILY_REFUSED,
+   * BACKPRESSURE or {@link CommitRefusedException}.
    */
   Result prepareBuckets(BitSet buckets, BooleanSupplier isCancelled) {
     assignment
@@ -136,6 +137,11 @@ final class PrepareRound {
           assignment.recordFetch(call.nodeId, response.isGatewayUnreachable());
           if (!response.lostStageIds().isEmpty()) {
             return new Result(List.of(), List.of(), response.lostStageIds());
+          }
+          OwnerProtocol.Refusal refusal = response.refusal();
+          if (refusal != null) {
+            throw new CommitRefusedException(
+                refusal.commitIndex(), refusal.code(), refusal.detail());
           }
           deltas.addAll(response.buckets());
           changelogFiles.addAll(response.changelogFiles());

@@ -19,12 +19,16 @@ import io.foldlake.server.protocol.StagingProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -69,7 +73,8 @@ final class Preparer {
 
     StageLostException(List<Long> stageIds, boolean isGatewayUnreachable) {
       response =
-          new OwnerProtocol.PrepareResponse(List.of(), List.of(), stageIds, isGatewayUnreachable);
+          new OwnerProtocol.PrepareResponse(
+              List.of(), List.of(), stageIds, isGatewayUnreachable, null);
     }
   }
 
@@ -107,6 +112,13 @@ final class Preparer {
               : prepareLargeCommit(table, request, request.largeCommit(), base);
     } catch (StageLostException e) {
       return e.response;
+    } catch (CommitRefusedException e) {
+      return new OwnerProtocol.PrepareResponse(
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()));
     }
     result.buckets().forEach(table.bucketStates()::addState);
     List<BucketDelta> deltas =
@@ -114,7 +126,8 @@ final class Preparer {
             .map(state ->
                 BucketDelta.computeDelta(requireNonNull(states.get(state.bucket())), state))
             .toList();
-    return new OwnerProtocol.PrepareResponse(deltas, result.changelogFiles(), List.of(), false);
+    return new OwnerProtocol.PrepareResponse(
+        deltas, result.changelogFiles(), List.of(), false, null);
   }
 
   private TableEngine.PrepareResult prepareGroup(
@@ -318,10 +331,15 @@ final class Preparer {
               row + response.rowCounts()[commit],
               group.commitIndexes()[commit]);
         }
+        Map<Integer, WriteMode> writeModes = new HashMap<>();
+        response
+            .writeModes()
+            .forEach((commit, mode) -> writeModes.put(group.commitIndexes()[commit], mode));
         rows.add(
             new TableEngine.CommitRows(
                 new ChangeBatch(response.rows(), BitSet.valueOf(response.deletes())),
-                commitIndexes));
+                commitIndexes,
+                writeModes));
       }
     }
     counters.addCount("prepare_chunks", 1);

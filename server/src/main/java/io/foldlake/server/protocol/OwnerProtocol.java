@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.table.TableEngine;
@@ -66,7 +67,7 @@ public final class OwnerProtocol {
   public record LargeCommitRound(long preparationId, boolean isLast) {}
 
   /**
-   * The owner's result, which is empty if any commit could not be fetched.
+   * The owner's result, which is empty if any commit could not be fetched or was refused.
    *
    * @param isGatewayUnreachable whether a commit was lost because its gateway did not answer
    */
@@ -74,7 +75,11 @@ public final class OwnerProtocol {
       List<BucketDelta> buckets,
       List<ChangelogFile> changelogFiles,
       List<Long> lostStageIds,
-      boolean isGatewayUnreachable) {}
+      boolean isGatewayUnreachable,
+      @Nullable Refusal refusal) {}
+
+  /** A commit that the merge rule cannot apply; see {@code CommitRefusedException}. */
+  public record Refusal(int commitIndex, ErrorCode code, String detail) {}
 
   /** Asks whether a prepare request is still being served. */
   public record ProbeRequest(long requestId) {}

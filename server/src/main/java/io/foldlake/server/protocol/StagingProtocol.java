@@ -4,7 +4,9 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.table.metadata.WriteMode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The call by which an owner pulls its part of staged commits from a gateway. */
@@ -35,8 +37,13 @@ public final class StagingProtocol {
    *
    * @param rows null when no row is selected or a commit is lost
    * @param rowCounts for each requested commit
+   * @param writeModes by index in the request, for the commits that do not have the default
    * @param lostStageIds the commits that the gateway no longer has
    */
   public record FetchResponse(
-      @Nullable RowBatch rows, long[] deletes, int[] rowCounts, List<Long> lostStageIds) {}
+      @Nullable RowBatch rows,
+      long[] deletes,
+      int[] rowCounts,
+      Map<Integer, WriteMode> writeModes,
+      List<Long> lostStageIds) {}
 }

@@ -9,8 +9,10 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.SchemaConversion;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32;
@@ -36,6 +38,7 @@ final class ContentHasher {
   private final Map<Integer, ByteChecksums> checksumsByColumn = new TreeMap<>();
   private final List<ColumnDefinition> definitions;
   private final Set<Integer> addedFieldIds;
+  private List<Integer> partialFieldIds = List.of();
   private long rowsHash;
 
   /** Two checksums with different polynomials over all bytes of one column. */
@@ -44,6 +47,11 @@ final class ContentHasher {
   ContentHasher(TableDefinition definition) {
     definitions = definition.schema().columns();
     addedFieldIds = definition.history().collectAddedFieldIds();
+  }
+
+  /** A partial update that sets a column to null differs from one that omits it. */
+  void setWriteMode(WriteMode mode) {
+    partialFieldIds = Objects.requireNonNullElse(mode.fieldIds(), List.of());
   }
 
   void addChanges(ChangeBatch changes) {
@@ -119,6 +127,9 @@ final class ContentHasher {
 
   long getHash() {
     long hash = rowsHash;
+    for (int fieldId : partialFieldIds) {
+      hash = mixValue(hash, fieldId);
+    }
     for (ByteChecksums checksums : checksumsByColumn.values()) {
       hash = mixValue(hash, checksums.first().getValue() << 32 | checksums.second().getValue());
     }

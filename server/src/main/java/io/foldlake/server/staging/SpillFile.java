@@ -8,7 +8,10 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.files.ParallelLoop;
+import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.prepare.RowMerger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -47,11 +50,22 @@ final class SpillFile {
   }
 
   /**
-   * Writes the last change of each key of {@code staged}, so that a key repeated millions of times
-   * does not fill a chunk.
+   * Writes at most two changes of each key of {@code received}, so that a key repeated millions of
+   * times does not fill a chunk.
    */
-  void writeBlocks(Scheduler scheduler, List<StagedBlock> staged, long maxChunkBytes)
+  void writeBlocks(
+      Scheduler scheduler, List<StagedBlock> received, WriteMode mode, long maxChunkBytes)
       throws IOException {
+    boolean isLastWrite =
+        mode.isVerbatim() || definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE;
+    List<StagedBlock> staged =
+        isLastWrite
+            ? received
+            : List.of(
+                StagedBlock.createBlock(
+                    definition,
+                    RowMerger.reduceRows(
+                        definition, received.stream().map(StagedBlock::changes).toList())));
     RowSelection selection =
         new RowSelection(
             createFullBucketSet(),
@@ -65,7 +79,8 @@ final class SpillFile {
     int[] order = keys.sortRows(buckets);
     int rowCount = 0;
     for (int index = 0; index < buckets.length; index++) {
-      if (index + 1 == buckets.length
+      if (!isLastWrite
+          || index + 1 == buckets.length
           || keys.compareKey(order[index], keys, order[index + 1]) != 0) {
         order[rowCount++] = order[index];
       }

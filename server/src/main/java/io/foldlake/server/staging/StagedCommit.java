@@ -7,6 +7,7 @@ import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class StagedCommit {
   private final long[] bucketBits;
   private final List<StagedBlock> blocks = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
+  private WriteMode writeMode = WriteMode.DEFAULT;
   private long sizeBytes;
   private long rowCount;
   private long reservedBytes;
@@ -38,6 +40,15 @@ public final class StagedCommit {
     this.definition = definition;
     hasher = new ContentHasher(definition);
     bucketBits = new long[Math.ceilDiv(definition.bucketCount(), Long.SIZE)];
+  }
+
+  public void setWriteMode(WriteMode mode) {
+    writeMode = mode;
+    hasher.setWriteMode(mode);
+  }
+
+  WriteMode getWriteMode() {
+    return writeMode;
   }
 
   public long getRowCount() {
@@ -93,7 +104,7 @@ public final class StagedCommit {
         area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes);
     spillFiles.add(file);
     try {
-      file.writeBlocks(area.getScheduler(), blocks, area.getSettings().maxChunkBytes());
+      file.writeBlocks(area.getScheduler(), blocks, writeMode, area.getSettings().maxChunkBytes());
     } catch (IOException e) {
       throw new FoldlakeException(
           ErrorCode.BACKPRESSURE,

@@ -9,12 +9,14 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.protocol.StagingProtocol;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,27 +72,28 @@ public final class StagingArea {
             BitSet.valueOf(request.buckets()), request.from(), request.to(), request.schema());
     int[] rowCounts = new int[request.stageIds().length];
     List<Long> lostStageIds = new ArrayList<>();
+    Map<Integer, WriteMode> writeModes = new TreeMap<>();
     for (int index = 0; index < rowCounts.length; index++) {
       long stageId = request.stageIds()[index];
       int previousRowCount = selection.getRowCount();
-      if (!selectCommitRows(stageId, selection)) {
+      StagedCommit commit = commits.get(stageId);
+      if (commit == null || !selectCommitRows(stageId, commit, selection)) {
         lostStageIds.add(stageId);
+      } else if (!commit.getWriteMode().equals(WriteMode.DEFAULT)) {
+        writeModes.put(index, commit.getWriteMode());
       }
       rowCounts[index] = selection.getRowCount() - previousRowCount;
     }
     if (selection.getRowCount() == 0 || !lostStageIds.isEmpty()) {
-      return new StagingProtocol.FetchResponse(null, new long[0], rowCounts, lostStageIds);
+      return new StagingProtocol.FetchResponse(
+          null, new long[0], rowCounts, writeModes, lostStageIds);
     }
     ChangeBatch changes = selection.buildChanges();
     return new StagingProtocol.FetchResponse(
-        changes.rows(), changes.deletes().toLongArray(), rowCounts, lostStageIds);
+        changes.rows(), changes.deletes().toLongArray(), rowCounts, writeModes, lostStageIds);
   }
 
-  private boolean selectCommitRows(long stageId, RowSelection selection) {
-    StagedCommit commit = commits.get(stageId);
-    if (commit == null) {
-      return false;
-    }
+  private boolean selectCommitRows(long stageId, StagedCommit commit, RowSelection selection) {
     try {
       commit.selectRows(selection);
       return true;

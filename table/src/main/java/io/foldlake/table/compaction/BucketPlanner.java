@@ -17,6 +17,7 @@ final class BucketPlanner {
   /** Above this fraction of a bucket's rows, superseded rows or tombstones are reclaimed. */
   private static final double MAX_DEAD_FRACTION = 0.25;
 
+  private final boolean keepsTombstones;
   private final BucketState state;
   private final SizeLimits limits;
   private final MergePolicy policy;
@@ -33,11 +34,14 @@ final class BucketPlanner {
   private long tombstoneCount;
   private long sizeBytes;
 
+  /** With {@code keepsTombstones}, no merge drops a tombstone, so they count as live rows. */
   BucketPlanner(
+      boolean keepsTombstones,
       BucketState state,
       List<Compaction> pendingCompactions,
       SizeLimits limits,
       MergePolicy policy) {
+    this.keepsTombstones = keepsTombstones;
     this.state = state;
     this.limits = limits;
     this.policy = policy;
@@ -131,14 +135,20 @@ final class BucketPlanner {
           range.to(),
           (slice, deletedRowCount) ->
               slice.decodedBytes() < reusableBytes
-                  || deletedRowCount > MAX_DEAD_FRACTION * slice.rowCount(),
+                  || countReclaimableRows(slice, deletedRowCount)
+                      > MAX_DEAD_FRACTION * slice.rowCount(),
           range.sizeBytes());
     }
   }
 
+  private int countReclaimableRows(Slice slice, int deletedRowCount) {
+    return deletedRowCount - (keepsTombstones ? slice.tombstoneCount() : 0);
+  }
+
   /** Merges all runs into one without deleted rows. Returns false if that has to wait. */
   boolean planFullMerge(boolean allowsLarge) {
-    if (runBytes.length <= 1 && rowCount == state.liveRowCount()) {
+    if (runBytes.length <= 1
+        && rowCount == state.liveRowCount() + (keepsTombstones ? tombstoneCount : 0)) {
       return true;
     }
     if (hasCompaction || (!allowsLarge && sizeBytes > limits.getSmallMergeBytes())) {
@@ -148,7 +158,9 @@ final class BucketPlanner {
     addPlan(
         0,
         runBytes.length,
-        (slice, deletedRowCount) -> slice.decodedBytes() < reusableBytes || deletedRowCount > 0,
+        (slice, deletedRowCount) ->
+            slice.decodedBytes() < reusableBytes
+                || countReclaimableRows(slice, deletedRowCount) > 0,
         sizeBytes);
     return true;
   }
@@ -161,7 +173,7 @@ final class BucketPlanner {
     if (hasCompaction) {
       return;
     }
-    if (isWorthReclaiming(tombstoneCount, rowCount, sizeBytes)) {
+    if (!keepsTombstones && isWorthReclaiming(tombstoneCount, rowCount, sizeBytes)) {
       planFullMerge(allowsLarge);
       return;
     }

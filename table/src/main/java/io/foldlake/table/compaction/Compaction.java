@@ -9,6 +9,7 @@ import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.positions.RunDraft;
@@ -126,7 +127,11 @@ public final class Compaction {
    * @return a function that describes the output once {@code writer} is flushed
    */
   Supplier<Output> mergeInputs(
-      SliceStore store, PositionStore positionStore, TableSchema schema, SliceWriter writer) {
+      SliceStore store,
+      PositionStore positionStore,
+      TableDefinition definition,
+      SliceWriter writer) {
+    TableSchema schema = definition.schema();
     List<SortedRun> startRuns = latestState.runs();
     List<DeletedPositions> startPositions =
         positionStore.loadPositions(startRuns.subList(findInputs(startRuns), startRuns.size()));
@@ -143,7 +148,7 @@ public final class Compaction {
             .flatMap(run -> run.slices().stream())
             .mapToLong(Slice::rowCount)
             .sum();
-    MergeOutput mergeOutput = new MergeOutput(store, schema, inputRowCount, this::getOlderRuns);
+    MergeOutput mergeOutput = new MergeOutput(store, definition, inputRowCount, this::getOlderRuns);
     List<RowMapping> mappings = new ArrayList<>();
     List<List<Slice>> sectionSlices = new ArrayList<>();
     for (MergeLayout.Section section : sections) {

@@ -1,10 +1,10 @@
 package io.foldlake.table.compaction;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.files.UploadQueue;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.PositionStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,20 +15,20 @@ import java.util.function.Supplier;
 public final class CompactionBatch {
   private final SliceStore store;
   private final PositionStore positionStore;
-  private final TableSchema schema;
+  private final TableDefinition definition;
   private final List<Compaction> compactions;
   private final Object completionLock;
 
   CompactionBatch(
       SliceStore store,
       PositionStore positionStore,
-      TableSchema schema,
+      TableDefinition definition,
       List<Compaction> compactions,
       Object completionLock) {
     this.completionLock = completionLock;
     this.store = store;
     this.positionStore = positionStore;
-    this.schema = schema;
+    this.definition = definition;
     this.compactions = compactions;
   }
 
@@ -52,7 +52,8 @@ public final class CompactionBatch {
 
   private void mergeAndStore() {
     UploadQueue uploads = new UploadQueue();
-    SliceWriter writer = new SliceWriter(store, schema, compactions.getFirst().getEpoch(), uploads);
+    SliceWriter writer =
+        new SliceWriter(store, definition, compactions.getFirst().getEpoch(), uploads);
     List<Runnable> completions = new ArrayList<>();
     FoldlakeException firstFailure = null;
     for (Compaction compaction : compactions) {
@@ -61,7 +62,7 @@ public final class CompactionBatch {
       }
       try {
         Supplier<Compaction.Output> output =
-            compaction.mergeInputs(store, positionStore, schema, writer);
+            compaction.mergeInputs(store, positionStore, definition, writer);
         completions.add(() -> compaction.setOutput(output.get()));
       } catch (CancellationException e) {
         if (!compaction.isCancelled()) {

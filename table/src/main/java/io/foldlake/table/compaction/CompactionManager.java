@@ -1,7 +1,6 @@
 package io.foldlake.table.compaction;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
@@ -79,7 +78,7 @@ public final class CompactionManager {
       List<Compaction> planned = planBuckets(definition, List.copyOf(states.values()), epoch);
       pendingCompactions = Stream.concat(pendingCompactions.stream(), planned.stream()).toList();
       isFullMergeWaiting = !fullMergeBuckets.isEmpty();
-      return groupCompactions(definition.schema(), planned);
+      return groupCompactions(definition, planned);
     } finally {
       planningLock.unlock();
     }
@@ -166,7 +165,11 @@ public final class CompactionManager {
       boolean allowsLarge = largeCount < MAX_PENDING_LARGE_COUNT;
       BucketPlanner planner =
           new BucketPlanner(
-              state, pendingByBucket.getOrDefault(state.bucket(), List.of()), limits, policy);
+              definition.options().merge().keepsTombstones(),
+              state,
+              pendingByBucket.getOrDefault(state.bucket(), List.of()),
+              limits,
+              policy);
       if (fullMergeBuckets.contains(state.bucket()) && planner.planFullMerge(allowsLarge)) {
         fullMergeBuckets.remove(state.bucket());
       }
@@ -192,7 +195,8 @@ public final class CompactionManager {
   }
 
   /** Small merges of a similar size share a file: their outputs live about equally long. */
-  private List<CompactionBatch> groupCompactions(TableSchema schema, List<Compaction> compactions) {
+  private List<CompactionBatch> groupCompactions(
+      TableDefinition definition, List<Compaction> compactions) {
     List<List<Compaction>> groups = new ArrayList<>();
     Map<Integer, List<Compaction>> openGroups = new HashMap<>();
     for (Compaction compaction : compactions) {
@@ -212,7 +216,7 @@ public final class CompactionManager {
       group.add(compaction);
     }
     return groups.stream()
-        .map(group -> new CompactionBatch(store, positionStore, schema, group, completionLock))
+        .map(group -> new CompactionBatch(store, positionStore, definition, group, completionLock))
         .toList();
   }
 }

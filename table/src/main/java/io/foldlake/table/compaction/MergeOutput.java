@@ -9,6 +9,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.KeySearch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class MergeOutput {
   private final SliceStore store;
   private final TableSchema schema;
+  private final boolean keepsTombstones;
   private final Supplier<List<SortedRun>> olderRuns;
   private final List<RunCursor.Candidates> sources = new ArrayList<>();
   private final RoaringBitmap tombstonePositions = new RoaringBitmap();
@@ -44,11 +46,12 @@ final class MergeOutput {
    */
   MergeOutput(
       SliceStore store,
-      TableSchema schema,
+      TableDefinition definition,
       long inputRowCount,
       Supplier<List<SortedRun>> olderRuns) {
     this.store = store;
-    this.schema = schema;
+    schema = definition.schema();
+    keepsTombstones = definition.options().merge().keepsTombstones();
     this.olderRuns = olderRuns;
     maxBatchBytes = store.getLimits().getBatchBytes();
     sourceIndexes = new int[Math.clamp(inputRowCount, 1, store.getLimits().batchRowCount())];
@@ -112,8 +115,8 @@ final class MergeOutput {
   }
 
   /**
-   * Keeps a tombstone while an older run holds its key, marked or not. Returns the pending rows
-   * that remain tombstones.
+   * Keeps a tombstone while an older run holds its key, marked or not, and always if it holds a
+   * version. Returns the pending rows that remain tombstones.
    */
   private BitSet dropUnneededTombstones(List<RowBatch> batches, List<SortedRun> currentOlderRuns) {
     BitSet[] sourceTombstones =
@@ -124,7 +127,7 @@ final class MergeOutput {
         tombstones.set(index);
       }
     }
-    if (tombstones.isEmpty()) {
+    if (tombstones.isEmpty() || keepsTombstones) {
       return tombstones;
     }
     int[] indexes = tombstones.stream().toArray();

@@ -8,6 +8,7 @@ import io.foldlake.format.parquet.DataFileWriter;
 import io.foldlake.format.parquet.EncodedFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SliceWriter {
   private final SliceStore store;
   private final TableSchema schema;
+  private final int versionIndex;
   private final long epoch;
   private final UploadQueue uploads;
   private final List<PendingSlice> pendingSlices = new ArrayList<>();
@@ -83,9 +85,11 @@ public final class SliceWriter {
     }
   }
 
-  public SliceWriter(SliceStore store, TableSchema schema, long epoch, UploadQueue uploads) {
+  public SliceWriter(
+      SliceStore store, TableDefinition definition, long epoch, UploadQueue uploads) {
     this.store = store;
-    this.schema = schema;
+    schema = definition.schema();
+    versionIndex = definition.options().merge().findVersionIndex(schema);
     this.epoch = epoch;
     this.uploads = uploads;
   }
@@ -116,7 +120,7 @@ public final class SliceWriter {
     if (isResident) {
       batches = List.of(concatenateBatches(batches));
     }
-    EncodedFile encoded = DataFileWriter.writeFile(schema, batches);
+    EncodedFile encoded = DataFileWriter.writeFile(schema, batches, versionIndex);
     TableObjects.Upload upload =
         store
             .getObjects()

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,8 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
           revisions.size() + changes.size(), MAX_REVISION_COUNT);
     }
     TableSchema schema = base.schema();
-    int lastFieldId = base.getLastFieldId();
+    int baseFieldId = base.getLastFieldId();
+    int lastFieldId = baseFieldId;
     for (ColumnChange change : changes) {
       boolean isAddition = change.operation() == ColumnChange.Operation.ADD_COLUMN;
       int index = isAddition ? schema.columns().size() : schema.getColumnIndex(change.name());
@@ -80,12 +82,22 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
         schema = schema.withColumns(columns);
       }
     }
-    Map<String, String> mergedOptions = base.options().formatOptions();
+    TableOptions baseOptions = base.options().followColumns(base.schema(), schema);
+    Map<String, String> mergedOptions = baseOptions.formatOptions();
     mergedOptions.putAll(options);
+    TableOptions newOptions = TableOptions.parseOptions(mergedOptions);
+    baseOptions
+        .merge()
+        .checkAlteration(
+            newOptions.merge(),
+            schema.columns().stream()
+                .filter(column -> column.fieldId() > baseFieldId)
+                .map(ColumnDefinition::name)
+                .collect(Collectors.toSet()));
     return new TableDefinition(
         schema,
         base.bucketCount(),
-        TableOptions.parseOptions(mergedOptions),
+        newOptions,
         new DefinitionHistory(
             snapshotId, base.getWriterCutoffMillis(baseTimestampMillis), List.copyOf(revisions)));
   }

@@ -26,6 +26,9 @@ public record TableDefinition(
   public static final int MAX_COLUMN_COUNT = 1024;
   public static final int MAX_COLUMN_NAME_LENGTH = 255;
 
+  /** The limit of the strings and binary values of one row. */
+  public static final int MAX_ROW_BYTES = 32 << 20;
+
   private static final byte FORMAT_VERSION = 1;
 
   /** The stored form, whose options keep their public names so that new ones get their defaults. */
@@ -42,6 +45,7 @@ public record TableDefinition(
     }
     validateColumns(schema.columns());
     validatePrimaryKey(schema);
+    options.merge().validateColumns(schema);
   }
 
   /** Creates the definition of a new table. */
@@ -85,10 +89,11 @@ public record TableDefinition(
         .subList(keptCount, revisions.size())
         .reversed()
         .forEach(revision -> revision.revertIn(columns));
+    TableSchema reverted = schema.withColumns(columns);
     return new TableDefinition(
-        schema.withColumns(columns),
+        reverted,
         bucketCount,
-        options,
+        options.followColumns(schema, reverted),
         new DefinitionHistory(
             history.snapshotId(), history.writerCutoffMillis(), revisions.subList(0, keptCount)));
   }

@@ -2,6 +2,7 @@ package io.foldlake.table.metadata;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The validated options of a table. */
 public record TableOptions(
@@ -16,7 +18,8 @@ public record TableOptions(
     long changelogRetentionMillis,
     long consumerMaxLagMillis,
     long writerRetentionMillis,
-    int maxSortedRuns) {
+    int maxSortedRuns,
+    MergeOptions merge) {
   public static final int MIN_SORTED_RUNS_LIMIT = 4;
   public static final int MAX_SORTED_RUNS_LIMIT = 256;
 
@@ -45,10 +48,14 @@ public record TableOptions(
   public static TableOptions parseOptions(Map<String, String> options) {
     Map<String, String> values = new TreeMap<>(DEFAULTS);
     options.forEach((name, value) -> {
-      if (values.put(name, value) == null) {
+      if (!MergeOptions.isMergeOption(name) && values.put(name, value) == null) {
         throw new FoldlakeException(
             ErrorCode.INVALID_ARGUMENT,
-            "unknown option=%s; options=%s".formatted(name, DEFAULTS.keySet()));
+            "unknown option=%s; options=%s"
+                .formatted(
+                    name,
+                    Stream.concat(DEFAULTS.keySet().stream(), MergeOptions.OPTION_NAMES.stream())
+                        .toList()));
       }
     });
     return new TableOptions(
@@ -56,7 +63,8 @@ public record TableOptions(
         parseMillis(values, "changelog_retention"),
         parseMillis(values, "consumer_max_lag"),
         parseMillis(values, "writer_retention"),
-        parseMaxSortedRuns(String.valueOf(values.get("max_sorted_runs"))));
+        parseMaxSortedRuns(String.valueOf(values.get("max_sorted_runs"))),
+        MergeOptions.parseOptions(options));
   }
 
   private static long parseMillis(Map<String, String> values, String name) {
@@ -87,15 +95,28 @@ public record TableOptions(
     return count;
   }
 
+  /** See {@link MergeOptions#followColumns}. */
+  TableOptions followColumns(TableSchema source, TableSchema target) {
+    return new TableOptions(
+        snapshotRetentionMillis,
+        changelogRetentionMillis,
+        consumerMaxLagMillis,
+        writerRetentionMillis,
+        maxSortedRuns,
+        merge.followColumns(source, target));
+  }
+
   /** Returns every option in its public form. */
   public SortedMap<String, String> formatOptions() {
-    return new TreeMap<>(
+    SortedMap<String, String> options = merge.formatOptions();
+    options.putAll(
         Map.of(
             "snapshot_retention", formatDuration(snapshotRetentionMillis),
             "changelog_retention", formatDuration(changelogRetentionMillis),
             "consumer_max_lag", formatDuration(consumerMaxLagMillis),
             "writer_retention", formatDuration(writerRetentionMillis),
             "max_sorted_runs", Integer.toString(maxSortedRuns)));
+    return options;
   }
 
   private static String formatDuration(long millis) {

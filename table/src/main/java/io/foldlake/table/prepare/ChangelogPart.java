@@ -18,6 +18,16 @@ import java.util.List;
  * a time.
  */
 final class ChangelogPart {
+  /** The result of a step that has several keys, changed nothing and must be divided. */
+  static final int STEP_TOO_LARGE = -1;
+
+  /** Resolves the keys of one step. */
+  @FunctionalInterface
+  interface StepResolver {
+    /** Returns the number of changes that it appended, or {@link #STEP_TOO_LARGE}. */
+    int resolveKeys(FetchedRows oldRows, ChangelogWriter changelog);
+  }
+
   private final SliceStore store;
   private final TableSchema schema;
   private final long snapshotId;
@@ -49,7 +59,7 @@ final class ChangelogPart {
   }
 
   /** Resolves the keys up to {@code toKey}. The last file stays open until {@link #flushFile}. */
-  void resolveKeys(int toKey, List<SliceMatches> matches, ChangeResolver resolver) {
+  void resolveKeys(int toKey, List<SliceMatches> matches, StepResolver resolver) {
     SizeLimits limits = store.getLimits();
     // Steps of equal size give batches of equal size, and no short one at the end.
     int keyCount = toKey - nextKey;
@@ -62,14 +72,16 @@ final class ChangelogPart {
       FetchedRows oldRows =
           FetchedRows.fetchRows(
               store, schema, matches, nextKey, endKey, limits.getChangelogBytes());
-      if (oldRows == null) {
+      int stepChangeCount =
+          oldRows == null ? STEP_TOO_LARGE : resolver.resolveKeys(oldRows, writer);
+      if (oldRows == null || stepChangeCount == STEP_TOO_LARGE) {
         stepKeyCount = Math.max(1, (endKey - nextKey) / 4);
         continue;
       }
       if (oldRows.sizeBytes() < limits.getChangelogBytes() / 4) {
         stepKeyCount = Math.min(maxStepKeyCount, 2 * stepKeyCount);
       }
-      changeCount += resolver.resolveKeys(oldRows, writer);
+      changeCount += stepChangeCount;
       oldRowBytes += oldRows.sizeBytes();
       nextKey = endKey;
       if (oldRowBytes >= limits.getChangelogBytes()) {

@@ -3,32 +3,29 @@ package io.foldlake.table.prepare;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
-import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
-import io.foldlake.table.metadata.Slice;
-import io.foldlake.table.positions.DeletedPositions;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.KeySearch;
 import io.foldlake.table.read.SliceMatches;
 import io.foldlake.table.read.SortedKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Applies one chunk of commits to a set of bucket states. One search for the old rows yields both
- * the before-images and the positions to mark as deleted.
+ * Applies one chunk of commits to a set of bucket states by last write. One search for the old rows
+ * yields both the before-images and the positions to mark as deleted.
  */
 public final class ChunkPreparer {
   private final SliceStore store;
+  private final TableDefinition definition;
   private final TableSchema schema;
+  private final ChangeBatch source;
   private final long epoch;
   private final SortedMap<Integer, BucketState> buckets;
   private final SortedKeys keys;
@@ -37,21 +34,22 @@ public final class ChunkPreparer {
   private final List<ChunkOutput.BucketChange> bucketChanges = new ArrayList<>();
 
   /** The rows of one bucket on their way into a file. */
-  private record NewRows(
-      int bucketIndex, SliceWriter.Segment segment, int rowCount, BitSet tombstones) {}
+  private record NewRows(int bucketIndex, SliceWriter.Segment segment, BitSet tombstones) {}
 
   public ChunkPreparer(
       SliceStore store,
-      TableSchema schema,
+      TableDefinition definition,
       long epoch,
       SortedMap<Integer, BucketState> buckets,
       SortedChanges incoming) {
     this.store = store;
     this.epoch = epoch;
     this.buckets = buckets;
-    this.schema = schema;
+    this.definition = definition;
+    schema = definition.schema();
+    source = incoming.rows();
     keys = incoming.keys();
-    resolver = new ChangeResolver(incoming);
+    resolver = new ChangeResolver(incoming, false);
   }
 
   /** Starts the writes of the chunk's data and changelog files. */
@@ -69,7 +67,8 @@ public final class ChunkPreparer {
           parts[index] =
               new ChangelogPart(
                   store, schema, snapshotId, epoch, keys, getPartStart(index, partCount));
-          parts[index].resolveKeys(getPartStart(index + 1, partCount), allMatches, resolver);
+          parts[index].resolveKeys(
+              getPartStart(index + 1, partCount), allMatches, resolver::resolveKeys);
         });
     ParallelLoop.runIterations(
         store.getScheduler(),
@@ -104,13 +103,20 @@ public final class ChunkPreparer {
   }
 
   private void writeData(List<List<SliceMatches>> bucketMatches) {
-    ChangeBatch source = resolver.getNewRowSource();
+
     int[] selectedRows = new int[keys.getKeyCount()];
     int[] bucketEnds = new int[keys.getBucketCount()];
     BitSet tombstones = new BitSet();
     int rowCount = 0;
     for (int bucketIndex = 0; bucketIndex < bucketEnds.length; bucketIndex++) {
-      rowCount = selectNewRows(bucketIndex, selectedRows, rowCount, tombstones);
+      rowCount =
+          resolver.selectNewRows(
+              source,
+              keys.bucketStarts()[bucketIndex],
+              keys.bucketStarts()[bucketIndex + 1],
+              selectedRows,
+              rowCount,
+              tombstones);
       bucketEnds[bucketIndex] = rowCount;
     }
     ChangeBatch changes =
@@ -118,7 +124,7 @@ public final class ChunkPreparer {
     boolean isResident =
         changes.rows().getSizeBytes()
             <= bucketEnds.length * store.getMaxResidentRunBytes(buckets.size());
-    SliceWriter writer = new SliceWriter(store, schema, epoch, uploads);
+    SliceWriter writer = new SliceWriter(store, definition, epoch, uploads);
     List<NewRows> written = new ArrayList<>();
     for (int bucketIndex = 0, from = 0;
         bucketIndex < bucketEnds.length;
@@ -127,65 +133,17 @@ public final class ChunkPreparer {
       if (from < to) {
         SliceWriter.Segment segment = writer.startSegment(keys.getBucket(bucketIndex), isResident);
         segment.appendRows(changes, from, to);
-        written.add(new NewRows(bucketIndex, segment, to - from, tombstones.get(from, to)));
+        written.add(new NewRows(bucketIndex, segment, tombstones.get(from, to)));
       }
     }
     writer.flushFile();
     for (NewRows rows : written) {
-      bucketChanges.add(describeChange(rows, bucketMatches.get(rows.bucketIndex()), selectedRows));
+      bucketChanges.add(
+          resolver.describeChange(
+              getBucketState(keys.getBucket(rows.bucketIndex())),
+              bucketMatches.get(rows.bucketIndex()),
+              rows.segment().getSlices(),
+              rows.tombstones()));
     }
-  }
-
-  /**
-   * Appends the new rows of one bucket to the {@code firstIndex} selected ones; returns the total.
-   */
-  private int selectNewRows(
-      int bucketIndex, int[] selectedRows, int firstIndex, BitSet tombstones) {
-    BitSet deletes = resolver.getNewRowSource().deletes();
-    int[] newRows = resolver.getNewRows();
-    int rowCount = firstIndex;
-    for (int key = keys.bucketStarts()[bucketIndex];
-        key < keys.bucketStarts()[bucketIndex + 1];
-        key++) {
-      if (newRows[key] != ChangeResolver.UNCHANGED) {
-        if (deletes.get(newRows[key])) {
-          tombstones.set(rowCount);
-        }
-        selectedRows[rowCount++] = newRows[key];
-      }
-    }
-    return rowCount;
-  }
-
-  private ChunkOutput.BucketChange describeChange(
-      NewRows rows, List<SliceMatches> oldRows, int[] supersededRows) {
-    int[] newRows = resolver.getNewRows();
-    Map<SliceId, RoaringBitmap> positions = new LinkedHashMap<>();
-    int liveRowCountChange = rows.rowCount() - rows.tombstones().cardinality();
-    for (SliceMatches matches : oldRows) {
-      int supersededCount = 0;
-      for (int index = 0; index < matches.rows().length; index++) {
-        if (newRows[matches.keyIndexes()[index]] != ChangeResolver.UNCHANGED) {
-          supersededRows[supersededCount++] = matches.rows()[index];
-        }
-      }
-      RoaringBitmap bitmap = new RoaringBitmap();
-      bitmap.addN(supersededRows, 0, supersededCount);
-      positions.put(SliceId.of(matches.slice()), bitmap);
-      liveRowCountChange -= supersededCount;
-    }
-    // The rows were appended as one batch, which a writer never divides.
-    Slice slice = rows.segment().getSlices().getFirst();
-    if (!rows.tombstones().isEmpty()) {
-      positions.put(
-          SliceId.of(slice), RoaringBitmap.bitmapOf(rows.tombstones().stream().toArray()));
-    }
-    int bucket = keys.getBucket(rows.bucketIndex());
-    return new ChunkOutput.BucketChange(
-        bucket,
-        getBucketState(bucket).version(),
-        List.of(slice),
-        new DeletedPositions(positions),
-        liveRowCountChange);
   }
 }

@@ -106,7 +106,7 @@ public final class EarlyChunk {
       deletes.set(key, incoming.rows().deletes().get(lastRows[key]));
     }
     UploadQueue uploads = new UploadQueue();
-    SliceWriter writer = new SliceWriter(store, definition.schema(), epoch, uploads);
+    SliceWriter writer = new SliceWriter(store, definition, epoch, uploads);
     List<SliceWriter.Segment> segments = new ArrayList<>();
     int[] bucketStarts = keys.bucketStarts();
     for (int index = 0; index < keys.getBucketCount(); index++) {
@@ -229,7 +229,7 @@ public final class EarlyChunk {
     changelog.resolveKeys(
         keys.getKeyCount(),
         bucketMatches.stream().flatMap(List::stream).toList(),
-        new ChangeResolver(incoming));
+        new ChangeResolver(incoming, false)::resolveKeys);
     changelog.flushFile();
     int[] keyIndexes = resolvedKeys.stream().toArray();
     BitSet keysWithOldRow = new BitSet();

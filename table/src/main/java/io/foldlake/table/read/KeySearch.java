@@ -40,6 +40,7 @@ public final class KeySearch {
   private final int[] foundKeyIndexes;
   private final int[] foundRows;
   private final List<SliceMatches> matches = new ArrayList<>();
+  private @Nullable List<SliceMatches> tombstoneMatches;
   private int pendingCount;
   private boolean hasPrefetched;
 
@@ -64,6 +65,18 @@ public final class KeySearch {
   /** Returns the current rows of {@code keys}, for each bucket that occurs in them. */
   public static List<List<SliceMatches>> findRows(
       SliceStore store, TableSchema schema, SortedKeys keys, IntFunction<BucketState> buckets) {
+    return findRows(store, schema, keys, buckets, null);
+  }
+
+  /** Also adds the keys whose current row is a tombstone to {@code tombstones}, if it is given. */
+  public static List<List<SliceMatches>> findRows(
+      SliceStore store,
+      TableSchema schema,
+      SortedKeys keys,
+      IntFunction<BucketState> buckets,
+      @Nullable List<SliceMatches> tombstones) {
+    List<SliceMatches> sharedTombstones =
+        tombstones == null ? null : Collections.synchronizedList(tombstones);
     List<BucketState> states = new ArrayList<>();
     for (int index = 0; index < keys.getBucketCount(); index++) {
       states.add(buckets.apply(keys.getBucket(index)));
@@ -82,6 +95,7 @@ public final class KeySearch {
                   keys.hashes(),
                   keys.bucketStarts()[index],
                   keys.bucketStarts()[index + 1]);
+          search.tombstoneMatches = sharedTombstones;
           search.searchRuns(states.get(index).runs());
           matches.set(index, search.matches);
         });
@@ -198,6 +212,12 @@ public final class KeySearch {
         resident != null && foundCount > 0 && slice.tombstoneCount() > 0
             ? resident.getTombstones()
             : null;
+    int[] tombstoneKeyIndexes = null;
+    int[] tombstoneRows = null;
+    if (tombstoneMatches != null && slice.tombstoneCount() > 0) {
+      tombstoneKeyIndexes = new int[foundCount];
+      tombstoneRows = new int[foundCount];
+    }
     int matchCount = 0;
     for (int index = 0; index < foundCount; index++) {
       isFound[foundKeyIndexes[index] - firstKeyIndex] = true;
@@ -208,7 +228,18 @@ public final class KeySearch {
       if (!isTombstone) {
         foundKeyIndexes[matchCount] = foundKeyIndexes[index];
         foundRows[matchCount++] = foundRows[index] - slice.firstRow();
+      } else if (tombstoneKeyIndexes != null && tombstoneRows != null) {
+        tombstoneKeyIndexes[index - matchCount] = foundKeyIndexes[index];
+        tombstoneRows[index - matchCount] = foundRows[index] - slice.firstRow();
       }
+    }
+    if (tombstoneMatches != null && matchCount < foundCount) {
+      tombstoneMatches.add(
+          new SliceMatches(
+              slice,
+              resident,
+              Arrays.copyOf(tombstoneKeyIndexes, foundCount - matchCount),
+              Arrays.copyOf(tombstoneRows, foundCount - matchCount)));
     }
     if (matchCount > 0) {
       matches.add(

@@ -48,7 +48,13 @@ class TableDefinitionTest {
   void appliesDefaultOptions() {
     assertThat(DEFAULT_OPTIONS)
         .isEqualTo(
-            new TableOptions(3_600_000L, 86_400_000L, 7 * 86_400_000L, 30 * 86_400_000L, 32));
+            new TableOptions(
+                3_600_000L,
+                86_400_000L,
+                7 * 86_400_000L,
+                30 * 86_400_000L,
+                32,
+                MergeOptions.DEFAULT));
   }
 
   @ParameterizedTest

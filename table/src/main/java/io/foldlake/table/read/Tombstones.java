@@ -1,0 +1,98 @@
+package io.foldlake.table.read;
+
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
+import io.foldlake.table.files.ResidentFile;
+import io.foldlake.table.files.SliceReader;
+import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads the tombstones of a table with a version column, which hold the versions of deletes. */
+public final class Tombstones {
+  /** The indexes of the keys whose current row is a tombstone, and by key index their versions. */
+  public record Versions(BitSet keys, long[] versions) {
+    public static final Versions NONE = new Versions(new BitSet(), new long[0]);
+  }
+
+  private Tombstones() {}
+
+  /** Returns the versions of the tombstones that a search for {@code keyCount} keys matched. */
+  public static Versions readVersions(
+      SliceStore store, TableDefinition definition, List<SliceMatches> tombstones, int keyCount) {
+    TableSchema schema = definition.schema();
+    int versionIndex = definition.options().merge().findVersionIndex(schema);
+    Versions found = new Versions(new BitSet(), new long[tombstones.isEmpty() ? 0 : keyCount]);
+    for (SliceMatches matches : tombstones) {
+      Slice slice = matches.slice();
+      int[] rows = Arrays.stream(matches.rows()).map(row -> slice.firstRow() + row).toArray();
+      ResidentFile resident = matches.resident();
+      RowBatch versions =
+          resident != null
+              ? resident
+                  .getRows()
+                  .selectColumns(List.of(versionIndex))
+                  .selectRows(rows, 0, rows.length)
+              : store
+                  .openFile(slice.file())
+                  .gatherRows(List.of(schema.columns().get(versionIndex)), rows, 0, rows.length);
+      long[] values = ((LongColumn) versions.columns().getFirst()).values();
+      for (int index = 0; index < rows.length; index++) {
+        found.keys().set(matches.keyIndexes()[index]);
+        found.versions()[matches.keyIndexes()[index]] = values[index];
+      }
+    }
+    return found;
+  }
+
+  /** Looks up {@code keyRows}, all of {@code bucket}. The result is indexed like them. */
+  public static Versions lookUpVersions(
+      SliceStore store, TableDefinition definition, BucketState bucket, RowBatch keyRows) {
+    SortedKeys keys = SortedKeys.sortKeys(definition, keyRows);
+    List<SliceMatches> tombstones = new ArrayList<>();
+    KeySearch.findRows(store, definition.schema(), keys, _ -> bucket, tombstones);
+    Versions sorted = readVersions(store, definition, tombstones, keys.getKeyCount());
+    Versions found = new Versions(new BitSet(), new long[keyRows.rowCount()]);
+    sorted.keys().stream()
+        .forEach(key -> {
+          for (int index = keys.groupStarts()[key]; index < keys.groupStarts()[key + 1]; index++) {
+            found.keys().set(keys.rowOrder()[index]);
+            found.versions()[keys.rowOrder()[index]] = sorted.versions()[key];
+          }
+        });
+    return found;
+  }
+
+  /** Passes the key columns of all stored tombstones in batches, superseded ones included. */
+  public static void visitKeys(
+      SliceStore store, TableSchema schema, BucketState bucket, Consumer<RowBatch> visitor) {
+    for (SortedRun run : bucket.runs()) {
+      for (Slice slice : run.slices()) {
+        if (slice.tombstoneCount() > 0) {
+          visitKeys(new SliceReader(store, schema, slice), schema, visitor);
+        }
+      }
+    }
+  }
+
+  private static void visitKeys(
+      SliceReader reader, TableSchema schema, Consumer<RowBatch> visitor) {
+    for (var batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+      int from = batch.from();
+      int[] rows =
+          batch.tombstones().get(from, batch.to()).stream().map(row -> from + row).toArray();
+      if (rows.length > 0) {
+        visitor.accept(
+            batch.rows().selectColumns(schema.keyIndexes()).selectRows(rows, 0, rows.length));
+      }
+    }
+  }
+}
