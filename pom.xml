@@ -23,6 +23,7 @@
     <module>changelog</module>
     <module>storage</module>
     <module>coordinator</module>
+    <module>security</module>
     <module>table</module>
     <module>server</module>
     <module>sql</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-security</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foldlake</groupId>
       <artifactId>foldlake-sql</artifactId>
       <version>${project.version}</version>
     </dependency>

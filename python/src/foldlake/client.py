@@ -10,22 +10,32 @@ import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.conversion import Rows, convert_rows
+from foldlake.credentials import read_credentials
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.sql import execute_statement
 from foldlake.table import Table
 
 
-def connect(endpoints: str | Sequence[str] | None = None, *, retry_timeout_seconds: float = 60) -> Client:
+def connect(
+    endpoints: str | Sequence[str] | None = None,
+    *,
+    retry_timeout_seconds: float = 60,
+    token: str | None = None,
+    ca_file: str | os.PathLike[str] | None = None,
+) -> Client:
     """Connect to a cluster through any of its gateways; the others are discovered.
 
     `endpoints` defaults to the variable FOLDLAKE_ENDPOINT, then to grpc://127.0.0.1:7400. A request is
     retried for `retry_timeout_seconds` after its first failure.
+
+    A secured cluster has grpc+tls endpoints. `token` defaults to the variable FOLDLAKE_TOKEN, then to the
+    content of FOLDLAKE_TOKEN_FILE, and `ca_file`, the cluster's ca.crt, to FOLDLAKE_CA_FILE.
     """
     endpoints = endpoints or os.environ.get("FOLDLAKE_ENDPOINT") or "grpc://127.0.0.1:7400"
     if isinstance(endpoints, str):
         endpoints = [endpoint.strip() for endpoint in endpoints.split(",")]
     # A wrong address is the usual failure here, and should not take a minute to report.
-    pool = GatewayPool(endpoints, min(retry_timeout_seconds, 10))
+    pool = GatewayPool(endpoints, min(retry_timeout_seconds, 10), read_credentials(token, ca_file))
     nodes = pool.run_action("describe_cluster", {})["nodes"]
     pool.add_endpoints([node["endpoint"] for node in nodes if node.get("endpoint")])
     pool.retry_timeout_seconds = retry_timeout_seconds

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.credentials import Credentials
 from foldlake.errors import CommitUnknownError, InvalidArgumentError, TemporarilyRefusedError, parse_error
 
 Result = TypeVar("Result")
@@ -61,7 +62,10 @@ def _convert_to_json(value: Any) -> Any:
 class GatewayPool:
     """The gateways of one cluster. Requests go to one of them until it fails. Thread-safe."""
 
-    def __init__(self, endpoints: Sequence[str], retry_timeout_seconds: float) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], retry_timeout_seconds: float, credentials: Credentials
+    ) -> None:
+        self._credentials = credentials
         self.retry_timeout_seconds = retry_timeout_seconds
         self._lock = threading.Lock()
         self._endpoints = list(endpoints)
@@ -78,9 +82,15 @@ class GatewayPool:
             endpoint = self._endpoints[self._index]
             if endpoint not in self._connections:
                 try:
-                    self._connections[endpoint] = flight.connect(endpoint, generic_options=_CHANNEL_OPTIONS)
+                    self._connections[endpoint] = flight.connect(
+                        endpoint,
+                        generic_options=_CHANNEL_OPTIONS,
+                        **self._credentials.get_connection_options(endpoint),
+                    )
                 except pa.ArrowException as error:
-                    raise InvalidArgumentError(f"endpoint={endpoint} is not like grpc://host:port") from error
+                    raise InvalidArgumentError(
+                        f"endpoint={endpoint} is not like grpc[+tls]://host:port"
+                    ) from error
             return endpoint, self._connections[endpoint]
 
     def leave_endpoint(self, endpoint: str) -> None:

@@ -1,6 +1,7 @@
 package io.foldlake.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.FoldlakeClient;
@@ -95,12 +96,13 @@ final class ClusterCommand {
     @Nullable Path dataDirectory;
 
     @Override
-    List<String> getEndpoints() throws IOException {
+    ClientOptions createBaseOptions() throws IOException {
       if (dataDirectory == null) {
-        return endpoints;
+        return super.createBaseOptions();
       }
+      ClusterFile cluster = ClusterFile.readFile(dataDirectory);
       List<String> running =
-          ClusterFile.readFile(dataDirectory).nodes().stream()
+          cluster.nodes().stream()
               .filter(node -> node.findProcess().isPresent())
               .map(ClusterFile.Node::endpoint)
               .limit(16)
@@ -109,7 +111,7 @@ final class ClusterCommand {
         throw new CommandFailure(
             "No node of the cluster in data_dir=" + dataDirectory + " is running");
       }
-      return running;
+      return cluster.createClientOptions(dataDirectory, running);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.foldlake.cli;
 
+import io.foldlake.client.ClientOptions;
+import io.foldlake.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -67,6 +69,24 @@ record ClusterFile(
             directory.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     channel.lock();
     return channel;
+  }
+
+  /** Returns whether the nodes run with the credentials of {@link #getCredentials}. */
+  boolean hasCredentials() {
+    return nodes.getFirst().endpoint().startsWith("grpc+tls:");
+  }
+
+  static ClusterCredentials getCredentials(Path directory) {
+    return new ClusterCredentials(directory.resolve("credentials"));
+  }
+
+  /** Returns the options of an administrator of the cluster in {@code directory}. */
+  ClientOptions createClientOptions(Path directory, List<String> endpoints) {
+    ClientOptions options = ClientOptions.forEndpoints(endpoints);
+    ClusterCredentials credentials = getCredentials(directory);
+    return hasCredentials()
+        ? options.withCaFile(credentials.getCaFile()).withTokenFile(credentials.getAdminTokenFile())
+        : options;
   }
 
   List<String> listEndpoints() {

@@ -2,6 +2,7 @@ package io.foldlake.cli;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.node.JvmOptions;
+import io.foldlake.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -66,6 +67,11 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "How long to wait for the cluster. Default: 120, plus 2 for each node.")
   @Nullable Integer timeoutSeconds;
 
+  @Option(
+      names = "--secure",
+      description = "Use TLS and tokens, with credentials generated in DIRECTORY/credentials.")
+  boolean isSecure;
+
   @Mixin Printer printer = new Printer();
 
   @Override
@@ -80,16 +86,23 @@ final class ClusterStartCommand implements Callable<Integer> {
       Duration timeout =
           Duration.ofSeconds(
               Objects.requireNonNullElse(timeoutSeconds, 120 + 2 * cluster.nodes().size()));
+      String exports = "";
+      if (cluster.hasCredentials()) {
+        ClusterCredentials credentials = ClusterFile.getCredentials(directory);
+        var _ =
+            credentials.generateMissingFiles(List.of(ClusterStarter.HOST), List.of("localhost"));
+        exports = "\n" + CredentialsCommand.formatExports(credentials);
+      }
       int startedCount = new ClusterStarter(directory, cluster, timeout).startNodes();
       printer.printResult(
           cluster,
-          "The cluster is ready: %d of %d nodes started, with %s of memory each.\nexport FOLDLAKE_ENDPOINT=%s"
+          "The cluster is ready: %d of %d nodes started, with %s of memory each.\nexport FOLDLAKE_ENDPOINT=%s%s"
               .formatted(
                   startedCount,
                   cluster.nodes().size(),
                   cluster.memory(),
-                  String.join(
-                      ",", cluster.listEndpoints().subList(0, cluster.coordinatorCount()))));
+                  String.join(",", cluster.listEndpoints().subList(0, cluster.coordinatorCount())),
+                  exports));
     }
     return 0;
   }
@@ -118,6 +131,16 @@ final class ClusterStartCommand implements Callable<Integer> {
           "data_dir=%s holds a cluster with base_port=%d replicas=%d nodes=%d; the first two cannot change, and nodes cannot decrease",
           directory, previous.basePort(), previous.replicas(), previous.nodes().size());
     }
+    if (isSecure
+        && previous != null
+        && !previous.hasCredentials()
+        && previous.nodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
+      throw FoldlakeException.invalidArgument(
+          "data_dir=%s holds a cluster that runs without credentials; stop it before --secure",
+          directory);
+    }
+    String scheme =
+        isSecure || (previous != null && previous.hasCredentials()) ? "grpc+tls" : "grpc";
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       Long pid =
@@ -125,7 +148,11 @@ final class ClusterStartCommand implements Callable<Integer> {
               ? previous.nodes().get(index).pid()
               : null;
       String endpoint =
-          "grpc://" + ClusterStarter.HOST + ":" + (port + ClusterStarter.PORTS_PER_NODE * index);
+          scheme
+              + "://"
+              + ClusterStarter.HOST
+              + ":"
+              + (port + ClusterStarter.PORTS_PER_NODE * index);
       nodes.add(
           new ClusterFile.Node(
               "n" + index, pid, endpoint, directory.resolve("n" + index).toString()));

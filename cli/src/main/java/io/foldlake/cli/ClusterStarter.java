@@ -1,7 +1,6 @@
 package io.foldlake.cli;
 
 import io.foldlake.client.ArrowValues;
-import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
@@ -89,23 +88,30 @@ final class ClusterStarter {
         IntStream.range(0, cluster.coordinatorCount())
             .mapToObj(member -> HOST + ":" + getPort(member))
             .collect(Collectors.joining(","));
-    return List.of(
-        "--data-dir",
-        node.dataDir(),
-        "--id",
-        node.id(),
-        "--host",
-        HOST,
-        "--port",
-        String.valueOf(getPort(index)),
-        "--coordinators",
-        coordinators,
-        "--failure-domain",
-        node.id(),
-        "--replicas",
-        String.valueOf(cluster.replicas()),
-        "--memory",
-        cluster.memory());
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--data-dir",
+                node.dataDir(),
+                "--id",
+                node.id(),
+                "--host",
+                HOST,
+                "--port",
+                String.valueOf(getPort(index)),
+                "--coordinators",
+                coordinators,
+                "--failure-domain",
+                node.id(),
+                "--replicas",
+                String.valueOf(cluster.replicas()),
+                "--memory",
+                cluster.memory()));
+    if (cluster.hasCredentials()) {
+      arguments.add(
+          "--credentials=" + ClusterFile.getCredentials(directory).getNodeDirectory(HOST));
+    }
+    return arguments;
   }
 
   /** A process that was just killed holds its ports until the kernel has released its memory. */
@@ -189,8 +195,12 @@ final class ClusterStarter {
     }
   }
 
-  private static FoldlakeClient connectClient(List<String> endpoints, Duration retryTimeout) {
-    return FoldlakeClient.connectTo(new ClientOptions(endpoints, false, retryTimeout));
+  private FoldlakeClient connectClient(List<String> endpoints, Duration retryTimeout) {
+    return FoldlakeClient.connectTo(
+        cluster
+            .createClientOptions(directory, endpoints)
+            .withDiscovery(false)
+            .withRetryTimeout(retryTimeout));
   }
 
   /** Checks that each started node serves clients and is a live member. */

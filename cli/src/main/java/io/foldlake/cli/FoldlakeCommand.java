@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
     description = "A distributed primary-key table store, read as snapshots and as a changelog.",
     synopsisSubcommandLabel = "COMMAND")
 public final class FoldlakeCommand {
-  private static final List<String> GLOBAL_OPTIONS = List.of("--endpoint", "--format");
+  private static final List<String> GLOBAL_OPTIONS =
+      List.of("--endpoint", "--format", "--token-file", "--ca-file");
 
   @Option(names = "--version", versionHelp = true, description = "Print the version.")
   boolean isVersionRequested;
@@ -45,6 +46,8 @@ public final class FoldlakeCommand {
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            CredentialsCommand.class,
+            TokenCommand.class,
             TableCommand.class,
             GetCommand.class,
             ScanCommand.class,
@@ -80,8 +83,8 @@ public final class FoldlakeCommand {
   }
 
   /**
-   * Accepts {@code --endpoint} and {@code --format} before the command name, by moving them behind
-   * its arguments.
+   * Accepts the {@link #GLOBAL_OPTIONS} before the command name, by moving them behind its
+   * arguments.
    */
   private static String[] moveGlobalOptions(String[] arguments) {
     List<String> ordered = new ArrayList<>(List.of(arguments));

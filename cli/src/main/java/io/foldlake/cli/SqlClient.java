@@ -1,12 +1,10 @@
 package io.foldlake.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ClientOptions;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayList;
@@ -22,7 +20,6 @@ import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightRuntimeException;
 import org.apache.arrow.flight.FlightStatusCode;
 import org.apache.arrow.flight.FlightStream;
-import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
@@ -47,22 +44,10 @@ final class SqlClient implements AutoCloseable {
   private int gatewayIndex;
   private volatile @Nullable FlightStream runningStream;
 
-  SqlClient(List<String> endpoints, Duration retryTimeout) {
-    this.retryTimeout = retryTimeout;
-    for (String endpoint : endpoints) {
-      try {
-        URI address = URI.create(endpoint.contains("://") ? endpoint : "grpc://" + endpoint);
-        gateways.add(
-            FlightClient.builder(
-                    allocator,
-                    Location.forGrpcInsecure(requireNonNull(address.getHost()), address.getPort()))
-                .build());
-      } catch (RuntimeException e) {
-        throw new FoldlakeException(
-            ErrorCode.INVALID_ARGUMENT,
-            "endpoint=%s is not grpc://HOST:PORT".formatted(endpoint),
-            e);
-      }
+  SqlClient(ClientOptions options) {
+    retryTimeout = options.retryTimeout();
+    for (String endpoint : options.endpoints()) {
+      gateways.add(options.credentials().openFlightClient(endpoint, allocator));
     }
   }
 

@@ -3,7 +3,6 @@ package io.foldlake.cli;
 import io.foldlake.client.FoldlakeClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -19,8 +18,7 @@ final class SqlCommand extends ClientCommand {
 
   @Override
   int runCommand(FoldlakeClient unusedClient) throws IOException {
-    try (SqlClient client =
-        new SqlClient(getEndpoints(), Duration.ofSeconds(retryTimeoutSeconds))) {
+    try (SqlClient client = new SqlClient(createClientOptions())) {
       if (statement != null) {
         client.printResult(statement, printer);
       } else if (isTerminal()) {

@@ -3,6 +3,8 @@ package io.foldlake.client;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.grpc.Status;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,10 +33,23 @@ record CallFailure(@Nullable FoldlakeException error, String description) {
       return new CallFailure(new FoldlakeException(ErrorCode.LIMIT_EXCEEDED, message), message);
     }
     Throwable cause = status.getCause();
+    for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
+      if (inner instanceof CertificateException) {
+        String detail =
+            "the certificate of endpoint=%s is not trusted; set FOLDLAKE_CA_FILE to the cluster's ca.crt, and name the host as in its --host: %s"
+                .formatted(endpoint, inner.getMessage());
+        return new CallFailure(new FoldlakeException(ErrorCode.UNAUTHENTICATED, detail), detail);
+      }
+    }
+    String reason = cause == null ? message : String.valueOf(cause.getMessage());
+    if (cause instanceof NotSslRecordException) {
+      reason = "the port does not use TLS; a cluster without credentials needs grpc://";
+    } else if (endpoint.startsWith("grpc://")
+        && (reason.startsWith("Network closed") || reason.contains("Connection reset"))) {
+      reason += "; if the cluster is secured, use grpc+tls://";
+    }
     return new CallFailure(
-        null,
-        "endpoint=%s status=%s %s"
-            .formatted(endpoint, status.getCode(), cause == null ? message : cause.getMessage()));
+        null, "endpoint=%s status=%s %s".formatted(endpoint, status.getCode(), reason));
   }
 
   /**

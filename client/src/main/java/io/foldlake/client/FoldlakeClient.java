@@ -126,6 +126,31 @@ public final class FoldlakeClient implements AutoCloseable {
   }
 
   /**
+   * Creates an access token. A retry can leave another one of the same name, whose secret nobody
+   * has.
+   *
+   * @param rights {@code monitor}, {@code read}, {@code write} or {@code admin}, by table name or
+   *     by a prefix followed by an asterisk
+   */
+  public IssuedToken createToken(String name, Map<String, String> rights) {
+    return Json.convertValue(
+        runAction("create_token", Json.encodeObject("name", name, "rights", rights)),
+        IssuedToken.class);
+  }
+
+  public List<TokenDescription> listTokens() {
+    return Json.convertList(
+        runAction("list_tokens", Json.encodeObject()).required("tokens"), TokenDescription.class);
+  }
+
+  /** Returns false if the token is unknown or was already revoked, also by an earlier attempt. */
+  public boolean revokeToken(String tokenId) {
+    return runAction("revoke_token", Json.encodeObject("token_id", tokenId))
+        .required("revoked")
+        .asBoolean();
+  }
+
+  /**
    * Ends every call. Close writers, readers, sessions and batches first: unreleased Arrow memory is
    * an error.
    */

@@ -2,15 +2,10 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import io.grpc.netty.NettyChannelBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +39,8 @@ final class Gateway {
   private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
 
   private final String endpoint;
-  private final URI address;
+  private final Endpoint address;
+  private final ClientCredentials credentials;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
   private @Nullable ManagedChannel channel;
   private @Nullable GatewayCall healthCheck;
@@ -54,31 +50,10 @@ final class Gateway {
   private volatile boolean isUnresponsive;
   private volatile boolean isIsolated;
 
-  Gateway(String endpoint) {
-    this.address = parseEndpoint(endpoint);
-    this.endpoint = "grpc://" + address.getHost() + ":" + address.getPort();
-  }
-
-  private static URI parseEndpoint(String endpoint) {
-    try {
-      URI address = URI.create(endpoint.contains("://") ? endpoint : "grpc://" + endpoint);
-      if (List.of("grpc", "grpc+tcp").contains(String.valueOf(address.getScheme()))
-          && address.getHost() != null
-          && address.getPort() > 0
-          && address.getPort() <= 65535) {
-        return address;
-      }
-    } catch (IllegalArgumentException e) {
-      throw createEndpointError(endpoint, e);
-    }
-    throw createEndpointError(endpoint, null);
-  }
-
-  private static FoldlakeException createEndpointError(String endpoint, @Nullable Throwable cause) {
-    return new FoldlakeException(
-        ErrorCode.INVALID_ARGUMENT,
-        "endpoint=" + endpoint + " is not of the form grpc://host:port",
-        cause);
+  Gateway(String endpoint, ClientCredentials credentials) {
+    this.address = Endpoint.parseEndpoint(endpoint);
+    this.endpoint = address.toString();
+    this.credentials = credentials;
   }
 
   static byte[] encodeAction(String type, byte[] body) {
@@ -102,8 +77,7 @@ final class Gateway {
   }
 
   boolean isLoopback() {
-    String host = address.getHost();
-    return host.equals("localhost") || host.startsWith("127.") || host.equals("[::1]");
+    return address.isLoopback();
   }
 
   Health getHealth() {
@@ -116,10 +90,9 @@ final class Gateway {
     }
     if (channel == null) {
       channel =
-          NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
-              .usePlaintext()
+          credentials
+              .createChannelBuilder(address)
               .disableRetry()
-              .maxInboundMessageSize(Integer.MAX_VALUE)
               .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
               .build();
     } else if (isUnresponsive) {

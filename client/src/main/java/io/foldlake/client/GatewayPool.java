@@ -44,7 +44,9 @@ final class GatewayPool implements AutoCloseable {
 
   GatewayPool(ClientOptions options) {
     this.options = options;
-    options.endpoints().forEach(endpoint -> addGateway(new Gateway(endpoint)));
+    options
+        .endpoints()
+        .forEach(endpoint -> addGateway(new Gateway(endpoint, options.credentials())));
     configuredCount = gateways.size();
     timer =
         Executors.newSingleThreadScheduledExecutor(task -> {
@@ -102,7 +104,7 @@ final class GatewayPool implements AutoCloseable {
     if (endpoint == null || timer.isShutdown()) {
       return null;
     }
-    Gateway candidate = new Gateway(endpoint);
+    Gateway candidate = new Gateway(endpoint, options.credentials());
     if (gateways.size() < configuredCount + MAX_OWNER_COUNT) {
       addGateway(candidate);
     }
@@ -183,7 +185,7 @@ final class GatewayPool implements AutoCloseable {
     Collections.shuffle(aliveEndpoints);
     for (String endpoint : aliveEndpoints) {
       if (!timer.isShutdown() && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
-        addGateway(new Gateway(endpoint));
+        addGateway(new Gateway(endpoint, options.credentials()));
       }
     }
   }

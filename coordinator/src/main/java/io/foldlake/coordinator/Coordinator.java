@@ -106,6 +106,14 @@ public interface Coordinator {
   /** With a {@code snapshotId}, deletes the tag only if it names that snapshot. */
   void deleteTag(String tableId, String tagName, @Nullable Long snapshotId);
 
+  /** Returns the same list instance for as long as the tokens and the leader are unchanged. */
+  List<TokenState> listTokens();
+
+  /** Adds a token's record, or replaces it. Throws LIMIT_EXCEEDED. */
+  void putToken(TokenState token);
+
+  void deleteToken(String tokenId);
+
   ClusterStatus getClusterStatus();
 
   /** Starts or cancels moving data and work off a node. */

@@ -7,6 +7,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
 import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
+import io.foldlake.coordinator.CoordinatorProtocol.TokenList;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
 import io.foldlake.coordinator.state.Command;
@@ -49,6 +50,7 @@ public final class CoordinatorClient implements Coordinator {
   private final LinkedHashMap<TableKey, SharedRead<TableState>> tableReaders =
       new LinkedHashMap<>(16, 0.75f, true);
   private long nextSequence;
+  private volatile TokenList cachedTokens = new TokenList(-1, ViewDelta.NO_VERSION, null);
 
   /**
    * {@code coordinatorAddresses} are transport addresses; the client learns later members from the
@@ -165,6 +167,32 @@ public final class CoordinatorClient implements Coordinator {
   @Override
   public void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
     submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId));
+  }
+
+  @Override
+  public List<TokenState> listTokens() {
+    TokenList cached = cachedTokens;
+    TokenList response =
+        readState(
+            CoordinatorProtocol.LIST_TOKENS,
+            "",
+            leader ->
+                leader.term() == cached.term() ? cached.stateVersion() : ViewDelta.NO_VERSION);
+    if (response.tokens() == null) {
+      return requireNonNull(cached.tokens());
+    }
+    cachedTokens = response;
+    return response.tokens();
+  }
+
+  @Override
+  public void putToken(TokenState token) {
+    submitCommand(new Command.PutToken(token));
+  }
+
+  @Override
+  public void deleteToken(String tokenId) {
+    submitCommand(new Command.DeleteToken(tokenId));
   }
 
   @Override

@@ -33,6 +33,8 @@ final class CoordinatorProtocol {
       createReadMethod("listTables", TableList.class);
   static final RpcMethod<ReadRequest, TableIdList> LIST_DROPPED_TABLES =
       createReadMethod("listDroppedTables", TableIdList.class);
+  static final RpcMethod<ReadRequest, TokenList> LIST_TOKENS =
+      createReadMethod("listTokens", TokenList.class);
   static final RpcMethod<ReadRequest, ViewUpdate> GET_VIEW =
       createReadMethod("getView", ViewUpdate.class);
   static final RpcMethod<ReadRequest, ClusterStatus> GET_STATUS =
@@ -70,6 +72,9 @@ final class CoordinatorProtocol {
   record TableResponse(long term, long stateVersion, @Nullable TableState table) {}
 
   record TableList(List<TableState> tables) {}
+
+  /** {@code tokens} is null if the caller's copy is current. */
+  record TokenList(long term, long stateVersion, @Nullable List<TokenState> tokens) {}
 
   record TableIdList(List<String> tableIds) {}
 

@@ -11,6 +11,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.TableIdList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
+import io.foldlake.coordinator.CoordinatorProtocol.TokenList;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
 import io.foldlake.coordinator.state.Command;
@@ -97,6 +98,7 @@ public final class CoordinatorService implements AutoCloseable {
     registerRead(
         CoordinatorProtocol.GET_VIEW,
         (request, current) -> current.createUpdate(request.knownVersion(), -1));
+    registerRead(CoordinatorProtocol.LIST_TOKENS, CoordinatorService::readTokens);
     registerRead(CoordinatorProtocol.GET_STATUS, (_, current) -> current.getStatus(nodeId));
     log.setLeadershipListener(() -> scheduler.execute(this::beginTerm));
     beginTerm();
@@ -122,6 +124,14 @@ public final class CoordinatorService implements AutoCloseable {
           request.term(),
           state.getVersion(),
           state.getTableIfModified(tableId, request.knownVersion()));
+    }
+  }
+
+  private static TokenList readTokens(ReadRequest request, ClusterMonitor current) {
+    CoordinatorState state = current.getLeadership().state();
+    synchronized (state) {
+      return new TokenList(
+          request.term(), state.getVersion(), state.listTokensIfModified(request.knownVersion()));
     }
   }
 

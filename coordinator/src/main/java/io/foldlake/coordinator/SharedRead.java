@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
  * Lets concurrent callers share one read. A caller never joins a read that has begun, since its
  * result could predate the call.
  */
-final class SharedRead<T> {
+public final class SharedRead<T> {
   private final Supplier<T> readValue;
   private CompletableFuture<?> latestRead = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<T> queuedRead;
 
   /** {@code readValue} is never called concurrently. */
-  SharedRead(Supplier<T> readValue) {
+  public SharedRead(Supplier<T> readValue) {
     this.readValue = readValue;
   }
 
-  T getValue() {
+  public T getValue() {
     CompletableFuture<T> read;
     CompletableFuture<?> predecessor = null;
     synchronized (this) {

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.security.Caller;
 import io.grpc.HasByteBuffer;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -34,6 +35,8 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private static final int SMALL_MESSAGE_PREFETCH_COUNT = 32;
 
   private final ServerCall<InputStream, InputStream> call;
+  private final Caller caller;
+  private final CallAdmission admission;
   private final GatewayCounters counters;
   private final Executor blockingExecutor;
   private final ErrorCode defaultErrorCode;
@@ -50,10 +53,13 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   private FlightCall(
       ServerCall<InputStream, InputStream> call,
+      Caller caller,
       GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
     this.call = call;
+    this.caller = caller;
+    this.admission = context.admission();
     this.counters = context.counters();
     this.blockingExecutor = context.scheduler()::execute;
     this.defaultErrorCode = defaultErrorCode;
@@ -61,17 +67,27 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   }
 
   /**
-   * Starts to receive a call.
+   * Starts to receive a call, or refuses it.
    *
    * @param defaultErrorCode the code that is reported for an exception without one
    * @param starter returns the listener, given the first message
    */
-  static FlightCall startCall(
+  static ServerCall.Listener<InputStream> startCall(
       ServerCall<InputStream, InputStream> call,
+      Metadata headers,
       GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
-    FlightCall started = new FlightCall(call, context, defaultErrorCode, starter);
+    Caller caller;
+    try {
+      caller = context.admission().admitCall(call, headers);
+    } catch (RuntimeException e) {
+      context.counters().refusedCalls.increment();
+      call.close(ErrorStatuses.toStatus(e, ErrorCode.TEMPORARILY_REFUSED), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    FlightCall started = new FlightCall(call, caller, context, defaultErrorCode, starter);
+    context.admission().addCall(started);
     context.counters().openCalls.increment();
     call.setOnReadyThreshold(SEND_BUFFER_BYTES);
     started.memory.setOverflowHandler(started::abortCall);
@@ -115,6 +131,22 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     }
   }
 
+  /** Must precede every message. */
+  synchronized void sendHeaders(Metadata headers) {
+    if (!isClosed) {
+      hasSentHeaders = true;
+      call.sendHeaders(headers);
+    }
+  }
+
+  /** Ends the call if its token is revoked, or can no longer be confirmed. Does not block. */
+  void abortIfRejected() {
+    FoldlakeException rejection = listener == null ? null : caller.findRejection();
+    if (rejection != null && !isClosed) {
+      abortCall(rejection);
+    }
+  }
+
   void sendProtobuf(MessageLite message) {
     byte[] bytes = message.toByteArray();
     sendMessage(new ByteArrayInputStream(bytes), bytes.length);
@@ -126,8 +158,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       return;
     }
     if (!hasSentHeaders) {
-      hasSentHeaders = true;
-      call.sendHeaders(new Metadata());
+      sendHeaders(new Metadata());
     }
     call.sendMessage(message);
     counters.sentBytes.add(sizeBytes);
@@ -194,7 +225,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     long sizeBytes = message.getLength();
     try {
       if (!isClosed && listener == null) {
-        listener = starter.apply(this, message);
+        listener = caller.bindAsCurrent().call(() -> starter.apply(this, message));
       }
       if (!isClosed) {
         getListener().onMessage(message);
@@ -236,6 +267,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   public void onComplete() {
     isClosed = true;
     counters.openCalls.decrement();
+    admission.removeCall(this);
     runAfterDeferredEvents(() -> getListener().onClose());
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.SqlEngine;
@@ -10,11 +11,13 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -23,6 +26,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The Arrow Flight server of one node, which serves the calls of docs/protocol.md. */
@@ -40,6 +45,7 @@ public final class FlightGateway implements AutoCloseable {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int EVENT_LOOP_COUNT = Math.clamp(CORE_COUNT / 2, 1, 8);
   private static final int RECEIVE_WINDOW_BYTES = 2 << 20;
+  private static final int MAX_PENDING_CONNECTION_COUNT = 256;
   private static final long MAX_CACHE_BYTES = 512 << 20;
 
   /** Held strongly, because the filter would be collected with its logger. */
@@ -54,6 +60,7 @@ public final class FlightGateway implements AutoCloseable {
 
   private final GatewayContext context;
   private final EventLoopGroup eventLoops;
+  private final ConnectionLimiter connections;
   private final Server server;
   private final SqlEngine sqlEngine;
 
@@ -62,6 +69,7 @@ public final class FlightGateway implements AutoCloseable {
    *
    * @param memoryBytes the direct memory of all calls. A quarter can hold cached changelog files,
    *     and three quarters are the limit of one received message
+   * @param security null to serve everyone, without TLS
    */
   public FlightGateway(
       TableService tables,
@@ -69,8 +77,12 @@ public final class FlightGateway implements AutoCloseable {
       InetSocketAddress bindAddress,
       long memoryBytes,
       SqlLimits sqlLimits,
-      NodeDescriber nodes) {
-    sqlEngine = new SqlEngine(tables, FlightSqlService::readChanges, scheduler, sqlLimits);
+      NodeDescriber nodes,
+      @Nullable GatewaySecurity security) {
+    SslContext tlsContext = security == null ? null : createTlsContext(security);
+    connections =
+        new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes >> 17));
+    sqlEngine = new SqlEngine(FlightSqlService::readChanges, scheduler, sqlLimits);
     long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
@@ -82,6 +94,7 @@ public final class FlightGateway implements AutoCloseable {
             memory,
             new ChangelogCache(scheduler, cacheBytes, counters),
             new Semaphore(2 * CORE_COUNT),
+            new CallAdmission(security == null ? null : security.tokens(), connections),
             counters);
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
@@ -93,7 +106,13 @@ public final class FlightGateway implements AutoCloseable {
         NettyServerBuilder.forAddress(bindAddress)
             .bossEventLoopGroup(eventLoops)
             .workerEventLoopGroup(eventLoops)
-            .channelType(hasEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelFactory(() -> {
+              ServerChannel channel =
+                  hasEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+              channel.pipeline().addLast(connections);
+              return channel;
+            })
+            .sslContext(tlsContext)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .withChildOption(ChannelOption.ALLOCATOR, memory.getAllocator())
             .withChildOption(
@@ -126,6 +145,14 @@ public final class FlightGateway implements AutoCloseable {
     }
   }
 
+  private static SslContext createTlsContext(GatewaySecurity security) {
+    try {
+      return GrpcSslContexts.configure(security.credentials().createServerBuilder()).build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot set up TLS for Flight: " + e.getMessage(), e);
+    }
+  }
+
   /** Returns the executor of a call's events, or null for the scheduler. */
   private <Q, R> @Nullable Executor selectExecutor(ServerCall<Q, R> call, Metadata unusedHeaders) {
     if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
@@ -148,6 +175,7 @@ public final class FlightGateway implements AutoCloseable {
   public Map<String, Long> getCounters() {
     Map<String, Long> values = new TreeMap<>(context.counters().getValues());
     values.putAll(sqlEngine.getCounters());
+    values.put("gateway_open_connections", (long) connections.getConnectionCount());
     return values;
   }
 

@@ -7,8 +7,10 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import java.io.InputStream;
@@ -56,6 +58,11 @@ final class FlightRouter {
     new TagActions(context).registerActions(actions);
     actions.put("alter_table", request -> AlterAction.alterTable(context, request));
     new ClusterActions(context).registerActions(actions);
+    new TokenActions(context.admission().findTokens()).registerActions(actions);
+    addMethod(
+        FlightServiceGrpc.getHandshakeMethod(),
+        ErrorCode.TEMPORARILY_REFUSED,
+        (call, _) -> completeHandshake(call));
     addMethod(FlightServiceGrpc.getDoPutMethod(), ErrorCode.COMMIT_UNKNOWN, this::startPut);
     addMethod(FlightServiceGrpc.getDoActionMethod(), ErrorCode.COMMIT_UNKNOWN, this::runAction);
     addMethod(FlightServiceGrpc.getDoGetMethod(), ErrorCode.TEMPORARILY_REFUSED, this::startGet);
@@ -79,7 +86,16 @@ final class FlightRouter {
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
     service.addMethod(
         method.toBuilder(RAW_MARSHALLER, RAW_MARSHALLER).build(),
-        (call, _) -> FlightCall.startCall(call, context, defaultErrorCode, starter));
+        (call, headers) -> FlightCall.startCall(call, headers, context, defaultErrorCode, starter));
+  }
+
+  /** Serves clients that log in with a user name and a password, which is the token. */
+  private static CallListener completeHandshake(FlightCall call) {
+    Metadata headers = new Metadata();
+    String token = Caller.getCurrent().findToken();
+    headers.put(CallAdmission.AUTHORIZATION, "Bearer " + (token == null ? "unused" : token));
+    call.sendHeaders(headers);
+    return finishCall(call);
   }
 
   private CallListener startPut(FlightCall call, ByteRange message) {
@@ -88,7 +104,8 @@ final class FlightRouter {
       return sql.startPut(call, command);
     }
     JsonRequest request = JsonRequest.parseRequest(command.toByteArray());
-    return switch (request.getChoice("op", "commit", "commit_stream", "create_table")) {
+    return switch (OperationRights.authorizeChoice(
+        request, "commit", "commit_stream", "create_table")) {
       case "commit" -> new CommitReceiver(context, call, request, false);
       case "commit_stream" -> new CommitReceiver(context, call, request, true);
       default -> new TableCreator(context, call, request);
@@ -105,7 +122,7 @@ final class FlightRouter {
     // A chunk of a scan is encoded by the task that has read it, while it is in the processor's
     // cache.
     StreamPump pump =
-        request.getChoice("op", "scan", "changes").equals("scan")
+        OperationRights.authorizeChoice(request, "scan", "changes").equals("scan")
             ? new StreamPump(call, new ScanSource(context, call, request), Runnable::run)
             : new StreamPump(
                 call, new ChangeSource(context, call, request), context.scheduler()::execute);
@@ -115,7 +132,7 @@ final class FlightRouter {
 
   private CallListener startExchange(FlightCall call, ByteRange message) {
     JsonRequest request = parseCommand(FlightData.parseMessage(message).descriptor());
-    request.getChoice("op", "lookup");
+    OperationRights.authorizeChoice(request, "lookup");
     return new LookupExchange(context, call, request);
   }
 
@@ -130,8 +147,9 @@ final class FlightRouter {
           "unknown action=%s; actions=%s", action.getType(), actions.keySet());
     }
     ByteString body = action.getBody().isEmpty() ? ByteString.copyFromUtf8("{}") : action.getBody();
-    byte[] reply =
-        JsonRequest.encodeJson(handler.apply(JsonRequest.parseRequest(body.toByteArray())));
+    JsonRequest request = JsonRequest.parseRequest(body.toByteArray());
+    OperationRights.checkOperation(action.getType(), request);
+    byte[] reply = JsonRequest.encodeJson(handler.apply(request));
     call.sendProtobuf(Flight.Result.newBuilder().setBody(ByteString.copyFrom(reply)).build());
     return finishCall(call);
   }
@@ -142,6 +160,7 @@ final class FlightRouter {
       return sql.sendSchema(call, command);
     }
     JsonRequest request = parseCommand(message).allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    OperationRights.checkOperation("get_schema", request);
     TableHandle table = context.openTable(request);
     TableDefinition definition =
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null);

@@ -7,6 +7,8 @@ import com.google.protobuf.Message;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.RowBatch;
+import io.foldlake.security.Right;
+import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.QueryDescription;
@@ -34,11 +36,16 @@ final class FlightSqlService {
   private static final int TYPE_URL_OFFSET = 2;
 
   private final SqlEngine engine;
-  private final SqlMetadata metadata;
+  private final TableService tables;
 
   FlightSqlService(TableService tables, SqlEngine engine) {
     this.engine = engine;
-    this.metadata = new SqlMetadata(tables);
+    this.tables = tables;
+  }
+
+  /** Returns what a query of the current caller can read, system tables included. */
+  private TableCatalog getReadableTables() {
+    return PermittedTables.forCurrentCaller(tables, Right.READ);
   }
 
   static boolean isSqlCommand(ByteString bytes) {
@@ -97,7 +104,7 @@ final class FlightSqlService {
     }
     return followQuery(
         call,
-        engine.describeQuery(statement.sql(), statement.parameters()),
+        engine.describeQuery(getReadableTables(), statement.sql(), statement.parameters()),
         () -> {},
         description ->
             call.sendProtobuf(createReply.apply(encodeSchema(description.resultSchema()))));
@@ -108,13 +115,14 @@ final class FlightSqlService {
     SqlStatement statement = findStatement(command);
     var sender = new SqlResultSender(call);
     if (statement == null) {
-      metadata.sendResult(command, sender);
+      new SqlMetadata(getReadableTables()).sendResult(command, sender);
       call.finishCall();
       return CallListener.NONE;
     }
     return followQuery(
         call,
-        engine.executeQuery(statement.sql(), statement.getBoundParameters(), sender),
+        engine.executeQuery(
+            getReadableTables(), statement.sql(), statement.getBoundParameters(), sender),
         sender::signalReadiness,
         _ -> {});
   }
@@ -140,7 +148,7 @@ final class FlightSqlService {
             .getQuery();
     return followQuery(
         call,
-        engine.describeQuery(sql, null),
+        engine.describeQuery(getReadableTables(), sql, null),
         () -> {},
         description -> {
           Any result =

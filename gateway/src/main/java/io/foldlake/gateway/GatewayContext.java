@@ -17,6 +17,7 @@ record GatewayContext(
     DirectMemory memory,
     ChangelogCache changelogCache,
     Semaphore scanPermits,
+    CallAdmission admission,
     GatewayCounters counters) {
 
   TableHandle openTable(JsonRequest request) {

@@ -10,6 +10,7 @@ final class GatewayCounters {
 
   final LongAdder openCalls = addCounter("gateway_open_calls");
   final LongAdder failedCalls = addCounter("gateway_failed_calls");
+  final LongAdder refusedCalls = addCounter("gateway_refused_calls");
   final LongAdder receivedBytes = addCounter("gateway_received_bytes");
   final LongAdder sentBytes = addCounter("gateway_sent_bytes");
   final LongAdder scannedRows = addCounter("gateway_scanned_rows");

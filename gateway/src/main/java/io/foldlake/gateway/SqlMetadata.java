@@ -7,7 +7,7 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
-import io.foldlake.server.api.TableService;
+import io.foldlake.server.api.TableCatalog;
 import io.foldlake.sql.QueryParameter;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class SqlMetadata {
   private static final String TABLE_TYPE = "TABLE";
 
-  private final TableService tables;
+  private final TableCatalog tables;
 
-  SqlMetadata(TableService tables) {
+  SqlMetadata(TableCatalog tables) {
     this.tables = tables;
   }
 
@@ -97,7 +97,7 @@ final class SqlMetadata {
             && !command.getTableTypesList().contains(TABLE_TYPE))) {
       return List.of();
     }
-    return tables.getCoordinator().listTables().stream()
+    return tables.listTables().stream()
         .filter(table ->
             !command.hasTableNameFilterPattern()
                 || matchesPattern(table.tableName(), command.getTableNameFilterPattern()))

@@ -9,6 +9,7 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.runtime.Futures;
+import io.foldlake.security.Right;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
@@ -51,7 +52,7 @@ final class TableActions {
     request.allowFields();
     return buildObject(
         "tables",
-        getCoordinator().listTables().stream()
+        PermittedTables.forCurrentCaller(context.tables(), Right.MONITOR).listTables().stream()
             .sorted(Comparator.comparing(TableState::tableName))
             .map(state ->
                 buildObject(

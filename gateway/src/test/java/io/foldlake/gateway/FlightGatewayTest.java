@@ -54,7 +54,8 @@ class FlightGatewayTest {
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           MEMORY_BYTES,
           SqlLimits.deriveLimits(MEMORY_BYTES, 1, ProcessMemory.UNLIMITED),
-          FakeTable.createStub(NodeDescriber.class, Map.of()));
+          FakeTable.createStub(NodeDescriber.class, Map.of()),
+          null);
   private final RootAllocator allocator = new RootAllocator();
   private final FlightClient client =
       FlightClient.builder(allocator, Location.forGrpcInsecure("127.0.0.1", gateway.getPort()))

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableService;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,6 +58,7 @@ public final class IcebergHandler implements HttpHandler {
             "method=%s is refused: Iceberg access is read-only"
                 .formatted(exchange.getRequestMethod()));
       }
+      Caller.getCurrent().checkToken();
       acquirePermit();
       try {
         if (isCatalogRequest) {
@@ -75,14 +77,19 @@ public final class IcebergHandler implements HttpHandler {
         // The server closes the connection, and the client sees a short body.
         throw e;
       }
-      HttpError error = HttpError.fromException(e);
-      if (isCatalogRequest) {
-        error.sendAsJson(exchange);
-      } else {
-        error.sendAsXml(exchange);
-      }
+      sendError(exchange, e);
     }
     exchange.close();
+  }
+
+  /** Answers in the error format of the catalog or of S3, according to the request's path. */
+  public static void sendError(HttpExchange exchange, RuntimeException failure) throws IOException {
+    HttpError error = HttpError.fromException(failure);
+    if (exchange.getRequestURI().getPath().startsWith(CATALOG_PATH)) {
+      error.sendAsJson(exchange);
+    } else {
+      error.sendAsXml(exchange);
+    }
   }
 
   private void acquirePermit() throws IOException {

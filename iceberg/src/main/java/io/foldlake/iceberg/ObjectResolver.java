@@ -2,8 +2,12 @@ package io.foldlake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RangeReader;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.security.Caller;
+import io.foldlake.security.Right;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableService;
 import java.nio.ByteBuffer;
@@ -35,11 +39,13 @@ final class ObjectResolver {
   /** The content of an object, and the time of its snapshot. */
   record ResolvedObject(long sizeBytes, RangeReader content, long timestampMillis) {}
 
+  private record NamedSnapshot(String tableName, ExportedSnapshot snapshot) {}
+
   private record VectorKey(SnapshotLocation location, long fileId) {}
 
   private final TableService tables;
   private final Scheduler scheduler;
-  private final Cache<SnapshotLocation, ExportedSnapshot> snapshots;
+  private final Cache<SnapshotLocation, NamedSnapshot> snapshots;
   private final Cache<SnapshotLocation, Map<String, byte[]>> manifests;
   private final Cache<VectorKey, PuffinFile> vectors;
 
@@ -49,8 +55,10 @@ final class ObjectResolver {
     snapshots =
         configureCache(
                 cacheBytes / 2,
-                (ExportedSnapshot snapshot) ->
-                    snapshot.getFiles().stream().mapToLong(file -> file.slices().size()).sum()
+                (NamedSnapshot named) ->
+                    named.snapshot().getFiles().stream()
+                            .mapToLong(file -> file.slices().size())
+                            .sum()
                         * SLICE_BYTES)
             .expireAfterWrite(VALIDATION_INTERVAL)
             .build();
@@ -79,10 +87,12 @@ final class ObjectResolver {
     if (!keyParts.matches()) {
       return Optional.empty();
     }
-    ExportedSnapshot snapshot =
+    NamedSnapshot named =
         snapshots.get(
             new SnapshotLocation(keyParts.group(1), Long.parseLong(keyParts.group(2))),
             this::loadSnapshot);
+    checkReadRight(named.tableName(), keyParts.group(1));
+    ExportedSnapshot snapshot = named.snapshot();
     String name = keyParts.group(3);
     Matcher nameParts = FILE_NAME.matcher(name);
     if (nameParts.matches()) {
@@ -107,11 +117,22 @@ final class ObjectResolver {
   }
 
   /** Holds no pin of its own: the lease that loading the table took keeps the files. */
-  private ExportedSnapshot loadSnapshot(SnapshotLocation location) {
+  private NamedSnapshot loadSnapshot(SnapshotLocation location) {
     String tableName = tables.getCoordinator().getTable(location.tableId()).tableName();
+    checkReadRight(tableName, location.tableId());
     try (SnapshotReader reader =
         tables.openTable(tableName, location.tableId()).openSnapshot(location.snapshotId())) {
-      return ExportedSnapshot.collectFiles(location, reader);
+      return new NamedSnapshot(tableName, ExportedSnapshot.collectFiles(location, reader));
+    }
+  }
+
+  /** The error omits the table's name, which the caller may not know. */
+  private static void checkReadRight(String tableName, String tableId) {
+    Caller caller = Caller.getCurrent();
+    if (!caller.hasRight(Right.READ, tableName)) {
+      throw new FoldlakeException(
+          ErrorCode.PERMISSION_DENIED,
+          "token_id=%s lacks right=read on table_id=%s".formatted(caller.getTokenId(), tableId));
     }
   }
 

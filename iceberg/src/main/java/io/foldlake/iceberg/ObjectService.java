@@ -15,7 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** S3's HeadObject and GetObject, in path style. Request signatures are ignored. */
+/** S3's HeadObject and GetObject, in path style. */
 final class ObjectService {
   private static final Pattern RANGE =
       Pattern.compile("bytes=(?:([0-9]{1,19})-([0-9]{1,19})?|-([0-9]{1,19}))");

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.security.Caller;
+import io.foldlake.security.Right;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
@@ -50,6 +52,7 @@ final class RestCatalog {
         exchange.getRequestURI().getRawPath().substring(IcebergHandler.CATALOG_PATH.length());
     Matcher matcher = NAMESPACE_PATH.matcher(path);
     if (path.equals("v1/config")) {
+      exchange.getResponseHeaders().set("Cache-Control", "no-store");
       Responses.sendJson(exchange, 200, describeConfig());
     } else if (path.equals("v1/namespaces")) {
       listNamespaces(exchange);
@@ -68,7 +71,7 @@ final class RestCatalog {
       TableHandle table =
           matcher.group(3) == null
               ? null
-              : tables.openTable(URLDecoder.decode(matcher.group(3), StandardCharsets.UTF_8), null);
+              : openTable(URLDecoder.decode(matcher.group(3), StandardCharsets.UTF_8));
       if (Responses.isHeadRequest(exchange)) {
         exchange.sendResponseHeaders(204, -1);
       } else if (table != null) {
@@ -80,8 +83,15 @@ final class RestCatalog {
     }
   }
 
+  private TableHandle openTable(String tableName) {
+    Caller.getCurrent().checkRight(Right.READ, tableName);
+    return tables.openTable(tableName, null);
+  }
+
   /** With a region and static credentials, S3 clients have no reason to contact any other host. */
   private ObjectNode describeConfig() {
+    Caller caller = Caller.getCurrent();
+    String token = caller.findToken();
     ObjectNode config = createObject();
     config
         .putObject("defaults")
@@ -90,8 +100,8 @@ final class RestCatalog {
         .put("s3.region", "us-east-1")
         .put("s3.resolve-region", "false")
         .put("client.region", "us-east-1")
-        .put("s3.access-key-id", "foldlake")
-        .put("s3.secret-access-key", "foldlake");
+        .put("s3.access-key-id", token == null ? "foldlake" : caller.getTokenId())
+        .put("s3.secret-access-key", token == null ? "foldlake" : token);
     config.putObject("overrides");
     ENDPOINTS.forEach(config.putArray("endpoints")::add);
     return config;
@@ -129,7 +139,9 @@ final class RestCatalog {
     ObjectNode response = createObject();
     ArrayNode identifiers = response.putArray("identifiers");
     for (TableState state : tables.getCoordinator().listTables()) {
-      identifiers.addObject().put("name", state.tableName()).putArray("namespace").add(NAMESPACE);
+      if (Caller.getCurrent().hasRight(Right.READ, state.tableName())) {
+        identifiers.addObject().put("name", state.tableName()).putArray("namespace").add(NAMESPACE);
+      }
     }
     return response;
   }

@@ -29,6 +29,7 @@ class ArchitectureTest {
           entry("cluster", Set.of("runtime", "rpc")),
           entry("storage", Set.of("runtime", "rpc", "cluster")),
           entry("coordinator", Set.of("runtime", "rpc", "cluster")),
+          entry("security", Set.of("runtime", "rpc", "coordinator")),
           entry("table", Set.of("runtime", "format", "changelog", "storage")),
           entry(
               "server",
@@ -44,6 +45,8 @@ class ArchitectureTest {
           entry(
               "gateway",
               Set.of(
+                  "security",
+                  "rpc",
                   "runtime",
                   "cluster",
                   "format",
@@ -53,10 +56,12 @@ class ArchitectureTest {
                   "server",
                   "sql")),
           entry("sql", Set.of("runtime", "format", "changelog", "coordinator", "table", "server")),
-          entry("iceberg", Set.of("runtime", "format", "coordinator", "table", "server")),
+          entry(
+              "iceberg", Set.of("security", "runtime", "format", "coordinator", "table", "server")),
           entry(
               "node",
               Set.of(
+                  "security",
                   "iceberg",
                   "runtime",
                   "format",
@@ -71,7 +76,7 @@ class ArchitectureTest {
           entry("client", Set.of()),
           entry("benchmarks", Set.of("client")),
           entry("transfer", Set.of("client")),
-          entry("cli", Set.of("transfer", "client", "benchmarks", "node")));
+          entry("cli", Set.of("transfer", "client", "benchmarks", "node", "security")));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +17,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP port of a gateway. Each request runs as a task of the scheduler. */
+/**
+ * The HTTP port of a gateway. Each request is authenticated, and runs as a task of the scheduler.
+ */
 final class HttpEndpoint implements AutoCloseable {
   private static final int BACKLOG = 1024;
 
@@ -31,19 +36,35 @@ final class HttpEndpoint implements AutoCloseable {
   }
 
   private final HttpServer server;
+  private final HttpAccessFilter accessFilter;
   private final String url;
 
-  HttpEndpoint(String host, int port, Scheduler scheduler) {
+  HttpEndpoint(String host, int port, Scheduler scheduler, @Nullable GatewaySecurity security) {
+    accessFilter = new HttpAccessFilter(host, security == null ? null : security.tokens());
     url =
-        "http://%s:%d"
-            .formatted(host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host, port);
+        "%s://%s:%d"
+            .formatted(
+                security == null ? "http" : "https",
+                host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host,
+                port);
     try {
-      server = HttpServer.create(new InetSocketAddress(host, port), BACKLOG);
+      server = createServer(new InetSocketAddress(host, port), security);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot listen on " + url + ": " + e.getMessage(), e);
     }
     server.setExecutor(scheduler::execute);
     server.start();
+  }
+
+  private static HttpServer createServer(
+      InetSocketAddress address, @Nullable GatewaySecurity security) throws IOException {
+    if (security == null) {
+      return HttpServer.create(address, BACKLOG);
+    }
+    var configurator = new HttpsConfigurator(security.credentials().createJdkContext());
+    HttpsServer created = HttpsServer.create(address, BACKLOG);
+    created.setHttpsConfigurator(configurator);
+    return created;
   }
 
   String getUrl() {
@@ -60,8 +81,11 @@ final class HttpEndpoint implements AutoCloseable {
                 handler.updateAndGet(created -> created == null ? factory.get() : created));
           }
         };
-    pathPrefixes.forEach(
-        prefix -> server.createContext(prefix, exchange -> sharedHandler.get().handle(exchange)));
+    pathPrefixes.forEach(prefix ->
+        server
+            .createContext(prefix, exchange -> sharedHandler.get().handle(exchange))
+            .getFilters()
+            .add(accessFilter));
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A cluster inside this process, with real sockets and disks, for end-to-end tests. Every node is
@@ -33,7 +34,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<NodeConfig> configs = new ArrayList<>();
   private final Map<Integer, Node> runningNodes = new TreeMap<>();
 
-  private LocalCluster(Path dataDirectory, int nodeCount) {
+  private LocalCluster(Path dataDirectory, int nodeCount, List<String> sharedArguments) {
     List<Integer> ports =
         ThreadLocalRandom.current()
             .ints(FIRST_PORT / NodeConfig.PORT_COUNT, END_PORT / NodeConfig.PORT_COUNT)
@@ -52,23 +53,29 @@ public final class LocalCluster implements AutoCloseable {
       String nodeId = "n" + configs.size();
       configs.add(
           NodeConfig.parseArguments(
-              List.of(
-                  "--id=" + nodeId,
-                  "--data-dir=" + dataDirectory.resolve(nodeId),
-                  "--port=" + port,
-                  "--coordinators=" + coordinators,
-                  "--failure-domain=" + nodeId,
-                  "--replicas=" + Math.min(3, nodeCount),
-                  "--memory=1g")));
+              Stream.concat(
+                      sharedArguments.stream(),
+                      Stream.of(
+                          "--id=" + nodeId,
+                          "--data-dir=" + dataDirectory.resolve(nodeId),
+                          "--port=" + port,
+                          "--coordinators=" + coordinators,
+                          "--failure-domain=" + nodeId,
+                          "--replicas=" + Math.min(3, nodeCount),
+                          "--memory=1g"))
+                  .toList()));
     }
   }
 
   /**
    * Starts {@code nodeCount} nodes with up to three replicas, and returns when every node sees all
    * of them in the placement map.
+   *
+   * @param sharedArguments further options of every node
    */
-  public static LocalCluster startCluster(Path dataDirectory, int nodeCount) {
-    var cluster = new LocalCluster(dataDirectory, nodeCount);
+  public static LocalCluster startCluster(
+      Path dataDirectory, int nodeCount, String... sharedArguments) {
+    var cluster = new LocalCluster(dataDirectory, nodeCount, List.of(sharedArguments));
     try {
       IntStream.range(0, nodeCount).forEach(cluster::startNode);
       cluster.waitUntilReady();

@@ -7,11 +7,14 @@ import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorServer;
 import io.foldlake.gateway.FlightGateway;
+import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.security.NodeCredentials;
+import io.foldlake.security.TokenService;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +41,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
   private final ClusterMembership membership;
+  private @Nullable GatewaySecurity security;
   private Runnable heapGovernorStart = () -> {};
   private volatile boolean isAloneInProcess;
 
@@ -54,10 +59,16 @@ public final class Node implements AutoCloseable {
   }
 
   private ClusterMembership startComponents() {
+    NodeCredentials credentials = config.readCredentials();
     addComponent(DataDirectory.openDirectory(config.dataDirectory(), config.nodeId()));
     SystemScheduler scheduler = addComponent(new SystemScheduler(config.nodeId()));
     NettyTransport transport =
-        addComponent(new NettyTransport(config.host(), config.getTransportPort(), scheduler));
+        addComponent(
+            new NettyTransport(
+                config.host(),
+                config.getTransportPort(),
+                scheduler,
+                credentials == null ? null : credentials.getTransportTls()));
     if (hasRole(NodeRole.COORDINATOR)) {
       CoordinatorServer server =
           addComponent(
@@ -73,6 +84,12 @@ public final class Node implements AutoCloseable {
       }
     }
     var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
+    if (credentials != null) {
+      security =
+          new GatewaySecurity(
+              credentials,
+              addComponent(TokenService.startService(credentials, coordinator, scheduler)));
+    }
     var localNode =
         new NodeInfo(
             config.nodeId(),
@@ -132,10 +149,12 @@ public final class Node implements AutoCloseable {
                       new ProcessMemory(
                           () -> isAloneInProcess ? ProcessStatistics.getResidentBytes() : 0,
                           config.memoryLimitBytes())),
-                  statistics));
+                  statistics,
+                  security));
       statistics.addCounters(gateway::getCounters);
       HttpEndpoint http =
-          addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), context.scheduler()));
+          addComponent(
+              new HttpEndpoint(config.host(), config.getHttpPort(), context.scheduler(), security));
       http.addLazyHandler(
           List.of(IcebergHandler.CATALOG_PATH, IcebergHandler.BUCKET_PATH),
           () ->

@@ -3,8 +3,11 @@ package io.foldlake.node;
 import static io.foldlake.common.FoldlakeException.invalidArgument;
 
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.security.NodeCredentials;
 import java.io.IOException;
 import java.io.Reader;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -18,11 +21,13 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The validated settings of one node.
  *
  * @param coordinatorAddresses the transport addresses, whose port is the base port plus 1
+ * @param credentialsDirectory null for a node without TLS and tokens, which must be on loopback
  */
 public record NodeConfig(
     String nodeId,
@@ -34,7 +39,8 @@ public record NodeConfig(
     String failureDomain,
     int replicaCount,
     long memoryLimitBytes,
-    boolean hasCoordinatorOverride) {
+    boolean hasCoordinatorOverride,
+    @Nullable Path credentialsDirectory) {
   public static final int DEFAULT_BASE_PORT = 7400;
   public static final int PORT_COUNT = 10;
 
@@ -44,6 +50,8 @@ public record NodeConfig(
         --id ID                  Unique name of the node (required)
         --data-dir DIRECTORY     Where the node keeps its data (required)
         --host HOST              Address to listen on and to advertise (default 127.0.0.1)
+        --credentials DIRECTORY  This host's directory from `foldlake credentials generate`; turns on
+                                 TLS and tokens. Required unless --host is a loopback address
         --port PORT              First of the node's ten ports, and its Flight port (default 7400)
         --coordinators LIST      HOST:PORT of every coordinator, as given to its --host and --port,
                                  separated by commas (default: this node alone)
@@ -64,6 +72,7 @@ public record NodeConfig(
           "id",
           "data-dir",
           "host",
+          "credentials",
           "port",
           "coordinators",
           "roles",
@@ -168,7 +177,8 @@ public record NodeConfig(
         options.getOrDefault("failure-domain", host),
         parseInteger("replicas", options.getOrDefault("replicas", "3"), 5),
         memory == null ? JvmOptions.getMachineMemoryBytes() / 4 * 3 : parseMemoryBytes(memory),
-        Boolean.parseBoolean(override));
+        Boolean.parseBoolean(override),
+        options.containsKey("credentials") ? Path.of(options.get("credentials")) : null);
   }
 
   private static String getRequiredOption(Map<String, String> options, String name) {
@@ -235,10 +245,32 @@ public record NodeConfig(
 
   /** Returns the Arrow Flight URI, which answers if the node is a gateway. */
   public String getEndpoint() {
-    return "grpc://"
+    return (credentialsDirectory == null ? "grpc://" : "grpc+tls://")
         + (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host)
         + ":"
         + basePort;
+  }
+
+  /**
+   * Returns the credentials, or null for a node that listens on loopback without them. Throws
+   * INVALID_ARGUMENT.
+   */
+  @Nullable NodeCredentials readCredentials() {
+    if (credentialsDirectory != null) {
+      return NodeCredentials.readDirectory(credentialsDirectory, host);
+    }
+    try {
+      if (Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
+        return null;
+      }
+    } catch (UnknownHostException e) {
+      throw invalidArgument("cannot resolve host=%s: %s", host, e.getMessage());
+    }
+    throw invalidArgument(
+        "host=%s is not a loopback address, so option=credentials is required. Run 'foldlake"
+            + " credentials generate DIRECTORY --hosts %s,...' once for the cluster, and pass"
+            + " --credentials DIRECTORY/nodes/%s",
+        host, host, host);
   }
 
   MemoryPlan getMemoryPlan() {

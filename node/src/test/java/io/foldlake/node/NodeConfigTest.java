@@ -33,7 +33,8 @@ class NodeConfigTest {
                 "127.0.0.1",
                 3,
                 2L << 30,
-                false));
+                false,
+                null));
   }
 
   @Test
@@ -55,7 +56,8 @@ class NodeConfigTest {
                 "host3",
                 2,
                 2L << 30,
-                true));
+                true,
+                null));
   }
 
   @ParameterizedTest

@@ -48,6 +48,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
    */
   private static final Duration SERVER_IDLE_TIMEOUT = Duration.ofSeconds(90);
 
+  /** A handshake takes about 64 KiB, and every node connects twice to a new coordinator leader. */
+  private static final int MAX_PENDING_CONNECTION_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 256, 4096);
+
+  private static final int MAX_CONNECTION_COUNT = 8 * MAX_PENDING_CONNECTION_COUNT;
+
   private static final int IO_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
@@ -56,6 +62,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       new PooledByteBufAllocator(true, 0, IO_THREAD_COUNT, 8192, 7, 64, 0, false);
 
   private final Scheduler scheduler;
+  private final @Nullable TransportTls tls;
   private final long maxQueuedBytes;
   private final HandlerRegistry handlers;
   private final EventLoopGroup eventLoops;
@@ -68,14 +75,22 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   /** Listens on {@code host:port}; port 0 selects a free port. Throws UncheckedIOException. */
   public NettyTransport(String host, int port, Scheduler scheduler) {
+    this(host, port, scheduler, null);
+  }
+
+  /** With {@code tls}, both ends of every connection present a certificate. */
+  public NettyTransport(String host, int port, Scheduler scheduler, @Nullable TransportTls tls) {
     this(
         host,
         port,
         scheduler,
+        tls,
         Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64L << 20, 1L << 30));
   }
 
-  NettyTransport(String host, int port, Scheduler scheduler, long maxQueuedBytes) {
+  NettyTransport(
+      String host, int port, Scheduler scheduler, @Nullable TransportTls tls, long maxQueuedBytes) {
+    this.tls = tls;
     this.scheduler = scheduler;
     this.maxQueuedBytes = maxQueuedBytes;
     handlers = new HandlerRegistry(scheduler);
@@ -93,6 +108,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     urgentLoop.execute(() -> {});
     // Start the threads now: one that a background thread started would inherit its priority.
     eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
+    var connections = new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -101,12 +117,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
                     ? () -> new EpollServerSocketChannel()
                     : () -> new NioServerSocketChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(connections)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
                     configureSocket(channel);
-                    new ServerConnection(channel, new SendQuota(maxQueuedBytes), counters, handlers)
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+                    }
+                    new ServerConnection(
+                            channel, new SendQuota(maxQueuedBytes), counters, handlers, connections)
                         .installHandlers(SERVER_IDLE_TIMEOUT);
                   }
                 })
@@ -272,6 +293,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
       Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
       configureSocket(channel);
       eventLoop.register(channel);
+      if (tls != null) {
+        String certifiedName = host.replaceAll("[\\[\\]]", "");
+        channel
+            .pipeline()
+            .addLast(tls.clientContext().newHandler(channel.alloc(), certifiedName, port));
+      }
       var opened = new ClientConnection(channel, quota, counters);
       opened.installHandlers(CLIENT_IDLE_TIMEOUT);
       // Name resolution blocks, and is repeated because a replaced node can have a new address.

@@ -3,16 +3,38 @@ package io.foldlake.rpc;
 import io.foldlake.rpc.OutboundMessage.Kind;
 import io.foldlake.runtime.Futures;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import java.util.List;
 
 /** The answering end of a socket. */
 final class ServerConnection extends Connection {
   private final HandlerRegistry handlers;
+  private final ConnectionLimiter connections;
+  private boolean isAdmitted;
 
   ServerConnection(
-      Channel channel, SendQuota quota, TransportCounters counters, HandlerRegistry handlers) {
+      Channel channel,
+      SendQuota quota,
+      TransportCounters counters,
+      HandlerRegistry handlers,
+      ConnectionLimiter connections) {
     super(channel, quota, counters);
     this.handlers = handlers;
+    this.connections = connections;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object data) {
+    // With TLS, only a peer with a valid certificate gets any data this far.
+    if (!isAdmitted) {
+      isAdmitted = connections.tryAdmit(channel.remoteAddress());
+      if (!isAdmitted) {
+        closeAfterFailure(
+            new IllegalStateException(
+                "the node has max_connection_count=" + connections.getMaxAdmittedCount()));
+      }
+    }
+    super.channelRead(context, data);
   }
 
   @Override

@@ -5,8 +5,8 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.server.api.TableService;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Instant;
@@ -26,13 +26,13 @@ final class QueryCatalog implements AutoCloseable {
 
   private record SnapshotKey(String tableId, long snapshotId) {}
 
-  private final TableService service;
+  private final TableCatalog service;
   private final ChangelogAccess changelogs;
   private final SqlCounters counters;
   private final Map<String, BoundTable> tables = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
 
-  QueryCatalog(TableService service, ChangelogAccess changelogs, SqlCounters counters) {
+  QueryCatalog(TableCatalog service, ChangelogAccess changelogs, SqlCounters counters) {
     this.service = service;
     this.changelogs = changelogs;
     this.counters = counters;
@@ -63,11 +63,11 @@ final class QueryCatalog implements AutoCloseable {
     try {
       return service.openTable(name, null);
     } catch (FoldlakeException e) {
-      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+      if (e.getCode() != ErrorCode.TABLE_NOT_FOUND && e.getCode() != ErrorCode.PERMISSION_DENIED) {
         throw e;
       }
       List<String> names =
-          service.getCoordinator().listTables().stream()
+          service.listTables().stream()
               .map(TableState::tableName)
               .filter(name::equalsIgnoreCase)
               .toList();
@@ -92,7 +92,7 @@ final class QueryCatalog implements AutoCloseable {
   RowSource createSource(
       TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
     if (function == TableFunction.TABLES) {
-      return SystemTable.listTables(service.getCoordinator().listTables());
+      return SystemTable.listTables(service.listTables());
     }
     String tableName = (String) getArgument(function, arguments, 0);
     if (isSchemaOnly && function == TableFunction.READ_TABLE) {

@@ -3,7 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.server.api.TableService;
+import io.foldlake.server.api.TableCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,7 +20,6 @@ public final class SqlEngine implements AutoCloseable {
   /** DuckDB plans recursively, and a stack overflow in native code would end the process. */
   private static final long THREAD_STACK_BYTES = 64 << 20;
 
-  private final TableService tables;
   private final ChangelogAccess changelogs;
   private final Scheduler scheduler;
   private final SqlLimits limits;
@@ -30,9 +29,7 @@ public final class SqlEngine implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private @Nullable Database database;
 
-  public SqlEngine(
-      TableService tables, ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
-    this.tables = tables;
+  public SqlEngine(ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
     this.changelogs = changelogs;
     this.scheduler = scheduler;
     this.limits = limits;
@@ -54,8 +51,8 @@ public final class SqlEngine implements AutoCloseable {
 
   /** Sends the result of a statement to {@code sink}. Cancelling the future stops the query. */
   public CompletableFuture<QueryDescription> executeQuery(
-      String sql, List<QueryParameter> parameters, ResultSink sink) {
-    return startQuery(sql, parameters, sink);
+      TableCatalog tables, String sql, List<QueryParameter> parameters, ResultSink sink) {
+    return startQuery(tables, sql, parameters, sink);
   }
 
   /**
@@ -63,8 +60,8 @@ public final class SqlEngine implements AutoCloseable {
    * types.
    */
   public CompletableFuture<QueryDescription> describeQuery(
-      String sql, @Nullable List<QueryParameter> parameters) {
-    return startQuery(sql, parameters, null);
+      TableCatalog tables, String sql, @Nullable List<QueryParameter> parameters) {
+    return startQuery(tables, sql, parameters, null);
   }
 
   public Map<String, Long> getCounters() {
@@ -72,7 +69,10 @@ public final class SqlEngine implements AutoCloseable {
   }
 
   private CompletableFuture<QueryDescription> startQuery(
-      String sql, @Nullable List<QueryParameter> parameters, @Nullable ResultSink sink) {
+      TableCatalog tables,
+      String sql,
+      @Nullable List<QueryParameter> parameters,
+      @Nullable ResultSink sink) {
     if (sql.length() > StatementGuard.MAX_STATEMENT_LENGTH) {
       throw FoldlakeException.limitExceeded(
           "the statement has length=%d; limit=%d",

@@ -61,12 +61,12 @@ class SqlEngineTest {
 
   private SqlEngine createEngine(Duration timeout) {
     return new SqlEngine(
-        null, null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, timeout, ProcessMemory.UNLIMITED));
+        null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, timeout, ProcessMemory.UNLIMITED));
   }
 
   private static List<String> runQuery(SqlEngine engine, String sql, QueryParameter... parameters) {
     var sink = new CollectingSink();
-    Futures.join(engine.executeQuery(sql, List.of(parameters), sink));
+    Futures.join(engine.executeQuery(null, sql, List.of(parameters), sink));
     return sink.values;
   }
 
@@ -131,7 +131,8 @@ class SqlEngineTest {
       assertThatThrownBy(() -> runQuery(engine, "SELECT ?"))
           .hasMessageContaining("parameter_count=1");
       assertThat(
-              Futures.join(engine.describeQuery("SELECT ? FROM range(9) WHERE range = ?", null))
+              Futures.join(
+                      engine.describeQuery(null, "SELECT ? FROM range(9) WHERE range = ?", null))
                   .parameterSchema()
                   .getFields())
           .hasSize(2);
@@ -214,10 +215,9 @@ class SqlEngineTest {
     var residentBytes = new AtomicLong(limitBytes / 2);
     var process = new ProcessMemory(residentBytes::get, limitBytes);
     try (var engine =
-        new SqlEngine(
-            null, null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, process))) {
+        new SqlEngine(null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, process))) {
       var sink = new CollectingSink();
-      var running = engine.executeQuery(ENDLESS_QUERY, List.of(), sink);
+      var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), sink);
       sink.schema.join();
       residentBytes.set(limitBytes);
       assertThatThrownBy(() -> Futures.join(running))
@@ -232,15 +232,18 @@ class SqlEngineTest {
   void boundsQueueAndCancelsQueries() {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       var runningSink = new CollectingSink();
-      var running = engine.executeQuery(ENDLESS_QUERY, List.of(), runningSink);
+      var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), runningSink);
       runningSink.schema.join();
       var queuedSink = new CollectingSink();
-      var queued = engine.executeQuery("SELECT 2", List.of(), queuedSink);
+      var queued = engine.executeQuery(null, "SELECT 2", List.of(), queuedSink);
       assertThatThrownBy(() -> runQuery(engine, "SELECT 3")).hasMessageStartingWith("BACKPRESSURE");
       running.cancel(false);
       queued.join();
       assertThat(queuedSink.values).containsExactly("2");
-      assertThat(Futures.join(engine.describeQuery(ENDLESS_QUERY, null)).resultSchema().getFields())
+      assertThat(
+              Futures.join(engine.describeQuery(null, ENDLESS_QUERY, null))
+                  .resultSchema()
+                  .getFields())
           .hasSize(1);
     }
   }
@@ -250,8 +253,8 @@ class SqlEngineTest {
     try (SqlEngine engine = createEngine(Duration.ofSeconds(2))) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      assertThatThrownBy(
-              () -> Futures.join(engine.executeQuery("FROM range(1000000000000)", List.of(), sink)))
+      assertThatThrownBy(() ->
+              Futures.join(engine.executeQuery(null, "FROM range(1000000000000)", List.of(), sink)))
           .hasMessageContaining("timeout_ms=2000");
       while (engine.getCounters().get("sql_finished_queries") == 0) {
         Thread.sleep(10);

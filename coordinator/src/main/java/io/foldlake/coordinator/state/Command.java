@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.coordinator.TokenState;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the coordinator state. Type and component names are part of the stored format. */
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.DeletePin.class),
   @JsonSubTypes.Type(Command.CreateTag.class),
   @JsonSubTypes.Type(Command.DeleteTag.class),
+  @JsonSubTypes.Type(Command.PutToken.class),
+  @JsonSubTypes.Type(Command.DeleteToken.class),
   @JsonSubTypes.Type(Command.RegisterNode.class),
   @JsonSubTypes.Type(Command.SetNodeDraining.class),
   @JsonSubTypes.Type(Command.RemoveNode.class),
@@ -73,6 +76,10 @@ public sealed interface Command {
 
   record DeleteTag(String tableId, String tagName, @Nullable Long snapshotId)
       implements TableCommand {}
+
+  record PutToken(TokenState token) implements Command {}
+
+  record DeleteToken(String tokenId) implements Command {}
 
   /** Adds or updates a node. A known node keeps its draining flag. */
   record RegisterNode(NodeInfo node) implements Command {}

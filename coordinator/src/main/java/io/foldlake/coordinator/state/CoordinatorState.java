@@ -5,6 +5,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -33,12 +34,15 @@ public final class CoordinatorState {
       List<NodeRecord> nodes,
       List<TableRecord.Image> tables,
       List<String> droppedTableIds,
+      long tokenChangeVersion,
+      List<TokenState> tokens,
       RequestHistory.Image requests) {}
 
   private final SortedMap<String, NodeRecord> nodes = new TreeMap<>();
   private final SortedMap<String, TableRecord> tablesById = new TreeMap<>();
   private final SortedMap<String, TableRecord> tablesByName = new TreeMap<>();
   private final Set<String> droppedTableIds = new TreeSet<>();
+  private final SortedMap<String, TokenState> tokens = new TreeMap<>();
   private final RequestHistory requests = new RequestHistory();
   private @Nullable PlacementMap placement;
   private long version;
@@ -46,6 +50,7 @@ public final class CoordinatorState {
   private long nodeRemovalVersion;
   private long tableRemovalVersion;
   private long placementChangeVersion;
+  private long tokenChangeVersion;
 
   public synchronized Outcome applyEntry(LogEntry entry) {
     version++;
@@ -68,6 +73,20 @@ public final class CoordinatorState {
         case Command.DropTable command -> dropTable(command.tableId());
         case Command.ForgetDroppedTable command ->
             droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
+        case Command.PutToken(TokenState token) -> {
+          // A record without rights revokes a root token, which no limit may prevent.
+          if (!token.rights().isEmpty()) {
+            Limits.checkCapacity("tokenCount", tokens, token.tokenId(), Limits.MAX_TOKEN_COUNT);
+          }
+          tokens.put(token.tokenId(), token);
+          tokenChangeVersion = version;
+          yield Outcome.APPLIED;
+        }
+        case Command.DeleteToken command -> {
+          tokens.remove(command.tokenId());
+          tokenChangeVersion = version;
+          yield Outcome.APPLIED;
+        }
         case Command.RegisterNode command -> {
           NodeInfo known = findNode(command.node().nodeId());
           yield putNode(
@@ -206,6 +225,11 @@ public final class CoordinatorState {
     return tablesByName.values().stream().map(TableRecord::getState).toList();
   }
 
+  /** Returns the tokens, or null if they have not changed after {@code knownVersion}. */
+  public synchronized @Nullable List<TokenState> listTokensIfModified(long knownVersion) {
+    return tokenChangeVersion > knownVersion ? List.copyOf(tokens.values()) : null;
+  }
+
   public synchronized List<String> listDroppedTableIds() {
     return List.copyOf(droppedTableIds);
   }
@@ -246,6 +270,8 @@ public final class CoordinatorState {
         List.copyOf(nodes.values()),
         tablesById.values().stream().map(TableRecord::createImage).toList(),
         List.copyOf(droppedTableIds),
+        tokenChangeVersion,
+        List.copyOf(tokens.values()),
         requests.createImage());
   }
 
@@ -270,6 +296,9 @@ public final class CoordinatorState {
     image.tables().forEach(table -> indexTable(new TableRecord(table)));
     droppedTableIds.clear();
     droppedTableIds.addAll(image.droppedTableIds());
+    tokenChangeVersion = image.tokenChangeVersion();
+    tokens.clear();
+    image.tokens().forEach(token -> tokens.put(token.tokenId(), token));
     requests.restoreImage(image.requests());
   }
 }

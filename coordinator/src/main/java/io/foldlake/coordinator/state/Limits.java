@@ -15,6 +15,7 @@ public final class Limits {
   static final int MAX_NODE_COUNT = 10_000;
   static final int MAX_CONSUMER_COUNT = 1_000;
   static final int MAX_TAG_COUNT = 1_000;
+  static final int MAX_TOKEN_COUNT = 1_000;
   static final int MAX_PIN_COUNT = 10_000;
 
   private Limits() {}
@@ -39,6 +40,8 @@ public final class Limits {
       case Command.DeletePin delete -> checkName("pinId", delete.pinId());
       case Command.CreateTag create -> checkName("tagName", create.tagName());
       case Command.DeleteTag delete -> checkName("tagName", delete.tagName());
+      case Command.PutToken put -> checkName("tokenId", put.token().tokenId());
+      case Command.DeleteToken delete -> checkName("tokenId", delete.tokenId());
       case Command.RegisterNode register -> {
         checkName("nodeId", register.node().nodeId());
         checkName("address", register.node().address());

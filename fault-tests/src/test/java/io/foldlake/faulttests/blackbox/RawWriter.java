@@ -2,9 +2,9 @@ package io.foldlake.faulttests.blackbox;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.foldlake.client.ClientOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -17,7 +17,6 @@ import org.apache.arrow.flight.CallOptions;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightRuntimeException;
-import org.apache.arrow.flight.Location;
 import org.apache.arrow.flight.PutResult;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -57,7 +56,9 @@ final class RawWriter {
       String endpoint =
           context.options.endpoints.get(random.nextInt(context.options.endpoints.size()));
       try (FlightClient client =
-          FlightClient.builder(context.allocator, new Location(URI.create(endpoint))).build()) {
+          ClientOptions.forEndpoints(context.options.endpoints)
+              .credentials()
+              .openFlightClient(endpoint, context.allocator)) {
         for (int count = 0; count < 20 && !context.isStopping(); count++) {
           pacer.awaitCommitTime();
           int draw = random.nextInt(30);

@@ -1,0 +1,82 @@
+package io.foldlake.gateway;
+
+import static java.util.Map.entry;
+
+import io.foldlake.security.Caller;
+import io.foldlake.security.Right;
+import java.util.Map;
+
+/**
+ * What each Flight operation requires of its caller; the table in docs/security.md. An operation
+ * that is not listed is refused to everyone but an administrator of the cluster.
+ */
+final class OperationRights {
+  private interface Requirement {
+    void checkCaller(Caller caller, JsonRequest request);
+  }
+
+  /** For the state of nodes, which must stay visible while the coordinator is down. */
+  private static final Requirement KNOWN_TOKEN = (caller, _) -> caller.checkKnownToken();
+
+  /** For operations that check each table that they touch, through {@link PermittedTables}. */
+  private static final Requirement VALID_TOKEN = (caller, _) -> caller.checkToken();
+
+  private static final Requirement TABLE_MONITOR = requireTableRight(Right.MONITOR);
+  private static final Requirement TABLE_READ = requireTableRight(Right.READ);
+  private static final Requirement TABLE_WRITE = requireTableRight(Right.WRITE);
+  private static final Requirement TABLE_ADMIN = requireTableRight(Right.ADMIN);
+  private static final Requirement CLUSTER_ADMIN =
+      (caller, _) -> caller.checkClusterRight(Right.ADMIN);
+
+  /** By the name of an action or the {@code op} of a request. */
+  private static final Map<String, Requirement> REQUIREMENTS =
+      Map.ofEntries(
+          entry("check_health", KNOWN_TOKEN),
+          entry("describe_cluster", KNOWN_TOKEN),
+          entry("describe_node", KNOWN_TOKEN),
+          entry("diagnose_cluster", KNOWN_TOKEN),
+          entry("list_tables", VALID_TOKEN),
+          entry("get_schema", TABLE_MONITOR),
+          entry("describe_table", TABLE_MONITOR),
+          entry("list_consumers", TABLE_MONITOR),
+          entry("list_tags", TABLE_MONITOR),
+          entry("scan", TABLE_READ),
+          entry("changes", TABLE_READ),
+          entry("lookup", TABLE_READ),
+          entry("verify_table", TABLE_READ),
+          entry("describe_writer", TABLE_READ),
+          entry("set_consumer", TABLE_READ),
+          entry("delete_consumer", TABLE_READ),
+          entry("commit", TABLE_WRITE),
+          entry("commit_stream", TABLE_WRITE),
+          entry("create_tag", TABLE_WRITE),
+          entry("delete_tag", TABLE_ADMIN),
+          entry("restore_table", TABLE_ADMIN),
+          entry("run_maintenance", TABLE_ADMIN),
+          entry("create_table", TABLE_ADMIN),
+          entry("alter_table", TABLE_ADMIN),
+          entry("drop_table", TABLE_ADMIN),
+          entry("drain_node", CLUSTER_ADMIN),
+          entry("remove_node", CLUSTER_ADMIN),
+          entry("create_token", CLUSTER_ADMIN),
+          entry("list_tokens", CLUSTER_ADMIN),
+          entry("revoke_token", CLUSTER_ADMIN));
+
+  private OperationRights() {}
+
+  /** Throws unless the current caller may run {@code operation} with {@code request}. */
+  static void checkOperation(String operation, JsonRequest request) {
+    REQUIREMENTS.getOrDefault(operation, CLUSTER_ADMIN).checkCaller(Caller.getCurrent(), request);
+  }
+
+  /** Returns the request's {@code op}, one of {@code choices}, if the current caller may run it. */
+  static String authorizeChoice(JsonRequest request, String... choices) {
+    String operation = request.getChoice("op", choices);
+    checkOperation(operation, request);
+    return operation;
+  }
+
+  private static Requirement requireTableRight(Right right) {
+    return (caller, request) -> caller.checkRight(right, request.getName("table"));
+  }
+}

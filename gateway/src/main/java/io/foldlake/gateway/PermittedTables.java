@@ -1,0 +1,32 @@
+package io.foldlake.gateway;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.security.Caller;
+import io.foldlake.security.Right;
+import io.foldlake.server.api.TableCatalog;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tables on which {@code caller} has {@code right}. Usable from any thread. */
+record PermittedTables(TableService tables, Caller caller, Right right) implements TableCatalog {
+  static TableCatalog forCurrentCaller(TableService tables, Right right) {
+    Caller caller = Caller.getCurrent();
+    caller.checkToken();
+    return new PermittedTables(tables, caller, right);
+  }
+
+  @Override
+  public TableHandle openTable(String tableName, @Nullable String tableId) {
+    caller.checkRight(right, tableName);
+    return tables.openTable(tableName, tableId);
+  }
+
+  @Override
+  public List<TableState> listTables() {
+    return tables.getCoordinator().listTables().stream()
+        .filter(table -> caller.hasRight(right, table.tableName()))
+        .toList();
+  }
+}

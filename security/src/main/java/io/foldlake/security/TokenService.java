@@ -1,0 +1,244 @@
+package io.foldlake.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.SharedRead;
+import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Issues, verifies and revokes tokens on one node. Requests are checked against a copy of the
+ * coordinator's token list, which is read periodically and whenever it lacks a correctly signed
+ * token. Thread-safe.
+ */
+public final class TokenService implements AutoCloseable {
+  static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+  /** An older list grants no right, so a node that is cut off cannot outlast a revocation. */
+  static final Duration MAX_LIST_AGE = Duration.ofSeconds(15);
+
+  private static final Logger LOG = LoggerFactory.getLogger(TokenService.class);
+
+  /** A token that was just created. {@code token} is a secret. */
+  public record IssuedToken(String tokenId, String token) {
+    @Override
+    public String toString() {
+      return "IssuedToken[tokenId=" + tokenId + "]";
+    }
+  }
+
+  /** {@code readNanos} is the time at which the read began. */
+  private record TokenList(List<TokenState> states, Map<String, Grants> grants, long readNanos) {
+    Grants getGrants(String tokenId) {
+      return grants.getOrDefault(
+          tokenId, tokenId.startsWith(TokenKey.ROOT_ID_PREFIX) ? Grants.ALL : Grants.NONE);
+    }
+  }
+
+  private final TokenKey key;
+  private final Coordinator coordinator;
+  private final Scheduler scheduler;
+  private final SharedRead<TokenList> listReader = new SharedRead<>(this::readList);
+  private final List<Runnable> refreshListeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable TokenList knownList;
+  private volatile boolean isClosed;
+
+  TokenService(TokenKey key, Coordinator coordinator, Scheduler scheduler) {
+    this.key = key;
+    this.coordinator = coordinator;
+    this.scheduler = scheduler;
+  }
+
+  /** Starts a service that reads the token list until it is closed. */
+  public static TokenService startService(
+      NodeCredentials credentials, Coordinator coordinator, Scheduler scheduler) {
+    var service = new TokenService(credentials.getTokenKey(), coordinator, scheduler);
+    scheduler.execute(service::refreshPeriodically);
+    return service;
+  }
+
+  /**
+   * Verifies the signature of the token in an {@code Authorization} header: a bearer token, or the
+   * password of the Basic scheme. Never blocks. Throws UNAUTHENTICATED.
+   */
+  public Caller authenticateHeader(@Nullable String header) {
+    String[] parts = (header == null ? "" : header.strip()).split(" +", 2);
+    if (parts.length == 2 && parts[0].equalsIgnoreCase("Bearer")) {
+      return new Caller(this, key.verifyToken(parts[1]));
+    }
+    if (parts.length == 2 && parts[0].equalsIgnoreCase("Basic")) {
+      return new Caller(this, key.verifyToken(decodePassword(parts[1])));
+    }
+    throw new FoldlakeException(
+        ErrorCode.UNAUTHENTICATED,
+        "the request has no token; set FOLDLAKE_TOKEN_FILE, or send the header"
+            + " 'authorization: Bearer TOKEN'");
+  }
+
+  /**
+   * Verifies a request that was signed with a token as the S3 secret key. Throws UNAUTHENTICATED.
+   */
+  public Caller authenticateS3Request(S3Request request) {
+    return new Caller(this, request.verifySignature(key, scheduler.getCurrentTimeMillis()));
+  }
+
+  private static String decodePassword(String base64) {
+    try {
+      String userAndPassword = new String(Base64.getDecoder().decode(base64), UTF_8);
+      return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+    } catch (IllegalArgumentException _) {
+      throw new FoldlakeException(
+          ErrorCode.UNAUTHENTICATED, "the Basic credentials are not valid Base64");
+    }
+  }
+
+  /** Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
+  public IssuedToken createToken(String name, SortedMap<String, String> rightNamesByPattern) {
+    var _ = Grants.parseRights(rightNamesByPattern);
+    String tokenId = TokenKey.generateTokenId();
+    coordinator.putToken(
+        new TokenState(tokenId, name, rightNamesByPattern, scheduler.getCurrentTimeMillis()));
+    LOG.info(
+        "token_id={} created token_id={} with name={} rights={}",
+        Caller.getCurrent().getTokenId(),
+        tokenId,
+        name,
+        rightNamesByPattern);
+    return new IssuedToken(tokenId, key.formatToken(tokenId));
+  }
+
+  /** Returns the tokens that have a record: all but the root tokens that are not revoked. */
+  public List<TokenState> listTokens() {
+    return listReader.getValue().states();
+  }
+
+  /** Returns whether the token was valid. Throws INVALID_ARGUMENT for a malformed id. */
+  public boolean revokeToken(String tokenId) {
+    if (!TokenKey.TOKEN_ID.matcher(tokenId).matches()) {
+      // The value is not quoted, since it can be a whole token.
+      throw FoldlakeException.invalidArgument("token_id is not the ID of a token flk_ID_SIGNATURE");
+    }
+    boolean wasValid = !listReader.getValue().getGrants(tokenId).equals(Grants.NONE);
+    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX)) {
+      coordinator.putToken(
+          new TokenState(
+              tokenId,
+              "revoked root token",
+              Collections.emptySortedMap(),
+              scheduler.getCurrentTimeMillis()));
+    } else {
+      coordinator.deleteToken(tokenId);
+    }
+    LOG.info("token_id={} revoked token_id={}", Caller.getCurrent().getTokenId(), tokenId);
+    tryRefresh();
+    return wasValid;
+  }
+
+  /** Calls {@code listener} after each periodic read, also a failed one. It must not block. */
+  public void addRefreshListener(Runnable listener) {
+    refreshListeners.add(listener);
+  }
+
+  TokenKey getKey() {
+    return key;
+  }
+
+  Grants getKnownGrants(String tokenId) {
+    TokenList list = knownList;
+    return list == null ? Grants.NONE : list.getGrants(tokenId);
+  }
+
+  void checkToken(String tokenId, boolean requiresRecentList) {
+    if ((getKnownGrants(tokenId).equals(Grants.NONE) || (requiresRecentList && isListOutdated()))
+        && listReader.getValue().getGrants(tokenId).equals(Grants.NONE)) {
+      throw createRevokedError(tokenId);
+    }
+  }
+
+  @Nullable FoldlakeException findRejection(String tokenId) {
+    if (getKnownGrants(tokenId).equals(Grants.NONE)) {
+      return createRevokedError(tokenId);
+    }
+    return isListOutdated()
+        ? new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED,
+            "this gateway has not reached the coordinator to confirm the token for duration_ms="
+                + MAX_LIST_AGE.toMillis())
+        : null;
+  }
+
+  private static FoldlakeException createRevokedError(String tokenId) {
+    return new FoldlakeException(
+        ErrorCode.UNAUTHENTICATED, "token_id=%s is revoked".formatted(tokenId));
+  }
+
+  private boolean isListOutdated() {
+    TokenList list = knownList;
+    return list == null || scheduler.getNanoTime() - list.readNanos() > MAX_LIST_AGE.toNanos();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The coordinator's client repeats an unchanged list.
+  private TokenList readList() {
+    long startNanos = scheduler.getNanoTime();
+    List<TokenState> states = coordinator.listTokens();
+    TokenList previous = knownList;
+    var list =
+        new TokenList(
+            states,
+            previous != null && previous.states() == states
+                ? previous.grants()
+                : parseGrants(states),
+            startNanos);
+    knownList = list;
+    return list;
+  }
+
+  private static Map<String, Grants> parseGrants(List<TokenState> states) {
+    Map<String, Grants> grants = new HashMap<>();
+    for (TokenState state : states) {
+      grants.put(
+          state.tokenId(),
+          state.rights().isEmpty() ? Grants.NONE : Grants.parseRights(state.rights()));
+    }
+    return grants;
+  }
+
+  private void tryRefresh() {
+    try {
+      var _ = listReader.getValue();
+    } catch (FoldlakeException | CancellationException e) {
+      LOG.debug("Cannot read the token list: {}", e.getMessage());
+    }
+  }
+
+  private void refreshPeriodically() {
+    if (!isClosed) {
+      try {
+        tryRefresh();
+        refreshListeners.forEach(Runnable::run);
+      } finally {
+        scheduler.schedule(REFRESH_INTERVAL, this::refreshPeriodically);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

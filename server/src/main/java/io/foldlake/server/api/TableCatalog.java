@@ -1,0 +1,16 @@
+package io.foldlake.server.api;
+
+import io.foldlake.coordinator.TableState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that one caller can see. Thread-safe; methods block and throw FoldlakeException. */
+public interface TableCatalog {
+  /**
+   * Returns the table that has this name now. With {@code tableId}, a table with another id is
+   * TABLE_NOT_FOUND.
+   */
+  TableHandle openTable(String tableName, @Nullable String tableId);
+
+  List<TableState> listTables();
+}
