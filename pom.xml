@@ -28,6 +28,7 @@
     <module>server</module>
     <module>sql</module>
     <module>iceberg</module>
+    <module>monitoring</module>
     <module>gateway</module>
     <module>node</module>
     <module>client</module>

@@ -1,20 +1,13 @@
 package io.foldlake.cli;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.client.ClientOptions;
-import io.foldlake.client.ClusterDescription;
-import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.FoldlakeClient;
-import io.foldlake.client.TableSummary;
-import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +24,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterStartCommand.class,
       ClusterCommand.Stop.class,
-      ClusterCommand.ShowStatus.class,
+      ClusterStatusCommand.class,
       ClusterCommand.Drain.class,
       ClusterCommand.Remove.class
     })
@@ -112,79 +105,6 @@ final class ClusterCommand {
             "No node of the cluster in data_dir=" + dataDirectory + " is running");
       }
       return cluster.createClientOptions(dataDirectory, running);
-    }
-  }
-
-  @Command(
-      name = "status",
-      description = "Show the nodes, the replication and the lag of the consumers.")
-  static final class ShowStatus extends AdminCommand {
-    @Override
-    int runCommand(FoldlakeClient client) throws IOException {
-      ClusterDescription cluster = client.describeCluster();
-      List<ObjectNode> consumers = listConsumers(client);
-      ObjectNode status = Printer.MAPPER.valueToTree(cluster);
-      status.putArray("consumers").addAll(consumers);
-      printer.printResult(
-          status,
-          "Leader %s; %d replicas; %d under-replicated objects%s\n"
-              .formatted(
-                  cluster.leader(),
-                  cluster.replicaCount(),
-                  cluster.underReplicatedCount(),
-                  cluster.isRebalancing() ? "; rebalancing" : ""));
-      if (!printer.isText()) {
-        return 0;
-      }
-      Printer.RowPrinter rows =
-          printer.startRows(
-              List.of(
-                  "node",
-                  "state",
-                  "endpoint",
-                  "roles",
-                  "failure_domain",
-                  "objects",
-                  "used",
-                  "free"));
-      for (ClusterDescription.Node node : cluster.nodes()) {
-        rows.printRow(
-            List.of(
-                node.id(),
-                (node.isAlive() ? "up" : "down") + (node.isDraining() ? ",draining" : ""),
-                Objects.requireNonNullElse(node.endpoint(), "-"),
-                node.roles(),
-                node.failureDomain(),
-                node.objectCount(),
-                Printer.formatBytes(node.usedBytes()),
-                Printer.formatBytes(node.freeBytes())));
-      }
-      rows.finishRows();
-      if (!consumers.isEmpty()) {
-        printer.printLine("");
-        printer.printRecords(
-            consumers, "table", "consumer", "snapshot_id", "lag_snapshots", "lag_ms", "expired");
-      }
-      return 0;
-    }
-
-    /**
-     * A table that cannot be read must not hide the state of the nodes, which is likely to be the
-     * cause.
-     */
-    private static List<ObjectNode> listConsumers(FoldlakeClient client) {
-      List<ObjectNode> consumers = new ArrayList<>();
-      try {
-        for (TableSummary table : client.listTables()) {
-          for (ConsumerDescription consumer : client.openTable(table.table()).listConsumers()) {
-            consumers.add(
-                Printer.MAPPER.<ObjectNode>valueToTree(consumer).put("table", table.table()));
-          }
-        }
-      } catch (FoldlakeException e) {
-        System.err.println("The list of consumers is incomplete: " + e.getMessage());
-      }
-      return consumers;
     }
   }
 

@@ -25,7 +25,13 @@ final class ConsumerCommand {
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
       printer.printRecords(
-          table.listConsumers(), "consumer", "snapshot_id", "lag_snapshots", "lag_ms", "expired");
+          table.listConsumers(),
+          "consumer",
+          "snapshot_id",
+          "lag_snapshots",
+          "lag_ms",
+          "expires_in_ms",
+          "expired");
       return 0;
     }
   }

@@ -104,6 +104,12 @@ public final class FoldlakeClient implements AutoCloseable {
         runAction("describe_cluster", Json.encodeObject()), ClusterDescription.class);
   }
 
+  /** Returns what is wrong with the cluster. A gateway answers even without a coordinator. */
+  public ClusterDiagnosis diagnoseCluster() {
+    return Json.convertValue(
+        runAction("diagnose_cluster", Json.encodeObject()), ClusterDiagnosis.class);
+  }
+
   /** Returns the statistics of every reachable node. */
   public List<NodeStatistics> describeNodes() {
     return Json.convertList(

@@ -3,12 +3,15 @@ package io.foldlake.cluster;
 /**
  * What a storage node reports in its heartbeats.
  *
+ * @param reserveBytes the free space below which the node takes no copies of commits
  * @param underReplicatedCount its damaged copies, plus the objects for which it is the first holder
  *     and which a replica lacks or cannot confirm; the sum over nodes describes the cluster
  * @param repairedPlacementVersion the latest generation under which it has refused older puts,
  *     confirmed all its objects on their replicas and trimmed the copies that belong elsewhere
  */
 public record StorageStatus(
+    long capacityBytes,
+    long reserveBytes,
     long freeBytes,
     long usedBytes,
     long objectCount,

@@ -134,7 +134,8 @@ class PlacementPlannerTest {
 
   private void reportRepaired(String... nodeIds) {
     for (String nodeId : nodeIds) {
-      statuses.put(nodeId, new StorageStatus(0, 0, 0, 0, map.getCurrentGeneration().version()));
+      statuses.put(
+          nodeId, new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version()));
     }
     advanceTime(STEP_MILLIS);
   }

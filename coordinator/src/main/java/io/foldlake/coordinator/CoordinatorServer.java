@@ -5,15 +5,21 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The coordinator role of one node: a member of the Raft group and the service in front of it. */
 public final class CoordinatorServer implements AutoCloseable {
   private final CoordinatorService service;
   private final Runnable overrideRecovery;
+  private final BooleanSupplier hasRecovered;
   private final Runnable closeLog;
 
   private CoordinatorServer(
-      CoordinatorService service, Runnable overrideRecovery, Runnable closeLog) {
+      CoordinatorService service,
+      Runnable overrideRecovery,
+      BooleanSupplier hasRecovered,
+      Runnable closeLog) {
+    this.hasRecovered = hasRecovered;
     this.overrideRecovery = overrideRecovery;
     this.service = service;
     this.closeLog = closeLog;
@@ -38,6 +44,7 @@ public final class CoordinatorServer implements AutoCloseable {
       return new CoordinatorServer(
           new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
           log::overrideRecovery,
+          log::hasRecovered,
           log::close);
     } catch (RuntimeException e) {
       log.close();
@@ -54,6 +61,7 @@ public final class CoordinatorServer implements AutoCloseable {
     return new CoordinatorServer(
         new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
         () -> {},
+        () -> true,
         group::deposeLeader);
   }
 
@@ -64,6 +72,11 @@ public final class CoordinatorServer implements AutoCloseable {
    */
   public void overrideRecovery() {
     overrideRecovery.run();
+  }
+
+  /** Returns whether the member has caught up since its start, and so counts for the quorum. */
+  public boolean hasRecovered() {
+    return hasRecovered.getAsBoolean();
   }
 
   @Override

@@ -111,7 +111,8 @@ public final class CoordinatorBenchmark implements AutoCloseable {
                 List.of(NodeRole.STORAGE),
                 nodeId,
                 false));
-    membership.setStorageStatus(new StorageStatus(1L << 40, 1L << 30, 1_000, 0, 0));
+    membership.setStorageStatus(
+        new StorageStatus(1L << 41, 1L << 32, 1L << 40, 1L << 30, 1_000, 0, 0));
     return membership;
   }
 

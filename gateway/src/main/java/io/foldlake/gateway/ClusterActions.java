@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The actions on the cluster and its nodes. Each returns a value that serializes to JSON. */
 final class ClusterActions {
-  private static final StorageStatus NO_STORAGE = new StorageStatus(0, 0, 0, 0, 0);
+  private static final StorageStatus NO_STORAGE = new StorageStatus(0, 0, 0, 0, 0, 0, 0);
 
   private final GatewayContext context;
 
@@ -26,6 +26,7 @@ final class ClusterActions {
     actions.put("check_health", this::checkHealth);
     actions.put("describe_cluster", this::describeCluster);
     actions.put("describe_node", this::describeNode);
+    actions.put("diagnose_cluster", this::diagnoseCluster);
     actions.put("drain_node", this::drainNode);
     actions.put("remove_node", this::removeNode);
   }
@@ -43,13 +44,8 @@ final class ClusterActions {
     reply.put("leader", status.leaderNodeId());
     reply.put("replica_count", placement.replicaCount());
     reply.put("placement_version", placement.version());
-    reply.put("rebalancing", placement.generations().size() > 1);
-    reply.put(
-        "under_replicated_count",
-        status.storage().entrySet().stream()
-            .filter(entry -> status.view().isAlive(entry.getKey()))
-            .mapToLong(entry -> entry.getValue().underReplicatedCount())
-            .sum());
+    reply.put("rebalancing", status.isRebalancing());
+    reply.put("under_replicated_count", status.countUnderReplicatedObjects());
     reply.put(
         "nodes",
         status.view().nodes().values().stream().map(node -> describeMember(status, node)).toList());
@@ -78,6 +74,11 @@ final class ClusterActions {
     return request.allowFields("all").getFlag("all")
         ? buildObject("nodes", context.nodes().describeAllNodes())
         : context.nodes().describeLocalNode();
+  }
+
+  private Object diagnoseCluster(JsonRequest request) {
+    request.allowFields();
+    return context.nodes().diagnoseCluster();
   }
 
   private Object drainNode(JsonRequest request) {

@@ -175,7 +175,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   synchronized void failCall(Throwable failure) {
     if (!isClosed) {
       isClosed = true;
-      counters.failedCalls.increment();
+      counters.recordFailure(failure);
       call.close(ErrorStatuses.toStatus(failure, defaultErrorCode), new Metadata());
     }
   }

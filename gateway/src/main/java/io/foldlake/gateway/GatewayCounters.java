@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,6 +14,7 @@ final class GatewayCounters {
   final LongAdder openCalls = addCounter("gateway_open_calls");
   final LongAdder failedCalls = addCounter("gateway_failed_calls");
   final LongAdder refusedCalls = addCounter("gateway_refused_calls");
+  final LongAdder backpressureCalls = addCounter("gateway_backpressure_calls");
   final LongAdder receivedBytes = addCounter("gateway_received_bytes");
   final LongAdder sentBytes = addCounter("gateway_sent_bytes");
   final LongAdder scannedRows = addCounter("gateway_scanned_rows");
@@ -18,6 +22,14 @@ final class GatewayCounters {
   final LongAdder sentChanges = addCounter("gateway_sent_changes");
   final LongAdder fetchedChangelogBytes = addCounter("gateway_fetched_changelog_bytes");
   final LongAdder cachedChangelogBytes = addCounter("gateway_cached_changelog_bytes");
+
+  void recordFailure(Throwable failure) {
+    failedCalls.increment();
+    if (Futures.unwrapFailure(failure) instanceof FoldlakeException error
+        && error.getCode() == ErrorCode.BACKPRESSURE) {
+      backpressureCalls.increment();
+    }
+  }
 
   SortedMap<String, Long> getValues() {
     SortedMap<String, Long> values = new TreeMap<>();

@@ -10,6 +10,9 @@ public interface NodeDescriber {
   /** Returns a description of every reachable node. Can block. */
   List<Map<String, Object>> describeAllNodes();
 
+  /** Returns the problems of the cluster and the consumers that the caller may see. Can block. */
+  Object diagnoseCluster();
+
   /** Returns whether this node has recently reached the coordinator. Does not block. */
   default boolean isConnected() {
     return true;

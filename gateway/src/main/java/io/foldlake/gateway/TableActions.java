@@ -3,17 +3,15 @@ package io.foldlake.gateway;
 import static io.foldlake.gateway.JsonRequest.buildObject;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.runtime.Futures;
 import io.foldlake.security.Right;
+import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -86,11 +84,9 @@ final class TableActions {
         "max_sorted_run_count",
         buckets.stream().mapToInt(bucket -> bucket.runs().size()).max().orElse(0));
     reply.put("sorted_run_count", buckets.stream().mapToLong(bucket -> bucket.runs().size()).sum());
-    reply.put("row_count", buckets.stream().mapToLong(BucketState::liveRowCount).sum());
+    reply.put("row_count", head.snapshot().countLiveRows());
     reply.put("stored_row_count", slices.stream().mapToLong(Slice::rowCount).sum());
-    reply.put(
-        "data_bytes",
-        slices.stream().map(Slice::file).distinct().mapToLong(ObjectRef::sizeBytes).sum());
+    reply.put("data_bytes", head.snapshot().sumDataBytes());
     reply.put("bucket_count", definition.bucketCount());
     reply.put(
         "primary_key",
@@ -154,51 +150,8 @@ final class TableActions {
 
   private Object listConsumers(JsonRequest request) {
     TableHandle table = context.openTable(request.allowFields());
-    TableState state = table.readHead().state();
-    return buildObject(
-        "consumers",
-        state.consumers().entrySet().stream()
-            .map(entry -> describeConsumer(table, state, entry.getKey(), entry.getValue()))
-            .toList());
-  }
-
-  /**
-   * The lag in time is the age of the first unread snapshot, or of the position once that has
-   * expired.
-   */
-  private Object describeConsumer(
-      TableHandle table, TableState state, String name, TableState.ConsumerPosition position) {
-    long lagSnapshots = state.headSnapshotId() - position.snapshotId();
-    boolean isExpired = position.snapshotId() < state.changelogFloor();
-    long lagMillis = 0;
-    if (lagSnapshots > 0) {
-      long sinceMillis =
-          isExpired ? position.updatedAtMillis() : getTimestampMillis(table, position);
-      lagMillis = Math.max(0, context.scheduler().getCurrentTimeMillis() - sinceMillis);
-    }
-    return buildObject(
-        "consumer",
-        name,
-        "snapshot_id",
-        position.snapshotId(),
-        "lag_snapshots",
-        lagSnapshots,
-        "lag_ms",
-        lagMillis,
-        "expired",
-        isExpired);
-  }
-
-  private static long getTimestampMillis(TableHandle table, TableState.ConsumerPosition position) {
-    try {
-      return table.getTimestampMillis(position.snapshotId() + 1);
-    } catch (FoldlakeException e) {
-      // The floor can pass the position after the state was read.
-      if (e.getCode() == ErrorCode.SNAPSHOT_EXPIRED) {
-        return position.updatedAtMillis();
-      }
-      throw e;
-    }
+    long nowMillis = context.scheduler().getCurrentTimeMillis();
+    return buildObject("consumers", ConsumerLag.listConsumers(table, table.readHead(), nowMillis));
   }
 
   private Object deleteConsumer(JsonRequest request) {

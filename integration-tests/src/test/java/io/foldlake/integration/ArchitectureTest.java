@@ -57,11 +57,23 @@ class ArchitectureTest {
                   "sql")),
           entry("sql", Set.of("runtime", "format", "changelog", "coordinator", "table", "server")),
           entry(
+              "monitoring",
+              Set.of(
+                  "runtime",
+                  "rpc",
+                  "cluster",
+                  "format",
+                  "changelog",
+                  "coordinator",
+                  "table",
+                  "server")),
+          entry(
               "iceberg", Set.of("security", "runtime", "format", "coordinator", "table", "server")),
           entry(
               "node",
               Set.of(
                   "security",
+                  "monitoring",
                   "iceberg",
                   "runtime",
                   "format",

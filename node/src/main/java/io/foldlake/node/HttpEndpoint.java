@@ -17,9 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The HTTP port of a gateway. Each request is authenticated, and runs as a task of the scheduler.
- */
+/** The HTTP port of a node. Each request is authenticated, and runs as a task of the scheduler. */
 final class HttpEndpoint implements AutoCloseable {
   private static final int BACKLOG = 1024;
 

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,7 @@ public final class Node implements AutoCloseable {
                 config.getTransportPort(),
                 scheduler,
                 credentials == null ? null : credentials.getTransportTls()));
+    BooleanSupplier hasRecovered = () -> true;
     if (hasRole(NodeRole.COORDINATOR)) {
       CoordinatorServer server =
           addComponent(
@@ -79,6 +81,7 @@ public final class Node implements AutoCloseable {
                   config.nodeId(),
                   config.coordinatorAddresses(),
                   config.replicaCount()));
+      hasRecovered = server::hasRecovered;
       if (config.hasCoordinatorOverride()) {
         server.overrideRecovery();
       }
@@ -102,6 +105,12 @@ public final class Node implements AutoCloseable {
         addComponent(ClusterMembership.start(coordinator, localNode));
     var statistics = new NodeStatistics(transport, startedMembership);
     statistics.addCounters(transport::getCounters);
+    HttpEndpoint http =
+        addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), scheduler, security));
+    NodeMonitoring monitoring =
+        addComponent(
+            new NodeMonitoring(
+                scheduler, transport, startedMembership, hasRecovered, statistics, http));
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
       storageNode =
@@ -113,12 +122,18 @@ public final class Node implements AutoCloseable {
       var store = new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode);
       startTableRoles(
           new ServerContext(scheduler, transport, startedMembership, coordinator, store),
-          statistics);
+          statistics,
+          monitoring,
+          http);
     }
     return startedMembership;
   }
 
-  private void startTableRoles(ServerContext context, NodeStatistics statistics) {
+  private void startTableRoles(
+      ServerContext context,
+      NodeStatistics statistics,
+      NodeMonitoring monitoring,
+      HttpEndpoint http) {
     MemoryPlan plan = config.getMemoryPlan();
     Runtime runtime = Runtime.getRuntime();
     ServerSettings settings =
@@ -135,6 +150,7 @@ public final class Node implements AutoCloseable {
               new HeapGovernor(heap, context.scheduler(), tableServer::resizeCaches));
         };
     if (hasRole(NodeRole.GATEWAY)) {
+      monitoring.startConsole(tableServer, config.coordinatorAddresses());
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());
       FlightGateway gateway =
           addComponent(
@@ -152,9 +168,6 @@ public final class Node implements AutoCloseable {
                   statistics,
                   security));
       statistics.addCounters(gateway::getCounters);
-      HttpEndpoint http =
-          addComponent(
-              new HttpEndpoint(config.host(), config.getHttpPort(), context.scheduler(), security));
       http.addLazyHandler(
           List.of(IcebergHandler.CATALOG_PATH, IcebergHandler.BUCKET_PATH),
           () ->

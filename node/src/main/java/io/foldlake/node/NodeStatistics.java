@@ -2,18 +2,22 @@ package io.foldlake.node;
 
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.gateway.NodeDescriber;
+import io.foldlake.monitoring.NodeSample;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
+import io.foldlake.server.LatencyHistogram;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the counters of a node's components, and answers {@code describe_node}. Thread-safe. */
 final class NodeStatistics implements NodeDescriber {
@@ -48,6 +52,9 @@ final class NodeStatistics implements NodeDescriber {
   private final ClusterMembership membership;
   private final List<Supplier<? extends Map<String, Long>>> counterSources =
       new CopyOnWriteArrayList<>();
+  private volatile Supplier<SortedMap<String, LatencyHistogram.Counts>> latencySource =
+      TreeMap::new;
+  private volatile @Nullable Supplier<Object> diagnosisSource;
 
   NodeStatistics(Transport transport, ClusterMembership membership) {
     this.transport = transport;
@@ -57,6 +64,28 @@ final class NodeStatistics implements NodeDescriber {
 
   void addCounters(Supplier<? extends Map<String, Long>> source) {
     counterSources.add(source);
+  }
+
+  /** Adds what only a gateway has. Called before the gateway takes requests. */
+  void setGatewaySources(
+      Supplier<SortedMap<String, LatencyHistogram.Counts>> latencies, Supplier<Object> diagnosis) {
+    latencySource = latencies;
+    diagnosisSource = diagnosis;
+  }
+
+  NodeSample createSample() {
+    Report report = createReport();
+    return new NodeSample(
+        report.pid(),
+        report.cpuMillis(),
+        report.residentBytes(),
+        report.counters(),
+        latencySource.get());
+  }
+
+  @Override
+  public Object diagnoseCluster() {
+    return Objects.requireNonNull(diagnosisSource).get();
   }
 
   private Report createReport() {

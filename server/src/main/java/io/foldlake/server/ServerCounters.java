@@ -1,6 +1,7 @@
 package io.foldlake.server;
 
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -8,9 +9,35 @@ import java.util.concurrent.atomic.LongAdder;
 /** Cumulative counts of one node's work, by name. */
 public final class ServerCounters {
   private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+  private final LatencyHistogram commitLatency = new LatencyHistogram();
+  private final LatencyHistogram lookupLatency = new LatencyHistogram();
+  private final LongAdder acknowledgedCommits = getCounter("acknowledged_commits");
+  private final LongAdder committedRows = getCounter("committed_rows");
+
+  /** Records a commit that this gateway acknowledged {@code durationNanos} after its last row. */
+  public void recordCommit(long rowCount, long durationNanos) {
+    acknowledgedCommits.increment();
+    committedRows.add(rowCount);
+    commitLatency.recordDuration(durationNanos);
+  }
+
+  /** Records a batch of keys that this gateway looked up. */
+  public void recordLookup(long durationNanos) {
+    lookupLatency.recordDuration(durationNanos);
+  }
+
+  /** Returns the histograms by operation. */
+  public SortedMap<String, LatencyHistogram.Counts> getLatencies() {
+    return new TreeMap<>(
+        Map.of("commit", commitLatency.getCounts(), "lookup", lookupLatency.getCounts()));
+  }
 
   public void addCount(String name, long count) {
-    counters.computeIfAbsent(name, _ -> new LongAdder()).add(count);
+    getCounter(name).add(count);
+  }
+
+  private LongAdder getCounter(String name) {
+    return counters.computeIfAbsent(name, _ -> new LongAdder());
   }
 
   public Map<String, Long> getCounts() {

@@ -9,6 +9,7 @@ import io.foldlake.server.owner.OwnerService;
 import io.foldlake.server.staging.StagingArea;
 import java.time.Duration;
 import java.util.Map;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The worker and gateway sides of the table layer on one node. */
@@ -52,6 +53,10 @@ public final class TableServer implements AutoCloseable {
     Map<String, Long> counts = counters.getCounts();
     counts.putAll(registry.getMemory().getCounters());
     return counts;
+  }
+
+  public SortedMap<String, LatencyHistogram.Counts> getLatencies() {
+    return counters.getLatencies();
   }
 
   /** Limits the caches of rows and pages to {@code fraction} of their capacity. */

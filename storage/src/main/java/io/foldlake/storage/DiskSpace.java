@@ -11,6 +11,7 @@ final class DiskSpace {
   private static final long MAX_RESERVE_BYTES = 4L << 30;
 
   private final Disk disk;
+  private final long capacityBytes;
 
   /** Below this, commits and the filling of replicas stop, while other puts continue. */
   private final long reserveBytes;
@@ -21,11 +22,20 @@ final class DiskSpace {
   DiskSpace(Disk disk) {
     this.disk = disk;
     try {
-      reserveBytes = Math.min(disk.getCapacityBytes() / 8, MAX_RESERVE_BYTES);
+      capacityBytes = disk.getCapacityBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the capacity of the storage disk", e);
     }
+    reserveBytes = Math.min(capacityBytes / 8, MAX_RESERVE_BYTES);
     floorBytes = reserveBytes / 16;
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  long getReserveBytes() {
+    return reserveBytes;
   }
 
   /** Returns the free bytes; a disk that cannot report them has none. */

@@ -106,6 +106,8 @@ public final class StorageNode implements AutoCloseable {
 
   public StorageStatus getStatus() {
     return new StorageStatus(
+        space.getCapacityBytes(),
+        space.getReserveBytes(),
         space.readFreeBytes(),
         objects.getUsedBytes(),
         objects.getObjectCount(),

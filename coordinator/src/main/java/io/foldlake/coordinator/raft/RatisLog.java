@@ -276,7 +276,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   /** Returns whether the member has caught up since its start. */
-  boolean hasRecovered() {
+  public boolean hasRecovered() {
     RatisServer server = storage.findServer();
     return server != null
         && gate.hasReachedFloor(server.getLastEntry())

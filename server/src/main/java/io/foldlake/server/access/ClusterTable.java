@@ -39,6 +39,7 @@ final class ClusterTable implements TableHandle {
 
   private final ServerContext context;
   private final LocalTable table;
+  private final ServerCounters counters;
   private final HeadTracker headTracker = new HeadTracker();
   private final CommitterChannel channel;
   private final SnapshotResolver resolver;
@@ -50,6 +51,7 @@ final class ClusterTable implements TableHandle {
       ServerContext context, LocalTable table, StagingArea stagingArea, ServerCounters counters) {
     this.context = context;
     this.table = table;
+    this.counters = counters;
     channel = new CommitterChannel(context, table, headTracker);
     resolver = new SnapshotResolver(context.coordinator(), table, headTracker);
     pins = new SnapshotPins(context, table.tableId());
@@ -121,7 +123,12 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public CompletableFuture<LookupResponse> lookUpRows(@Nullable Long snapshotId, RowBatch keyRows) {
-    return lookups.lookUpRows(snapshotId, keyRows);
+    long startNanos = context.scheduler().getNanoTime();
+    CompletableFuture<LookupResponse> response = lookups.lookUpRows(snapshotId, keyRows);
+    var _ =
+        response.thenRun(
+            () -> counters.recordLookup(context.scheduler().getNanoTime() - startNanos));
+    return response;
   }
 
   @Override

@@ -104,11 +104,23 @@ final class StagingCommitBuilder implements CommitBuilder {
       CommitterProtocol.CommitDescriptor sealed) {
     CompletableFuture<CommitResult> outcome = new CompletableFuture<>();
     target.counters().addCount("submitted_rows", staged.getRowCount());
+    measureCommit(outcome, staged.getRowCount());
     target
         .channel()
         .submitCommit(
             new SubmittedCommit(staged, sealed, target.scheduler().getNanoTime(), outcome));
     return outcome;
+  }
+
+  private void measureCommit(CompletableFuture<CommitResult> outcome, long rowCount) {
+    long startNanos = target.scheduler().getNanoTime();
+    var _ =
+        outcome.thenAccept(result ->
+            target
+                .counters()
+                .recordCommit(
+                    result.isDuplicate() ? 0 : rowCount,
+                    target.scheduler().getNanoTime() - startNanos));
   }
 
   @Override

@@ -24,10 +24,11 @@ final class AdmissionControl {
   /** Returns the buckets that cannot take a commit now. */
   BitSet findDelayedBuckets(Snapshot head, long nowNanos) {
     int maxRunCount = head.getDefinition().options().maxSortedRuns();
+    int pacedRunCount = head.getDefinition().options().getPacedSortedRuns();
     BitSet buckets = new BitSet();
     for (BucketState state : head.getBuckets()) {
       int runCount = state.runs().size();
-      int excessCount = runCount - maxRunCount * 3 / 4 + 1;
+      int excessCount = runCount - pacedRunCount + 1;
       if (runCount >= maxRunCount
           || nowNanos - lastCommitNanos[state.bucket()] < excessCount * PAUSE_PER_RUN_NANOS) {
         buckets.set(state.bucket());

@@ -21,6 +21,21 @@ public interface Snapshot {
   /** Returns the states, indexed by bucket. */
   List<BucketState> getBuckets();
 
+  default long countLiveRows() {
+    return getBuckets().stream().mapToLong(BucketState::liveRowCount).sum();
+  }
+
+  /** Returns the size of one copy of the data files. */
+  default long sumDataBytes() {
+    return getBuckets().stream()
+        .flatMap(bucket -> bucket.runs().stream())
+        .flatMap(run -> run.slices().stream())
+        .map(Slice::file)
+        .distinct()
+        .mapToLong(ObjectRef::sizeBytes)
+        .sum();
+  }
+
   /**
    * Returns the writer's last commits that are within {@code writer_retention} of this snapshot or
    * have a source position, oldest first. Can block on a read.

@@ -106,6 +106,11 @@ public record TableOptions(
         merge.followColumns(source, target));
   }
 
+  /** Returns the number of runs from which the commits to a bucket are paced. */
+  public int getPacedSortedRuns() {
+    return maxSortedRuns * 3 / 4;
+  }
+
   /** Returns every option in its public form. */
   public SortedMap<String, String> formatOptions() {
     SortedMap<String, String> options = merge.formatOptions();

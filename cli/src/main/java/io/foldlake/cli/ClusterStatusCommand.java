@@ -1,0 +1,123 @@
+package io.foldlake.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.foldlake.client.ClusterDescription;
+import io.foldlake.client.ClusterDiagnosis;
+import io.foldlake.client.ConsumerDescription;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.common.Durations;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+
+/** {@code foldlake cluster status}. */
+@Command(
+    name = "status",
+    description =
+        "Show the nodes, the consumers, what is wrong and what to do. Exits with 1 if there is no quorum.")
+final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
+  private record TableConsumer(String table, ConsumerDescription consumer) {}
+
+  @Override
+  int runCommand(FoldlakeClient client) throws IOException {
+    ClusterDiagnosis diagnosis = client.diagnoseCluster();
+    if (diagnosis.hasProblem("no_quorum")) {
+      printer.printResult(Map.of("problems", diagnosis.problems()), formatProblems(diagnosis));
+      return 1;
+    }
+    ClusterDescription cluster = client.describeCluster();
+    List<TableConsumer> consumers =
+        diagnosis.consumers().entrySet().stream()
+            .flatMap(table ->
+                table.getValue().stream().map(entry -> new TableConsumer(table.getKey(), entry)))
+            .sorted(Comparator.comparingLong(entry -> -entry.consumer().lagMillis()))
+            .toList();
+    if (printer.isText()) {
+      printNodes(cluster);
+      printConsumers(consumers);
+    }
+    ObjectNode status = Printer.MAPPER.valueToTree(cluster);
+    ArrayNode consumerArray = status.putArray("consumers");
+    for (TableConsumer entry : consumers) {
+      consumerArray.add(
+          Printer.MAPPER.<ObjectNode>valueToTree(entry.consumer()).put("table", entry.table()));
+    }
+    status.set("problems", Printer.MAPPER.valueToTree(diagnosis.problems()));
+    // The problems come last, where a long list of nodes does not scroll them away.
+    printer.printResult(status, "\n" + formatProblems(diagnosis));
+    return 0;
+  }
+
+  private void printNodes(ClusterDescription cluster) throws IOException {
+    printer.printLine(
+        "Leader %s; %d replicas; %d under-replicated objects%s\n"
+            .formatted(
+                cluster.leader(),
+                cluster.replicaCount(),
+                cluster.underReplicatedCount(),
+                cluster.isRebalancing() ? "; rebalancing" : ""));
+    Printer.RowPrinter rows =
+        printer.startRows(
+            List.of(
+                "node", "state", "endpoint", "roles", "failure_domain", "objects", "used", "free"));
+    for (ClusterDescription.Node node : cluster.nodes()) {
+      rows.printRow(
+          List.of(
+              node.id(),
+              (node.isAlive() ? "up" : "down") + (node.isDraining() ? ",draining" : ""),
+              Objects.requireNonNullElse(node.endpoint(), "-"),
+              node.roles(),
+              node.failureDomain(),
+              node.objectCount(),
+              Printer.formatBytes(node.usedBytes()),
+              Printer.formatBytes(node.freeBytes())));
+    }
+    rows.finishRows();
+  }
+
+  private void printConsumers(List<TableConsumer> consumers) throws IOException {
+    if (consumers.isEmpty()) {
+      return;
+    }
+    printer.printLine("");
+    Printer.RowPrinter rows =
+        printer.startRows(
+            List.of("table", "consumer", "snapshot_id", "lag_snapshots", "lag", "expires_in"));
+    for (TableConsumer entry : consumers) {
+      ConsumerDescription consumer = entry.consumer();
+      Long expiresInMillis = consumer.expiresInMillis();
+      String expiry = expiresInMillis == null ? "-" : Durations.formatDuration(expiresInMillis);
+      rows.printRow(
+          List.of(
+              entry.table(),
+              consumer.consumer(),
+              consumer.snapshotId(),
+              consumer.lagSnapshots(),
+              Durations.formatDuration(consumer.lagMillis()),
+              consumer.isExpired() ? "expired" : expiry));
+    }
+    rows.finishRows();
+  }
+
+  private static String formatProblems(ClusterDiagnosis diagnosis) {
+    StringBuilder text = new StringBuilder();
+    for (ClusterDiagnosis.Problem problem : diagnosis.problems()) {
+      text.append(
+          "%s %s: %s\n  %s\n"
+              .formatted(
+                  problem.severity().toUpperCase(Locale.ROOT),
+                  problem.code(),
+                  Printer.formatText(problem.message()),
+                  problem.action()));
+      if (problem.command() != null) {
+        text.append("    ").append(Printer.formatText(problem.command())).append('\n');
+      }
+    }
+    return text.isEmpty() ? "No problems found" : text.toString().stripTrailing();
+  }
+}

@@ -1,0 +1,153 @@
+package io.foldlake.integration;
+
+import static io.foldlake.integration.ProcessCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.client.LookupSession;
+import io.foldlake.client.Table;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The HTTP endpoints and {@code cluster status}. The last test stops nodes. */
+@Execution(ExecutionMode.SAME_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class MonitoringTest extends RunningClusterTest {
+  private final HttpClient http = HttpClient.newHttpClient();
+
+  private HttpResponse<String> sendRequest(int nodeIndex, String method, String path) {
+    int port = cluster.getBasePort() + 10 * nodeIndex + 3;
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private int getStatusCode(String path) {
+    return sendRequest(0, "GET", path).statusCode();
+  }
+
+  private JsonNode fetchJson(int nodeIndex, String path) {
+    try {
+      return ProcessCluster.parseJson(sendRequest(nodeIndex, "GET", path).body());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private double sumMetric(String name) {
+    return IntStream.range(0, 3)
+        .boxed()
+        .flatMap(nodeIndex -> sendRequest(nodeIndex, "GET", "/metrics").body().lines())
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .sum();
+  }
+
+  @Test
+  void metricsAndPlotsCountCommitsAndLookups() throws InterruptedException {
+    Table table = CounterTable.createTable(client, "measured", Map.of());
+    try (LookupSession session = table.openLookupSession()) {
+      assertThat(session.lookUpRow(1)).isEmpty();
+    }
+    waitUntil(() -> sumMetric("foldlake_lookup_duration_seconds_count") == 1);
+
+    // Node 2 has the series from the collector, node 0.
+    waitUntil(() -> {
+      commitRows(table, List.of(1, 10), List.of(2, 20));
+      return fetchJson(2, "/console/api/cluster").findValues("committed_row_rate").stream()
+          .anyMatch(rate -> rate.asDouble() > 0);
+    });
+    assertThat(sumMetric("foldlake_committed_rows_total")).isGreaterThanOrEqualTo(2);
+    assertThat(sumMetric("foldlake_commit_duration_seconds_sum")).isPositive();
+    assertThat(sumMetric("foldlake_cpu_seconds_total")).isPositive();
+  }
+
+  @Test
+  void namesAreEscapedInMetricsAndQueries() throws InterruptedException {
+    String name = "a\"} 1&b=+%2e<é>";
+    Table table = CounterTable.createTable(client, name, Map.of());
+    table.setConsumer("c\\n", 0);
+    long snapshotId = commitRows(table, List.of(1, 10)).snapshotId();
+
+    waitUntil(() ->
+        sendRequest(1, "GET", "/metrics/cluster")
+            .body()
+            .contains(
+                "foldlake_consumer_expires_in_seconds{consumer=\"c\\\\n\",table=\"a\\\"} 1&b=+%2e<é>\"} 604"));
+    JsonNode detail = fetchJson(1, "/console/api/table?name=" + URLEncoder.encode(name, UTF_8));
+    assertThat(detail.get("name").asText()).isEqualTo(name);
+    assertThat(detail.get("sorted_run_counts")).hasSize(8);
+    assertThat(detail.findValuesAsText("id")).contains("" + snapshotId);
+  }
+
+  @Test
+  void servesOnlyReadsOfKnownPaths() {
+    assertThat(sendRequest(0, "GET", "/").headers().firstValue("Location")).hasValue("console/");
+    assertThat(sendRequest(0, "HEAD", "/health").statusCode()).isEqualTo(200);
+    assertThat(sendRequest(0, "POST", "/console/api/cluster").statusCode()).isEqualTo(405);
+    assertThat(getStatusCode("/console/api/table")).isEqualTo(400);
+    assertThat(getStatusCode("/console/api/table?name=missing")).isEqualTo(404);
+    assertThat(getStatusCode("/console/%2e%2e/Metrics.class")).isEqualTo(404);
+    assertThat(getStatusCode("/console/missing.js")).isEqualTo(404);
+  }
+
+  @Test
+  void statusReportsAConsumerWhenItsTimeHasRunOut() throws Exception {
+    Table table =
+        CounterTable.createTable(
+            client,
+            "expiring",
+            Map.of(
+                "snapshot_retention", "0s", "changelog_retention", "0s", "consumer_max_lag", "0s"));
+    table.setConsumer("billing", 0);
+    commitRows(table, List.of(1, 10));
+    commitRows(table, List.of(2, 20));
+    waitUntil(() -> table.findConsumer("billing").orElseThrow().isExpired());
+
+    assertThat(cluster.runCommand("cluster", "status"))
+        .containsPattern("expiring +billing +0 .* expired")
+        .contains("CRITICAL consumer_expired", "    foldlake consumer delete expiring billing");
+    assertThat(cluster.runJsonCommand("cluster", "status").findValuesAsText("code"))
+        .contains("consumer_expired");
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void statusAndReadinessFollowTheLossOfNodes() throws Exception {
+    waitUntil(() -> getStatusCode("/ready") == 200);
+    commitRows(CounterTable.createTable(client, "replicated", Map.of()), List.of(1, 10));
+    cluster.sendSignal(2, "KILL");
+    waitUntil(() -> client.diagnoseCluster().hasProblem("under_replicated"));
+    waitUntil(() -> client.diagnoseCluster().hasProblem("node_down"));
+    assertThat(cluster.runCommand("cluster", "status"))
+        .contains("Node n2 is down", "foldlake cluster remove n2", "quorum_at_risk");
+
+    cluster.sendSignal(1, "KILL");
+    waitUntil(() -> getStatusCode("/ready") == 503);
+    assertThat(getStatusCode("/health")).isEqualTo(200);
+    ProcessCluster.CommandResult status = cluster.tryCommand("cluster", "status");
+    assertThat(status.exitCode()).isEqualTo(1);
+    assertThat(status.output()).contains("CRITICAL no_quorum", "n1, n2.");
+    waitUntil(() ->
+        sendRequest(0, "GET", "/metrics/cluster")
+            .body()
+            .contains("foldlake_problems{code=\"no_quorum\",severity=\"critical\"} 1"));
+  }
+}

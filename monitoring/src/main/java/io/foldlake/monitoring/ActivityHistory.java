@@ -1,0 +1,136 @@
+package io.foldlake.monitoring;
+
+import io.foldlake.server.LatencyHistogram;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns rounds of cumulative node samples into a bounded series of cluster rates. Thread-safe. */
+final class ActivityHistory {
+  static final int MAX_POINT_COUNT = 300;
+
+  /** A sample and the collector's monotonic time at its arrival. */
+  record TimedSample(long arrivalNanos, NodeSample sample) {}
+
+  /** The change of one node between two rounds. */
+  private record Delta(String nodeId, NodeSample before, NodeSample after, double seconds) {
+    long getIncrease(String counter) {
+      return Math.max(
+          0,
+          after.counters().getOrDefault(counter, 0L) - before.counters().getOrDefault(counter, 0L));
+    }
+
+    long getLatencyIncrease(String operation, int bucket) {
+      LatencyHistogram.Counts earlier = before.latencies().get(operation);
+      LatencyHistogram.Counts later = after.latencies().get(operation);
+      return earlier == null || later == null
+          ? 0
+          : Math.max(0, later.bucketCounts()[bucket] - earlier.bucketCounts()[bucket]);
+    }
+  }
+
+  private final Deque<Activity.Point> points = new ArrayDeque<>();
+  private final Map<String, TimedSample> previousSamples = new HashMap<>();
+  private Activity activity = Activity.EMPTY;
+
+  synchronized Activity getActivity() {
+    return activity;
+  }
+
+  synchronized void clearHistory() {
+    points.clear();
+    previousSamples.clear();
+    activity = Activity.EMPTY;
+  }
+
+  /** Adds a point from the nodes whose same process also answered in the previous round. */
+  synchronized void addRound(
+      long timeMillis, long intervalMillis, Map<String, TimedSample> samples) {
+    List<Delta> deltas =
+        samples.entrySet().stream()
+            .<Delta>mapMulti((entry, output) -> {
+              TimedSample before = previousSamples.get(entry.getKey());
+              TimedSample after = entry.getValue();
+              if (before != null
+                  && before.sample().pid() == after.sample().pid()
+                  && before.sample().cpuMillis() <= after.sample().cpuMillis()) {
+                double seconds = (after.arrivalNanos() - before.arrivalNanos()) / 1e9;
+                output.accept(new Delta(entry.getKey(), before.sample(), after.sample(), seconds));
+              }
+            })
+            .toList();
+    previousSamples.clear();
+    previousSamples.putAll(samples);
+    if (deltas.isEmpty()) {
+      return;
+    }
+    if (points.size() == MAX_POINT_COUNT) {
+      points.removeFirst();
+    }
+    points.addLast(
+        new Activity.Point(
+            timeMillis,
+            sumRates(deltas, "committed_rows"),
+            sumRates(deltas, "acknowledged_commits"),
+            sumRates(deltas, "gateway_sent_changes"),
+            sumRates(deltas, "gateway_looked_up_keys"),
+            sumRates(deltas, "gateway_scanned_rows"),
+            deltas.stream()
+                .mapToLong(delta -> delta.getIncrease("gateway_backpressure_calls"))
+                .sum(),
+            computeQuantiles(deltas, "commit"),
+            computeQuantiles(deltas, "lookup")));
+    Map<String, Activity.NodeUsage> usage = new TreeMap<>();
+    for (Delta delta : deltas) {
+      double cpuSeconds = (delta.after().cpuMillis() - delta.before().cpuMillis()) / 1e3;
+      usage.put(
+          delta.nodeId(),
+          new Activity.NodeUsage(
+              roundValue(cpuSeconds / delta.seconds()), delta.after().residentBytes()));
+    }
+    activity = new Activity(intervalMillis, List.copyOf(points), usage);
+  }
+
+  private static double sumRates(List<Delta> deltas, String counter) {
+    return roundValue(
+        deltas.stream().mapToDouble(delta -> delta.getIncrease(counter) / delta.seconds()).sum());
+  }
+
+  private static Activity.@Nullable Quantiles computeQuantiles(
+      List<Delta> deltas, String operation) {
+    long[] counts = new long[LatencyHistogram.BUCKET_COUNT];
+    Arrays.setAll(
+        counts,
+        bucket ->
+            deltas.stream().mapToLong(delta -> delta.getLatencyIncrease(operation, bucket)).sum());
+    long totalCount = Arrays.stream(counts).sum();
+    return totalCount == 0
+        ? null
+        : new Activity.Quantiles(
+            interpolateMillis(counts, 0.5 * totalCount),
+            interpolateMillis(counts, 0.99 * totalCount));
+  }
+
+  /** Interpolates linearly within the bucket of {@code rank}; the last bucket gives its start. */
+  private static double interpolateMillis(long[] counts, double rank) {
+    int bucket = 0;
+    double remainingRank = rank;
+    while (remainingRank > counts[bucket]) {
+      remainingRank -= counts[bucket++];
+    }
+    double lower = bucket == 0 ? 0 : LatencyHistogram.getUpperBoundSeconds(bucket - 1);
+    double upper = LatencyHistogram.getUpperBoundSeconds(bucket);
+    double width = Double.isInfinite(upper) ? 0 : upper - lower;
+    return roundValue(1e3 * (lower + width * remainingRank / counts[bucket]));
+  }
+
+  /** Two decimals keep the JSON short. */
+  private static double roundValue(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}

@@ -1,0 +1,260 @@
+package io.foldlake.monitoring;
+
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.ClusterMembership;
+import io.foldlake.coordinator.ClusterStatus;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.ConsumerLag;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableOptions;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the state of the cluster on a gateway, and only on request. Thread-safe; methods block. */
+public final class ClusterInspector {
+  /** Longer than an election. */
+  static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration MAX_REPORT_AGE = Duration.ofMillis(1500);
+  private static final Duration TABLE_READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final int TABLE_READER_COUNT = 8;
+
+  private final Scheduler scheduler;
+  private final ClusterMembership membership;
+  private final TableService tables;
+  private final ActivityCollector collector;
+  private final List<String> coordinatorAddresses;
+
+  /** Allows one read of the cluster at a time, and guards the fields below. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private @Nullable ClusterReport latestReport;
+  private long latestStartNanos;
+
+  public ClusterInspector(
+      Scheduler scheduler,
+      ClusterMembership membership,
+      TableService tables,
+      ActivityCollector collector,
+      List<String> coordinatorAddresses) {
+    this.scheduler = scheduler;
+    this.membership = membership;
+    this.tables = tables;
+    this.collector = collector;
+    this.coordinatorAddresses = coordinatorAddresses;
+  }
+
+  /** Returns the reply of {@code diagnose_cluster}, from a read that begins after the call. */
+  public Object diagnoseCluster(Predicate<String> isTableVisible) {
+    ClusterReport report = getReport(Duration.ZERO).filterTables(isTableVisible);
+    Map<String, Object> reply = new LinkedHashMap<>();
+    reply.put("problems", Diagnosis.findProblems(report));
+    Map<String, List<ConsumerLag>> consumers = new TreeMap<>();
+    for (ClusterReport.Table table : report.tables()) {
+      if (table.content() != null) {
+        consumers.put(table.name(), table.content().consumers());
+      }
+    }
+    reply.put("consumers", consumers);
+    return reply;
+  }
+
+  /** Returns a report that concurrent and frequent requests share. */
+  ClusterReport getRecentReport() {
+    return getReport(MAX_REPORT_AGE);
+  }
+
+  TableDetail readTableDetail(String tableName) {
+    return TableDetail.readDetail(tables.openTable(tableName, null));
+  }
+
+  private ClusterReport getReport(Duration maxAge) {
+    long earliestStartNanos = scheduler.getNanoTime() - maxAge.toNanos();
+    lock.lock();
+    try {
+      if (latestReport == null || latestStartNanos - earliestStartNanos < 0) {
+        long startNanos = scheduler.getNanoTime();
+        latestReport = readReport();
+        latestStartNanos = startNanos;
+      }
+      return latestReport;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private ClusterReport readReport() {
+    CompletableFuture<Activity> activity = collector.fetchActivity();
+    if (!membership.hasReachedLeaderWithin(LEADER_TIMEOUT)) {
+      return readReportWithoutLeader(activity);
+    }
+    ClusterStatus status;
+    List<TableState> states;
+    try {
+      status = tables.getCoordinator().getClusterStatus();
+      states = tables.getCoordinator().listTables();
+    } catch (FoldlakeException e) {
+      if (!e.getCode().isRetryable()) {
+        throw e;
+      }
+      return readReportWithoutLeader(activity);
+    }
+    List<ClusterReport.Table> tableReports = readTables(states);
+    return new ClusterReport(
+        membership.getClusterTimeMillis(),
+        membership.getLocalNode().nodeId(),
+        status.leaderNodeId(),
+        List.of(),
+        status.view().placement().replicaCount(),
+        status.isRebalancing(),
+        status.countUnderReplicatedObjects(),
+        describeNodes(status.view(), status.storage()),
+        tableReports,
+        Futures.join(activity));
+  }
+
+  private ClusterReport readReportWithoutLeader(CompletableFuture<Activity> activity) {
+    ClusterView view = membership.getView();
+    // By node id, or by address on a node that has never received a view.
+    Map<String, CompletableFuture<Boolean>> probes = new TreeMap<>();
+    for (NodeInfo node : view.nodes().values()) {
+      if (node.roles().contains(NodeRole.COORDINATOR)) {
+        probes.put(node.nodeId(), collector.probeNode(node.address()));
+      }
+    }
+    if (probes.isEmpty()) {
+      coordinatorAddresses.forEach(address -> probes.put(address, collector.probeNode(address)));
+    }
+    List<String> unreachable =
+        probes.entrySet().stream()
+            .filter(probe -> !Futures.join(probe.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    ClusterView probedView =
+        view.replaceSuspicions(
+            Stream.concat(
+                    view.suspectedNodeIds().stream().filter(id -> !probes.containsKey(id)),
+                    unreachable.stream())
+                .toList());
+    return new ClusterReport(
+        membership.getClusterTimeMillis(),
+        membership.getLocalNode().nodeId(),
+        null,
+        unreachable,
+        view.placement().replicaCount(),
+        false,
+        0,
+        describeNodes(probedView, Map.of()),
+        List.of(),
+        Futures.join(activity));
+  }
+
+  private static List<ClusterReport.Node> describeNodes(
+      ClusterView view, Map<String, StorageStatus> storage) {
+    return view.nodes().values().stream()
+        .map(node ->
+            new ClusterReport.Node(
+                node.nodeId(),
+                node.address(),
+                node.roles(),
+                node.failureDomain(),
+                view.isAlive(node.nodeId()),
+                node.isDraining(),
+                storage.get(node.nodeId())))
+        .toList();
+  }
+
+  /** A table that cannot be read must not hide the nodes, whose state is the likely cause. */
+  private List<ClusterReport.Table> readTables(List<TableState> states) {
+    Queue<TableState> unread = new ConcurrentLinkedQueue<>(states);
+    Map<String, ClusterReport.Table> reports = new ConcurrentHashMap<>();
+    Set<String> droppedTableIds = ConcurrentHashMap.newKeySet();
+    Runnable reader =
+        () -> {
+          for (TableState state = unread.poll(); state != null; state = unread.poll()) {
+            try {
+              reports.put(state.tableId(), readTable(state));
+            } catch (FoldlakeException e) {
+              if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+                droppedTableIds.add(state.tableId());
+              } else {
+                reports.put(state.tableId(), describeTable(state, null, e.getMessage()));
+              }
+            }
+          }
+        };
+    CompletableFuture<Void> readers =
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(reader, scheduler::execute))
+                .limit(Math.min(TABLE_READER_COUNT, states.size()))
+                .toArray(CompletableFuture[]::new));
+    if (scheduler.await(readers, TABLE_READ_TIMEOUT)) {
+      Futures.join(readers);
+    }
+    unread.clear();
+    String timeoutError = "not read within timeout=%ds".formatted(TABLE_READ_TIMEOUT.toSeconds());
+    return states.stream()
+        .filter(state -> !droppedTableIds.contains(state.tableId()))
+        .map(state ->
+            reports.getOrDefault(state.tableId(), describeTable(state, null, timeoutError)))
+        .sorted(Comparator.comparing(ClusterReport.Table::name))
+        .toList();
+  }
+
+  private ClusterReport.Table readTable(TableState state) {
+    TableHandle table = tables.openTable(state.tableName(), state.tableId());
+    TableHandle.TableHead head = table.readHead();
+    Snapshot snapshot = head.snapshot();
+    TableOptions options = snapshot.getDefinition().options();
+    List<BucketState> buckets = snapshot.getBuckets();
+    return describeTable(
+        head.state(),
+        new ClusterReport.TableContent(
+            snapshot.getSnapshotId() == 0 ? state.createdAtMillis() : snapshot.getTimestampMillis(),
+            snapshot.countLiveRows(),
+            snapshot.sumDataBytes(),
+            buckets.size(),
+            buckets.stream().mapToInt(bucket -> bucket.runs().size()).max().orElse(0),
+            options.maxSortedRuns(),
+            (int)
+                buckets.stream()
+                    .filter(bucket -> bucket.runs().size() >= options.getPacedSortedRuns())
+                    .count(),
+            ConsumerLag.listConsumers(table, head, membership.getClusterTimeMillis())),
+        null);
+  }
+
+  private static ClusterReport.Table describeTable(
+      TableState state, ClusterReport.@Nullable TableContent content, @Nullable String error) {
+    return new ClusterReport.Table(
+        state.tableName(),
+        state.headSnapshotId(),
+        state.snapshotFloor(),
+        state.committerNodeId(),
+        content,
+        error);
+  }
+}

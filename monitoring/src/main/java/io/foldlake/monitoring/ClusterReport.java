@@ -1,0 +1,75 @@
+package io.foldlake.monitoring;
+
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.server.api.ConsumerLag;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the cluster as one gateway sees it.
+ *
+ * @param servedBy the id of that gateway
+ * @param leader null if the gateway reaches no coordinator leader; the nodes are then its last
+ *     view, and there are no tables
+ * @param unreachableCoordinators without a leader, the coordinators that do not answer the gateway
+ */
+record ClusterReport(
+    long timeMillis,
+    String servedBy,
+    @Nullable String leader,
+    List<String> unreachableCoordinators,
+    int replicaCount,
+    boolean isRebalancing,
+    long underReplicatedCount,
+    List<Node> nodes,
+    List<Table> tables,
+    Activity activity) {
+
+  /** {@code storage} is null for a node that has reported none to the current leader. */
+  record Node(
+      String id,
+      String address,
+      List<NodeRole> roles,
+      String failureDomain,
+      boolean isAlive,
+      boolean isDraining,
+      @Nullable StorageStatus storage) {}
+
+  /** Has either {@code content}, or the {@code error} that prevented reading it. */
+  record Table(
+      String name,
+      long snapshotId,
+      long earliestSnapshotId,
+      @Nullable String committer,
+      @Nullable TableContent content,
+      @Nullable String error) {}
+
+  /**
+   * @param delayedBucketCount the buckets with so many runs that their commits are paced
+   */
+  record TableContent(
+      long snapshotTimeMillis,
+      long rowCount,
+      long dataBytes,
+      int bucketCount,
+      int maxSortedRunCount,
+      int sortedRunLimit,
+      int delayedBucketCount,
+      List<ConsumerLag> consumers) {}
+
+  ClusterReport filterTables(Predicate<String> isTableVisible) {
+    return new ClusterReport(
+        timeMillis,
+        servedBy,
+        leader,
+        unreachableCoordinators,
+        replicaCount,
+        isRebalancing,
+        underReplicatedCount,
+        nodes,
+        tables.stream().filter(table -> isTableVisible.test(table.name())).toList(),
+        activity);
+  }
+}

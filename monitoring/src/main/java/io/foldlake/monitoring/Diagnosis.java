@@ -1,0 +1,280 @@
+package io.foldlake.monitoring;
+
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.Durations;
+import io.foldlake.monitoring.ClusterReport.Node;
+import io.foldlake.monitoring.Problem.Code;
+import io.foldlake.server.api.ConsumerLag;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The rules that turn a report into problems. docs/operations.md lists them. */
+final class Diagnosis {
+  private static final long LAGGING_MILLIS = Duration.ofMinutes(5).toMillis();
+  private static final long BACKPRESSURE_WINDOW_MILLIS = Duration.ofMinutes(1).toMillis();
+  private static final int MAX_LISTED_NODE_COUNT = 8;
+
+  private final ClusterReport report;
+  private final List<Problem> problems = new ArrayList<>();
+
+  private Diagnosis(ClusterReport report) {
+    this.report = report;
+  }
+
+  /** Returns the problems, the most severe first. */
+  static List<Problem> findProblems(ClusterReport report) {
+    var diagnosis = new Diagnosis(report);
+    if (report.leader() == null) {
+      diagnosis.reportNoQuorum();
+    } else {
+      diagnosis.checkNodes();
+      diagnosis.checkReplication();
+      diagnosis.checkDisks();
+      diagnosis.checkDrains();
+      diagnosis.checkBackpressure();
+      report.tables().forEach(diagnosis::checkTable);
+    }
+    return diagnosis.problems.stream().sorted(Comparator.comparing(Problem::code)).toList();
+  }
+
+  private void reportNoQuorum() {
+    String message =
+        "Gateway %s reaches no coordinator leader, so it serves no commits and no new reads."
+            .formatted(report.servedBy());
+    if (report.unreachableCoordinators().isEmpty()) {
+      addProblem(
+          Code.NO_QUORUM,
+          message + " Every coordinator answers.",
+          "Read the coordinators' logs: a member that waits gives its reason every 10 s. Check the network between them.");
+    } else {
+      addProblem(
+          Code.NO_QUORUM,
+          message
+              + " Coordinators that do not answer: "
+              + joinNames(report.unreachableCoordinators())
+              + ".",
+          "Start them, or repair the network to them. If they are lost permanently, follow \"Operation\" in docs/coordinator.md.");
+    }
+  }
+
+  private void checkNodes() {
+    List<String> downIds = listNodeIds(node -> !node.isAlive() && !isDrained(node));
+    if (!downIds.isEmpty()) {
+      addProblem(
+          Code.NODE_DOWN,
+          describeNodes(downIds, "down") + ".",
+          "Restart the process; it catches up by itself. If the machine is lost, start a new node and run:",
+          formatRemoval(downIds));
+    }
+    int coordinatorCount = listNodeIds(node -> node.roles().contains(NodeRole.COORDINATOR)).size();
+    int liveCount = countLiveNodes(NodeRole.COORDINATOR);
+    if (liveCount < coordinatorCount && liveCount <= coordinatorCount / 2 + 1) {
+      addProblem(
+          Code.QUORUM_AT_RISK,
+          "Only %d of %d coordinators are up. The loss of another stops the cluster."
+              .formatted(liveCount, coordinatorCount),
+          "Restart or replace the missing coordinator before you restart any other.");
+    }
+    if (countLiveNodes(NodeRole.WORKER) == 0) {
+      addProblem(
+          Code.NO_WORKER,
+          "No worker is up, so no commit is published.",
+          "Start a node with the worker role.");
+    }
+  }
+
+  private void checkReplication() {
+    int liveCount = countLiveNodes(NodeRole.STORAGE);
+    int requiredCount = report.replicaCount() / 2 + 1;
+    if (liveCount < requiredCount) {
+      addProblem(
+          Code.TOO_FEW_STORAGE_NODES,
+          "Storage nodes up: %d. A commit needs %d of the %d copies."
+              .formatted(liveCount, requiredCount, report.replicaCount()),
+          "Restart the storage nodes that are down, or start new ones.");
+    }
+    if (report.underReplicatedCount() > 0) {
+      addProblem(
+          Code.UNDER_REPLICATED,
+          "Objects with fewer than %d confirmed replicas: %d."
+              .formatted(report.replicaCount(), report.underReplicatedCount()),
+          liveCount < report.replicaCount()
+              ? "Only %d storage nodes are up. Restart or add one, so that repair has a destination."
+                  .formatted(liveCount)
+              : "Repair is automatic, and begins 30 s after a node is lost. Stop no other storage node until the count is 0. If it does not fall, check free space and the storage nodes' logs.");
+    }
+  }
+
+  private void checkDisks() {
+    List<String> fullIds = listStorageNodeIds(disk -> disk.freeBytes() < disk.reserveBytes());
+    List<String> lowIds =
+        listStorageNodeIds(disk ->
+            disk.freeBytes() >= disk.reserveBytes()
+                && disk.freeBytes() < Math.max(2 * disk.reserveBytes(), disk.capacityBytes() / 10));
+    String action =
+        "Add storage nodes, delete consumers that lag and tags that are no longer needed, or drop a table.";
+    if (!fullIds.isEmpty()) {
+      addProblem(
+          Code.DISK_FULL,
+          describeNodes(fullIds, "out of disk space")
+              + ". Commits get BACKPRESSURE where no other node can take the copy.",
+          action);
+    }
+    if (!lowIds.isEmpty()) {
+      addProblem(Code.DISK_LOW, describeNodes(lowIds, "low on disk space") + ".", action);
+    }
+  }
+
+  private void checkDrains() {
+    List<String> drainingIds =
+        listNodeIds(node -> node.isAlive() && node.isDraining() && !isDrained(node));
+    if (!drainingIds.isEmpty()) {
+      long remainingCount =
+          listNodeIds(node ->
+                  node.isAlive() && !node.isDraining() && node.roles().contains(NodeRole.STORAGE))
+              .size();
+      addProblem(
+          Code.NODE_DRAINING,
+          describeNodes(drainingIds, "draining") + ".",
+          remainingCount < report.replicaCount()
+              ? "Add a storage node: the drain waits, because %d would remain for %d replicas."
+                  .formatted(remainingCount, report.replicaCount())
+              : "Wait until no objects remain. The drain needs as many other failure domains as replicas.");
+    }
+    List<String> drainedIds = listNodeIds(Diagnosis::isDrained);
+    if (!drainedIds.isEmpty()) {
+      addProblem(
+          Code.NODE_DRAINED,
+          describeNodes(drainedIds, "drained") + ".",
+          "Stop the process and run:",
+          formatRemoval(drainedIds));
+    }
+  }
+
+  private static boolean isDrained(Node node) {
+    return node.isDraining()
+        && (node.storage() == null
+            ? !node.roles().contains(NodeRole.STORAGE)
+            : node.storage().objectCount() == 0);
+  }
+
+  private void checkBackpressure() {
+    long refusedCount =
+        report.activity().points().stream()
+            .filter(point -> report.timeMillis() - point.timeMillis() < BACKPRESSURE_WINDOW_MILLIS)
+            .mapToLong(Activity.Point::backpressureCount)
+            .sum();
+    if (refusedCount > 0) {
+      addProblem(
+          Code.BACKPRESSURE,
+          "Calls refused with BACKPRESSURE in the last minute: %d. Clients retry them."
+              .formatted(refusedCount),
+          "Resolve full disks and compaction that is behind, if listed. Otherwise the gateways or workers are saturated: add nodes or memory, or lower the write rate.");
+    }
+  }
+
+  private void checkTable(ClusterReport.Table table) {
+    ClusterReport.TableContent content = table.content();
+    if (content == null) {
+      addProblem(
+          Code.TABLE_UNREADABLE,
+          "The latest snapshot of table \"%s\" cannot be read: %s"
+              .formatted(table.name(), table.error()),
+          "Restart the storage nodes that are down, with their disks. Then run:",
+          formatCommand("verify", table.name()));
+      return;
+    }
+    if (content.delayedBucketCount() > 0) {
+      addProblem(
+          Code.COMPACTION_BEHIND,
+          "Compaction of table \"%s\" is behind, which delays commits to %d of %d buckets. The worst has %d sorted runs of %d allowed."
+              .formatted(
+                  table.name(),
+                  content.delayedBucketCount(),
+                  content.bucketCount(),
+                  content.maxSortedRunCount(),
+                  content.sortedRunLimit()),
+          "If it lasts, add workers or lower the write rate. If only a few buckets are affected, their keys are hot or their owner is slow.");
+    }
+    content.consumers().forEach(consumer -> checkConsumer(table.name(), consumer));
+  }
+
+  private void checkConsumer(String tableName, ConsumerLag consumer) {
+    String subject = "Consumer \"%s\" of table \"%s\"".formatted(consumer.consumer(), tableName);
+    String deletion = formatCommand("consumer delete", tableName, consumer.consumer());
+    if (consumer.isExpired()) {
+      addProblem(
+          Code.CONSUMER_EXPIRED,
+          "%s has expired: changes after its snapshot %d are deleted."
+              .formatted(subject, consumer.snapshotId()),
+          "Rebuild its state from a scan, and set it to the snapshot of that scan. If it is no longer used, run:",
+          deletion);
+    } else if (consumer.expiresInMillis() != null) {
+      // Less than a quarter of the allowed lag remains.
+      boolean isExpiring = 3 * consumer.expiresInMillis() < consumer.lagMillis();
+      if (isExpiring || consumer.lagMillis() >= LAGGING_MILLIS) {
+        addProblem(
+            isExpiring ? Code.CONSUMER_EXPIRING : Code.CONSUMER_LAGGING,
+            "%s lags by %s and expires in %s."
+                .formatted(
+                    subject,
+                    Durations.formatDuration(consumer.lagMillis()),
+                    Durations.formatDuration(consumer.expiresInMillis())),
+            "Restart or speed up its reader; its unread changelog stays on disk. If it is no longer used, run:",
+            deletion);
+      }
+    }
+  }
+
+  private void addProblem(Code code, String message, String action) {
+    problems.add(new Problem(code, message, action, null));
+  }
+
+  private void addProblem(Code code, String message, String action, String command) {
+    problems.add(new Problem(code, message, action, command));
+  }
+
+  private List<String> listNodeIds(Predicate<Node> condition) {
+    return report.nodes().stream().filter(condition).map(Node::id).toList();
+  }
+
+  private List<String> listStorageNodeIds(Predicate<StorageStatus> condition) {
+    return listNodeIds(
+        node -> node.isAlive() && node.storage() != null && condition.test(node.storage()));
+  }
+
+  private int countLiveNodes(NodeRole role) {
+    return listNodeIds(node -> node.isAlive() && node.roles().contains(role)).size();
+  }
+
+  private static String describeNodes(List<String> nodeIds, String state) {
+    return nodeIds.size() == 1
+        ? "Node %s is %s".formatted(nodeIds.getFirst(), state)
+        : "%d nodes (%s) are %s".formatted(nodeIds.size(), joinNames(nodeIds), state);
+  }
+
+  private static String joinNames(List<String> names) {
+    int omittedCount = names.size() - MAX_LISTED_NODE_COUNT;
+    return names.stream().limit(MAX_LISTED_NODE_COUNT).collect(Collectors.joining(", "))
+        + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
+  }
+
+  private static String formatRemoval(List<String> nodeIds) {
+    return formatCommand("cluster remove", nodeIds.size() == 1 ? nodeIds.getFirst() : "NODE");
+  }
+
+  /** Quotes the arguments for a POSIX shell, so that no name is run or taken for an option. */
+  private static String formatCommand(String command, String... arguments) {
+    boolean hasDash = Stream.of(arguments).anyMatch(argument -> argument.startsWith("-"));
+    return Stream.of(arguments)
+        .map(argument ->
+            argument.matches("[\\w.-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" ", "foldlake " + command + (hasDash ? " -- " : " "), ""));
+  }
+}

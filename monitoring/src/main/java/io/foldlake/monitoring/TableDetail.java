@@ -1,0 +1,76 @@
+package io.foldlake.monitoring;
+
+import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the console shows of the selected table.
+ *
+ * @param sortedRunCounts by bucket
+ * @param snapshots the latest ones, newest first
+ * @param tags snapshot ids by tag name
+ */
+record TableDetail(
+    String name,
+    List<Column> columns,
+    int pacedSortedRunCount,
+    int sortedRunLimit,
+    int[] sortedRunCounts,
+    List<RecentSnapshot> snapshots,
+    Map<String, Long> tags) {
+  private static final int SNAPSHOT_COUNT = 8;
+
+  record Column(String name, String type, boolean isKey) {}
+
+  record RecentSnapshot(long id, long timeMillis, long changelogBytes) {}
+
+  static TableDetail readDetail(TableHandle table) {
+    TableHandle.TableHead head = table.readHead();
+    TableDefinition definition = head.snapshot().getDefinition();
+    return new TableDetail(
+        table.getTableName(),
+        definition.schema().columns().stream()
+            .map(column ->
+                new Column(
+                    column.name(),
+                    ArrowTypes.formatType(column.type()),
+                    definition.schema().getKeyColumns().contains(column)))
+            .toList(),
+        definition.options().getPacedSortedRuns(),
+        definition.options().maxSortedRuns(),
+        head.snapshot().getBuckets().stream().mapToInt(bucket -> bucket.runs().size()).toArray(),
+        readRecentSnapshots(table, head),
+        head.state().tags());
+  }
+
+  private static List<RecentSnapshot> readRecentSnapshots(
+      TableHandle table, TableHandle.TableHead head) {
+    List<RecentSnapshot> snapshots = new ArrayList<>();
+    try {
+      for (long id = head.state().headSnapshotId();
+          id > head.state().changelogFloor() && snapshots.size() < SNAPSHOT_COUNT;
+          id--) {
+        long changelogBytes =
+            table.getChangelogFiles(id).stream()
+                .map(ChangelogFile::file)
+                .distinct()
+                .mapToLong(file -> file.sizeBytes())
+                .sum();
+        snapshots.add(new RecentSnapshot(id, table.getTimestampMillis(id), changelogBytes));
+      }
+    } catch (FoldlakeException e) {
+      // The floor can rise after the head was read.
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw e;
+      }
+    }
+    return snapshots;
+  }
+}

@@ -1,0 +1,88 @@
+// Polls the gateway that served the page, while the page is visible.
+import { formatTime } from "./format.js";
+import { createNodePanel } from "./nodes.js";
+import { createProblemPanel, renderSummary } from "./overview.js";
+import { createPlots } from "./plots.js";
+import { createDetailPanel } from "./table-detail.js";
+import { createConsumerPanel, createTablePanel, sortTables } from "./tables.js";
+
+const POLL_INTERVAL_MILLIS = 2000;
+const REQUEST_TIMEOUT_MILLIS = 30_000;
+
+const getElement = (id) => document.getElementById(id);
+const setProblems = createProblemPanel(getElement("problems"), getElement("verdict"));
+const setTables = createTablePanel(getElement("tables"));
+const setDetail = createDetailPanel(getElement("detail"));
+const clusterViews = [
+  createPlots(getElement("plots")),
+  createConsumerPanel(getElement("consumers")),
+  createNodePanel(getElement("nodes")),
+];
+let latestCluster;
+let latestDetailRequest;
+
+async function fetchJson(path) {
+  // Unlike the document's URL, the origin has no credentials, which fetch refuses.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  if (!response.ok) {
+    throw new Error(`${response.status} ${await response.text()}`);
+  }
+  return response.json();
+}
+
+async function showSelectedTable() {
+  const name = new URLSearchParams(location.hash.slice(1)).get("table");
+  const table =
+    latestCluster.tables.find((candidate) => candidate.name === name) ??
+    sortTables(latestCluster.tables)[0];
+  setTables(latestCluster, table?.name);
+  const request =
+    table &&
+    fetchJson(`api/table?${new URLSearchParams({ name: table.name })}`).catch((error) => ({
+      error: error.message,
+    }));
+  latestDetailRequest = request;
+  const detail = await request;
+  if (request === latestDetailRequest) {
+    setDetail(table, detail);
+  }
+}
+
+async function refreshPage() {
+  const { cluster, problems } = await fetchJson("api/cluster");
+  latestCluster = cluster;
+  getElement("updated").textContent =
+    `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis)}`;
+  renderSummary(getElement("summary"), cluster);
+  setProblems(problems);
+  for (const setCluster of clusterViews) {
+    setCluster(cluster);
+  }
+  await showSelectedTable();
+}
+
+function setConnectionError(error) {
+  getElement("connection").hidden = !error;
+  document.querySelector("main").classList.toggle("stale", Boolean(error));
+  if (error) {
+    getElement("connection").textContent =
+      `No answer from this gateway (${error.message}). The figures below are out of date. Every gateway serves the console.`;
+    getElement("verdict").replaceChildren();
+  }
+}
+
+async function pollCluster() {
+  if (!document.hidden) {
+    await refreshPage().then(() => setConnectionError(undefined), setConnectionError);
+  }
+  setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
+}
+
+window.addEventListener("hashchange", async () => {
+  if (latestCluster) {
+    await showSelectedTable();
+    getElement("detail").scrollIntoView({ block: "nearest" });
+  }
+});
+pollCluster();

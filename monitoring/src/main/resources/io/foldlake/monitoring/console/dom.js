@@ -1,0 +1,70 @@
+// Builds elements. Strings only ever become text nodes or attribute values, never markup.
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, value);
+  }
+  element.append(...children.flat());
+  return element;
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  return fillElement(
+    document.createElementNS("http://www.w3.org/2000/svg", tag),
+    attributes,
+    children,
+  );
+}
+
+/** Shortens a user's name to its column; the tooltip has all of it. */
+export function createName(name) {
+  return createElement("span", { class: "name", title: name }, name);
+}
+
+export function createBadge(text, severity) {
+  return createElement("span", { class: `badge ${severity}` }, text);
+}
+
+export function createMeter(fraction, severity) {
+  const meter = createElement("span", { class: `meter ${severity}` });
+  meter.style.setProperty("--fill", `${100 * fraction}%`);
+  return meter;
+}
+
+/** Each column has a `title`, a `renderCell` function of the row and optionally `isNumber`. */
+export function createTable(columns, rows) {
+  const createRow = (tag, getContent) =>
+    createElement(
+      "tr",
+      {},
+      columns.map((column) =>
+        createElement(tag, column.isNumber ? { class: "number" } : {}, getContent(column)),
+      ),
+    );
+  return createElement(
+    "table",
+    {},
+    createElement(
+      "thead",
+      {},
+      createRow("th", (column) => column.title),
+    ),
+    createElement(
+      "tbody",
+      {},
+      rows.map((row) => createRow("td", (column) => column.renderCell(row))),
+    ),
+  );
+}
+
+/** Replaces the content of `container`, unless that would remove the user's selection. */
+export function updateContent(container, ...children) {
+  const selection = document.getSelection();
+  if (selection.isCollapsed || !container.contains(selection.anchorNode)) {
+    container.replaceChildren(...children.flat());
+  }
+}

@@ -1,0 +1,104 @@
+import { createBadge, createElement, updateContent } from "./dom.js";
+import { formatBytes, formatCompact, formatCount, formatInteger, MISSING_VALUE } from "./format.js";
+import { createListPanel } from "./list-panel.js";
+
+const PROBLEM_COLUMNS = [
+  { title: "Severity", renderCell: ({ severity }) => createBadge(severity, severity) },
+  {
+    title: "Problem",
+    renderCell: ({ message, action, command }) => [
+      createElement("p", {}, message),
+      createElement(
+        "p",
+        { class: "muted" },
+        action,
+        " ",
+        command ? createElement("code", {}, command) : "",
+      ),
+    ],
+  },
+];
+
+function computeSum(items, getValue) {
+  return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+}
+
+function createCard(title, value, note, severity = "") {
+  return createElement(
+    "div",
+    { class: "card" },
+    createElement("h3", {}, title),
+    createElement("strong", { class: severity }, value),
+    createElement("span", { class: "muted" }, note),
+  );
+}
+
+export function renderSummary(container, cluster) {
+  const liveNodes = cluster.nodes.filter((node) => node.is_alive);
+  const createAvailabilityCard = (title, nodes, note) => {
+    const liveCount = nodes.filter((node) => node.is_alive).length;
+    const severity = liveCount < nodes.length ? "warning" : "";
+    return createCard(
+      title,
+      `${formatInteger(liveCount)} of ${formatInteger(nodes.length)} up`,
+      note,
+      cluster.leader ? severity : "critical",
+    );
+  };
+  const createLeaderCard = (title, ...content) =>
+    cluster.leader
+      ? createCard(title, ...content)
+      : createCard(title, MISSING_VALUE, "unknown without a leader");
+  const missingCount = cluster.under_replicated_count;
+  updateContent(
+    container,
+    createAvailabilityCard(
+      "Nodes",
+      cluster.nodes,
+      `${computeSum(Object.values(cluster.activity.usage), (usage) => usage.cpu_cores).toFixed(1)} CPU cores in use`,
+    ),
+    createAvailabilityCard(
+      "Coordinators",
+      cluster.nodes.filter((node) => node.roles.includes("coordinator")),
+      cluster.leader ? `leader ${cluster.leader}` : "no leader",
+    ),
+    createLeaderCard(
+      "Replication",
+      missingCount > 0 ? `${formatCompact(missingCount)} under-replicated` : "Complete",
+      `${formatCount(cluster.replica_count, "replica")}${cluster.is_rebalancing ? ", rebalancing" : ""}`,
+      missingCount > 0 ? "warning" : "",
+    ),
+    createLeaderCard(
+      "Stored",
+      formatBytes(computeSum(liveNodes, (node) => node.storage?.used_bytes)),
+      `in ${formatCount(
+        computeSum(liveNodes, (node) => node.storage?.object_count),
+        "object",
+      )}, with replicas`,
+    ),
+    createLeaderCard(
+      "Rows",
+      formatCompact(computeSum(cluster.tables, (table) => table.content?.row_count)),
+      `in ${formatCount(cluster.tables.length, "table")}`,
+    ),
+  );
+}
+
+/** Fills `section` with the problems, and returns the function that sets them and the `verdict`. */
+export function createProblemPanel(section, verdict) {
+  const setRows = createListPanel(section, {
+    title: "Problems",
+    columns: PROBLEM_COLUMNS,
+    getSearchText: (problem) => `${problem.severity} ${problem.code} ${problem.message}`,
+  });
+  return (problems) => {
+    const count = problems.filter((problem) => problem.severity !== "info").length;
+    verdict.replaceChildren(
+      count > 0
+        ? createBadge(formatCount(count, "problem"), problems[0].severity)
+        : createBadge("Healthy", "ok"),
+    );
+    section.hidden = problems.length === 0;
+    setRows(problems);
+  };
+}

@@ -1,0 +1,123 @@
+import { createElement, createName, createTable, updateContent } from "./dom.js";
+import { formatBytes, formatCount, formatTime } from "./format.js";
+
+/** Up to this many buckets, a cell has room for its number of runs. */
+const MAX_LABELLED_BUCKET_COUNT = 256;
+const HEAT_MAP_HEIGHT = 208;
+
+const SNAPSHOT_COLUMNS = [
+  { title: "Snapshot", renderCell: (snapshot) => String(snapshot.id) },
+  { title: "Published", renderCell: (snapshot) => formatTime(snapshot.time_millis, 3) },
+  {
+    title: "Changelog",
+    isNumber: true,
+    renderCell: (snapshot) => formatBytes(snapshot.changelog_bytes),
+  },
+];
+const SCHEMA_COLUMNS = [
+  {
+    title: "Column",
+    renderCell: (column) => [
+      createName(column.name),
+      column.is_key ? createElement("span", { class: "muted" }, " key") : "",
+    ],
+  },
+  { title: "Type", renderCell: (column) => createName(column.type) },
+];
+
+/** Returns the levels of the color scale. The last two are where commits are paced, and stop. */
+function listLevels({ paced_sorted_run_count: pacedCount, sorted_run_limit: limit }) {
+  const starts = [
+    0,
+    1,
+    ...[1 / 6, 1 / 3, 2 / 3].map((share) => Math.max(1, Math.ceil(share * pacedCount))),
+    pacedCount,
+    limit,
+  ];
+  const notes = { 5: " paced", 6: " blocked" };
+  return starts
+    .map((first, index) => ({
+      first,
+      last: (starts[index + 1] ?? first + 1) - 1,
+      className: `level-${index}`,
+      note: notes[index] ?? "",
+    }))
+    .filter(({ first, last }) => first <= last);
+}
+
+function createHeatMap(detail) {
+  const runCounts = detail.sorted_run_counts;
+  const levels = listLevels(detail);
+  const cells = createElement(
+    "div",
+    { class: "cells" },
+    runCounts.map((runCount, bucket) =>
+      createElement(
+        "span",
+        {
+          class: levels.findLast(({ first }) => first <= runCount).className,
+          title: `Bucket ${bucket}: ${formatCount(runCount, "sorted run")}`,
+        },
+        runCounts.length <= MAX_LABELLED_BUCKET_COUNT ? String(runCount) : "",
+      ),
+    ),
+  );
+  const columnCount = Math.max(8, 2 ** Math.ceil(Math.log2(4 * runCounts.length) / 2));
+  const rowCount = Math.ceil(runCounts.length / columnCount);
+  cells.style.setProperty("--column-count", columnCount);
+  cells.style.setProperty(
+    "--cell-height",
+    `${Math.max(3, Math.min(50, Math.floor(HEAT_MAP_HEIGHT / rowCount) - 2))}px`,
+  );
+  const scale = levels.flatMap(({ first, last, className, note }) => [
+    createElement("i", { class: className }),
+    (first === last ? first : `${first}–${last}`) + note,
+  ]);
+  return [cells, createElement("div", { class: "scale" }, scale)];
+}
+
+function createPairs(title, pairs) {
+  const entries = Object.entries(pairs).flatMap(([name, value], index) => [
+    index > 0 ? ", " : `${title}: `,
+    createName(`${name}=${value}`),
+  ]);
+  return createElement("p", { class: "muted" }, entries);
+}
+
+/** Fills `section` with one table's details, and returns the function that sets them. */
+export function createDetailPanel(section) {
+  const heading = createElement("div", { class: "heading" });
+  const heatMap = createElement("div");
+  const snapshots = createElement("div", { class: "scroll" });
+  const schema = createElement("div", { class: "scroll" });
+  const createPart = (title, content) =>
+    createElement("div", {}, createElement("h3", {}, title), content);
+  const grid = createElement(
+    "div",
+    { class: "detail-grid" },
+    createPart("Sorted runs per bucket", heatMap),
+    createPart("Latest snapshots", snapshots),
+    createPart("Schema", schema),
+  );
+  section.append(heading, grid);
+  return (table, detail) => {
+    section.hidden = !table;
+    if (!table) {
+      return;
+    }
+    const note = detail.error
+      ? createElement("span", { class: "critical" }, detail.error)
+      : createElement(
+          "span",
+          { class: "muted" },
+          `${formatCount(detail.sorted_run_counts.length, "bucket")} · snapshots ${table.earliest_snapshot_id} to ${detail.snapshots[0]?.id ?? table.snapshot_id} · committer ${table.committer ?? "none"}`,
+        );
+    updateContent(heading, createElement("h2", {}, table.name), note);
+    grid.style.display = detail.error ? "none" : "";
+    if (!detail.error) {
+      updateContent(heatMap, createHeatMap(detail), createPairs("Tags", detail.tags));
+      updateContent(snapshots, createTable(SNAPSHOT_COLUMNS, detail.snapshots));
+      updateContent(schema, createTable(SCHEMA_COLUMNS, detail.columns));
+    }
+  };
+}

@@ -1,0 +1,114 @@
+import { createBadge, createElement, createMeter, createName } from "./dom.js";
+import { formatBytes, formatDuration, formatInteger, MISSING_VALUE } from "./format.js";
+import { createListPanel } from "./list-panel.js";
+
+function createTableLink(name, isSelected) {
+  return createElement(
+    "a",
+    { href: `#${new URLSearchParams({ table: name })}`, class: isSelected ? "selected" : "" },
+    createName(name),
+  );
+}
+
+function createContentColumn(title, formatContent) {
+  return {
+    title,
+    isNumber: true,
+    renderCell: (table) => (table.content ? formatContent(table.content, table) : MISSING_VALUE),
+  };
+}
+
+const TABLE_COLUMNS = [
+  {
+    title: "Table",
+    renderCell: (table) => [
+      createTableLink(table.name, table.isSelected),
+      " ",
+      table.error ? createBadge("unreadable", "critical") : "",
+    ],
+  },
+  createContentColumn("Rows", (content) => formatInteger(content.row_count)),
+  createContentColumn("Data", (content) => formatBytes(content.data_bytes)),
+  { title: "Snapshot", isNumber: true, renderCell: (table) => String(table.snapshot_id) },
+  createContentColumn("Age", (content, table) =>
+    formatDuration(table.nowMillis - content.snapshot_time_millis),
+  ),
+  createContentColumn("Most runs", (content) => [
+    `${content.max_sorted_run_count} of ${content.sorted_run_limit}`,
+    createMeter(
+      content.max_sorted_run_count / content.sorted_run_limit,
+      content.delayed_bucket_count > 0 ? "warning" : "info",
+    ),
+  ]),
+];
+
+function renderExpiry({ expired, expires_in_ms, lag_ms }) {
+  if (expired) {
+    return createBadge("expired", "critical");
+  }
+  if (expires_in_ms === null) {
+    return createBadge("caught up", "ok");
+  }
+  const remainingFraction = expires_in_ms / Math.max(1, expires_in_ms + lag_ms);
+  return [
+    formatDuration(expires_in_ms),
+    createMeter(remainingFraction, remainingFraction < 0.25 ? "critical" : "info"),
+  ];
+}
+
+const CONSUMER_COLUMNS = [
+  { title: "Consumer", renderCell: (consumer) => createName(consumer.consumer) },
+  { title: "Table", renderCell: (consumer) => createTableLink(consumer.table, false) },
+  {
+    title: "Unread snapshots",
+    isNumber: true,
+    renderCell: (consumer) => formatInteger(consumer.lag_snapshots),
+  },
+  { title: "Lag", isNumber: true, renderCell: (consumer) => formatDuration(consumer.lag_ms) },
+  { title: "Expires in", isNumber: true, renderCell: renderExpiry },
+];
+
+/** Returns the tables that cannot be read, then those that are paced, then the others by size. */
+export function sortTables(tables) {
+  const getRank = ({ content }) => (content ? Math.sign(content.delayed_bucket_count) : 2);
+  return tables.toSorted(
+    (first, second) =>
+      getRank(second) - getRank(first) || second.content?.row_count - first.content?.row_count || 0,
+  );
+}
+
+/** Fills `section` with the list of tables, and returns the function that sets the cluster. */
+export function createTablePanel(section) {
+  const setRows = createListPanel(section, {
+    title: "Tables",
+    columns: TABLE_COLUMNS,
+    getSearchText: (table) => table.name,
+  });
+  return (cluster, selectedName) =>
+    setRows(
+      sortTables(cluster.tables).map((table) => ({
+        ...table,
+        isSelected: table.name === selectedName,
+        nowMillis: cluster.time_millis,
+      })),
+    );
+}
+
+/** Fills `section` with the consumers, the most urgent first, and returns the function that sets the cluster. */
+export function createConsumerPanel(section) {
+  const setRows = createListPanel(section, {
+    title: "Consumers",
+    columns: CONSUMER_COLUMNS,
+    getSearchText: (consumer) => `${consumer.consumer} ${consumer.table}`,
+  });
+  const getRemainingMillis = (consumer) =>
+    consumer.expired ? -1 : (consumer.expires_in_ms ?? Number.MAX_SAFE_INTEGER);
+  return (cluster) =>
+    setRows(
+      cluster.tables
+        .flatMap((table) =>
+          (table.content?.consumers ?? []).map((consumer) => ({ ...consumer, table: table.name })),
+        )
+        .sort((first, second) => getRemainingMillis(first) - getRemainingMillis(second)),
+    );
+}

@@ -1,0 +1,182 @@
+package io.foldlake.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.StorageStatus;
+import io.foldlake.monitoring.Problem.Code;
+import io.foldlake.server.api.ConsumerLag;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiagnosisTest {
+  private static final long NOW_MILLIS = 1_000_000;
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final List<ClusterReport.Node> nodes = new ArrayList<>();
+  private final List<ClusterReport.Table> tables = new ArrayList<>();
+  private final List<Activity.Point> points = new ArrayList<>();
+  private long underReplicatedCount;
+
+  @BeforeEach
+  void addHealthyNodes() {
+    for (int index = 0; index < 3; index++) {
+      nodes.add(createNode(index, true, false, 500, 10));
+    }
+  }
+
+  /** The disk has 1,000 bytes, of which 40 are the reserve. */
+  private static ClusterReport.Node createNode(
+      int index, boolean isAlive, boolean isDraining, long freeBytes, long objectCount) {
+    return new ClusterReport.Node(
+        "n" + index,
+        "host:" + index,
+        index < 3 ? List.of(NodeRole.values()) : List.of(NodeRole.STORAGE),
+        "rack",
+        isAlive,
+        isDraining,
+        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0));
+  }
+
+  private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
+    var content =
+        new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, List.of(consumers));
+    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null));
+  }
+
+  private ClusterReport createReport() {
+    return new ClusterReport(
+        NOW_MILLIS,
+        "n0",
+        "n0",
+        List.of(),
+        3,
+        false,
+        underReplicatedCount,
+        nodes,
+        tables,
+        new Activity(2000, points, Map.of()));
+  }
+
+  private List<Problem> findProblems() {
+    return Diagnosis.findProblems(createReport());
+  }
+
+  private List<Code> findCodes() {
+    return findProblems().stream().map(Problem::code).toList();
+  }
+
+  @Test
+  void healthyClusterHasNoProblems() {
+    addTable("t", 0, new ConsumerLag("c", 8, 1, 299_999, HOUR_MILLIS, false));
+    assertThat(findProblems()).isEmpty();
+  }
+
+  @Test
+  void deadNodeOfThreeNeedsAReplacement() {
+    nodes.set(2, createNode(2, false, false, 0, 10));
+    underReplicatedCount = 7;
+
+    assertThat(findCodes())
+        .containsExactly(Code.NODE_DOWN, Code.QUORUM_AT_RISK, Code.UNDER_REPLICATED);
+    assertThat(findProblems().getFirst().command()).isEqualTo("foldlake cluster remove n2");
+    assertThat(findProblems().getLast().action()).startsWith("Only 2 storage nodes are up");
+  }
+
+  @Test
+  void manyDeadNodesAreOneProblem() {
+    for (int index = 3; index < 1000; index++) {
+      nodes.add(createNode(index, false, false, 500, 10));
+    }
+    assertThat(findProblems())
+        .extracting(Problem::message)
+        .containsExactly("997 nodes (n3, n4, n5, n6, n7, n8, n9, n10 and 989 more) are down.");
+  }
+
+  @Test
+  void missingRolesAreCritical() {
+    nodes.clear();
+    nodes.add(createNode(3, true, false, 500, 10));
+    assertThat(findCodes()).containsExactly(Code.TOO_FEW_STORAGE_NODES, Code.NO_WORKER);
+  }
+
+  @Test
+  void disksAreComparedWithTheirReserveAndCapacity() {
+    nodes.set(0, createNode(0, true, false, 39, 10));
+    nodes.set(1, createNode(1, true, false, 40, 10));
+    nodes.set(2, createNode(2, true, false, 100, 10));
+
+    assertThat(findCodes()).containsExactly(Code.DISK_FULL, Code.DISK_LOW);
+    assertThat(findProblems().getFirst().message()).startsWith("Node n0 is out of disk space");
+    assertThat(findProblems().getLast().message()).isEqualTo("Node n1 is low on disk space.");
+  }
+
+  @Test
+  void drainReportsWhatItWaitsFor() {
+    nodes.set(2, createNode(2, true, true, 500, 10));
+    nodes.add(createNode(3, false, true, 500, 0));
+
+    assertThat(findCodes()).containsExactly(Code.NODE_DRAINING, Code.NODE_DRAINED);
+    assertThat(findProblems().getFirst().action()).startsWith("Add a storage node");
+  }
+
+  @Test
+  void backpressureCountsOnlyTheLastMinute() {
+    points.add(new Activity.Point(NOW_MILLIS - 60_000, 0, 0, 0, 0, 0, 100, null, null));
+    assertThat(findProblems()).isEmpty();
+
+    points.add(new Activity.Point(NOW_MILLIS - 59_000, 0, 0, 0, 0, 0, 3, null, null));
+    addTable("t", 2);
+    assertThat(findCodes()).containsExactly(Code.BACKPRESSURE, Code.COMPACTION_BEHIND);
+    assertThat(findProblems().getFirst().message()).contains("minute: 3.");
+  }
+
+  @Test
+  void consumersAreRankedByTheTimeLeft() {
+    addTable(
+        "t",
+        0,
+        new ConsumerLag("slow", 1, 8, 3 * HOUR_MILLIS, HOUR_MILLIS, false),
+        new ConsumerLag("slower", 1, 8, 3 * HOUR_MILLIS, HOUR_MILLIS - 1000, false),
+        new ConsumerLag("gone", 0, 9, 1, null, true));
+
+    assertThat(findProblems())
+        .extracting(Problem::message)
+        .containsExactly(
+            "Consumer \"gone\" of table \"t\" has expired: changes after its snapshot 0 are deleted.",
+            "Consumer \"slower\" of table \"t\" lags by 3h 0m and expires in 59m 59s.",
+            "Consumer \"slow\" of table \"t\" lags by 3h 0m and expires in 1h 0m.");
+    assertThat(findCodes())
+        .containsExactly(Code.CONSUMER_EXPIRED, Code.CONSUMER_EXPIRING, Code.CONSUMER_LAGGING);
+  }
+
+  @Test
+  void shellPassesNamesInCommandsUnchanged() throws IOException {
+    String tableName = "-t $(echo x) `echo y`";
+    String consumerName = "it's; \"c\" *";
+    addTable(tableName, 0, new ConsumerLag(consumerName, 0, 9, 1, null, true));
+
+    String script = "foldlake() { printf '%s\\n' \"$@\"; }; " + findProblems().getFirst().command();
+    byte[] output = new ProcessBuilder("sh", "-c", script).start().getInputStream().readAllBytes();
+    assertThat(new String(output, UTF_8).lines())
+        .containsExactly("consumer", "delete", "--", tableName, consumerName);
+  }
+
+  @Test
+  void hiddenTablesAppearInNoProblemOrMetric() throws IOException {
+    tables.add(new ClusterReport.Table("secret", 9, 0, "n0", null, "DATA_UNAVAILABLE"));
+    addTable("public", 0);
+    assertThat(findCodes()).containsExactly(Code.TABLE_UNREADABLE);
+
+    ClusterReport filtered = createReport().filterTables("public"::equals);
+    assertThat(Diagnosis.findProblems(filtered)).isEmpty();
+    assertThat(new String(Metrics.describeCluster(filtered).body(), UTF_8))
+        .contains("table=\"public\"")
+        .doesNotContain("secret");
+  }
+}
