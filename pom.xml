@@ -22,6 +22,7 @@
     <module>format</module>
     <module>changelog</module>
     <module>storage</module>
+    <module>s3</module>
     <module>coordinator</module>
     <module>security</module>
     <module>table</module>

@@ -29,5 +29,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

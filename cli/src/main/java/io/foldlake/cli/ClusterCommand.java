@@ -26,7 +26,8 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Stop.class,
       ClusterStatusCommand.class,
       ClusterCommand.Drain.class,
-      ClusterCommand.Remove.class
+      ClusterCommand.Remove.class,
+      ClusterRecoverCommand.class
     })
 final class ClusterCommand {
   @Command(name = "stop", description = "Stop the processes of a local cluster. Its data stays.")

@@ -58,6 +58,7 @@ public final class FoldlakeCommand {
             ExportCommand.class,
             TagCommand.class,
             RestoreCommand.class,
+            BackupCommand.class,
             VerifyCommand.class,
             BenchCommand.class);
     // Inspecting a command by reflection is slow, so only the one that runs is added.

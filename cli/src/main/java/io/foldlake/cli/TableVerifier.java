@@ -14,11 +14,10 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -142,25 +141,8 @@ final class TableVerifier {
     }
   }
 
-  /** Returns when every task has ended. The first failure interrupts the others and is rethrown. */
   private static void runConcurrently(Runnable... tasks) {
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      var completions = new java.util.concurrent.ExecutorCompletionService<Boolean>(executor);
-      try {
-        for (Runnable task : tasks) {
-          var _ = completions.submit(task, true);
-        }
-        for (int index = 0; index < tasks.length; index++) {
-          completions.take().get();
-        }
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new IllegalStateException(e);
-      } finally {
-        executor.shutdownNow();
-      }
-    }
+    ConcurrentTasks.runTasks(
+        tasks.length, Stream.of(tasks).map(task -> Executors.callable(task, true)).toList());
   }
 }

@@ -156,6 +156,16 @@ public final class FoldlakeClient implements AutoCloseable {
         .asBoolean();
   }
 
+  /** Adds the tables that lost coordinators left in the stored files; see docs/backup.md. */
+  public List<TableRecoveryResult> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
+    return Json.convertList(
+        runAction(
+                "recover_tables",
+                Json.encodeObject("dry_run", isDryRun, "allow_missing_nodes", allowsMissingNodes))
+            .required("tables"),
+        TableRecoveryResult.class);
+  }
+
   /**
    * Ends every call. Close writers, readers, sessions and batches first: unreleased Arrow memory is
    * an error.

@@ -33,6 +33,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
 
   private final CoordinatorClient client;
   private final NodeInfo localNode;
+  private final @Nullable String objectStore;
   private final SharedRead<ClusterView> viewRead = new SharedRead<>(this::fetchView);
   private final CompletableFuture<Void> registration = new CompletableFuture<>();
   private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
@@ -49,15 +50,26 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
 
-  private ClusterMembership(CoordinatorClient client, NodeInfo localNode) {
+  private ClusterMembership(
+      CoordinatorClient client, NodeInfo localNode, @Nullable String objectStore) {
     this.client = client;
     this.localNode = localNode;
+    this.objectStore = objectStore;
   }
 
   /** Returns without blocking. The view is empty until {@link #awaitRegistration} succeeds. */
   public static ClusterMembership start(CoordinatorClient client, NodeInfo localNode) {
-    Limits.checkCommand(new Command.RegisterNode(localNode));
-    ClusterMembership membership = new ClusterMembership(client, localNode);
+    return start(client, localNode, null);
+  }
+
+  /**
+   * Starts a node of a cluster that keeps its objects in {@code objectStore}, or for null in the
+   * file service.
+   */
+  public static ClusterMembership start(
+      CoordinatorClient client, NodeInfo localNode, @Nullable String objectStore) {
+    Limits.checkCommand(new Command.RegisterNode(localNode, objectStore));
+    ClusterMembership membership = new ClusterMembership(client, localNode, objectStore);
     client.getScheduler().execute(membership::sendHeartbeats);
     return membership;
   }
@@ -134,7 +146,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     while (!isClosed) {
       try {
         if (!isRegistered) {
-          client.submitCommand(new Command.RegisterNode(localNode));
+          client.submitCommand(new Command.RegisterNode(localNode, objectStore));
           isRegistered = true;
         }
         applyUpdate(

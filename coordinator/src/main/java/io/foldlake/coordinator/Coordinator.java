@@ -26,6 +26,12 @@ public interface Coordinator {
    */
   TableState createTable(String tableName, @Nullable String tableId, byte[] definition);
 
+  /** Adds a table with the given state. Throws TABLE_EXISTS if another table has its name. */
+  void importTable(TableState state);
+
+  /** Returns the id that the coordinators chose when they formed the cluster. */
+  String getClusterId();
+
   /** Drops the table and adds its id to the dropped table ids. */
   void dropTable(String tableId);
 

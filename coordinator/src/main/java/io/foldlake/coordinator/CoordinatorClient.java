@@ -74,6 +74,24 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void importTable(TableState state) {
+    submitCommand(new Command.ImportTable(state));
+  }
+
+  @Override
+  public String getClusterId() {
+    var clusterId = new AtomicReference<String>();
+    readState(
+        CoordinatorProtocol.LIST_DROPPED_TABLES,
+        "",
+        leader -> {
+          clusterId.set(leader.clusterId());
+          return ViewDelta.NO_VERSION;
+        });
+    return requireNonNull(clusterId.get());
+  }
+
+  @Override
   public void dropTable(String tableId) {
     submitCommand(new Command.DropTable(tableId));
   }

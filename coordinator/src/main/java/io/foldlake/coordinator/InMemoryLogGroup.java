@@ -16,12 +16,21 @@ import org.jspecify.annotations.Nullable;
  * entries commit at once, and the caller decides who leads.
  */
 public final class InMemoryLogGroup {
+  private final String clusterId;
   private final CoordinatorState state = new CoordinatorState();
   private final SortedMap<String, Member> members = new TreeMap<>();
   private @Nullable Member leader;
   private @Nullable String lastLeaderAddress;
   private ReplicatedLog.@Nullable Leadership leadership;
   private long term;
+
+  public InMemoryLogGroup() {
+    this("in-memory");
+  }
+
+  public InMemoryLogGroup(String clusterId) {
+    this.clusterId = clusterId;
+  }
 
   /** Adds a follower. It replaces an earlier member at {@code address}, as a restart does. */
   public synchronized ReplicatedLog addMember(String address) {
@@ -36,7 +45,7 @@ public final class InMemoryLogGroup {
     synchronized (this) {
       Member member =
           requireNonNull(members.get(address), () -> "No member has address=" + address);
-      leadership = new ReplicatedLog.Leadership("in-memory", ++term, state, lastLeaderAddress);
+      leadership = new ReplicatedLog.Leadership(clusterId, ++term, state, lastLeaderAddress);
       leader = member;
       lastLeaderAddress = address;
       listener = member.listener;

@@ -6,6 +6,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.ClusterStatus;
+import io.foldlake.server.recovery.RecoveryReport;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class ClusterActions {
     actions.put("diagnose_cluster", this::diagnoseCluster);
     actions.put("drain_node", this::drainNode);
     actions.put("remove_node", this::removeNode);
+    actions.put("recover_tables", this::recoverTables);
   }
 
   private Object checkHealth(JsonRequest request) {
@@ -88,6 +90,31 @@ final class ClusterActions {
         .getCoordinator()
         .setNodeDraining(request.getName("node"), !request.getFlag("cancel"));
     return Map.of();
+  }
+
+  private Object recoverTables(JsonRequest request) {
+    request.allowFields("dry_run", "allow_missing_nodes");
+    return buildObject(
+        "tables",
+        context
+            .tables()
+            .recoverTables(request.getFlag("dry_run"), request.getFlag("allow_missing_nodes"))
+            .stream()
+            .map(ClusterActions::describeRecovery)
+            .toList());
+  }
+
+  private static Object describeRecovery(RecoveryReport report) {
+    Map<String, @Nullable Object> reply = new LinkedHashMap<>();
+    reply.put("table", report.tableName());
+    reply.put("error", report.error());
+    reply.put("catalog_time_ms", report.catalogTimeMillis());
+    reply.put("snapshot_id", report.snapshotId());
+    reply.put("snapshot_time_ms", report.snapshotTimeMillis());
+    reply.put("earliest_snapshot_id", report.snapshotFloor());
+    reply.put("earliest_after_snapshot_id", report.changelogFloor());
+    reply.put("notes", report.notes());
+    return reply;
   }
 
   private Object removeNode(JsonRequest request) {

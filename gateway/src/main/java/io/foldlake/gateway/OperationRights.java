@@ -58,6 +58,7 @@ final class OperationRights {
           entry("drop_table", TABLE_ADMIN),
           entry("drain_node", CLUSTER_ADMIN),
           entry("remove_node", CLUSTER_ADMIN),
+          entry("recover_tables", CLUSTER_ADMIN),
           entry("create_token", CLUSTER_ADMIN),
           entry("list_tokens", CLUSTER_ADMIN),
           entry("revoke_token", CLUSTER_ADMIN));

@@ -30,6 +30,7 @@ class ArchitectureTest {
           entry("storage", Set.of("runtime", "rpc", "cluster")),
           entry("coordinator", Set.of("runtime", "rpc", "cluster")),
           entry("security", Set.of("runtime", "rpc", "coordinator")),
+          entry("s3", Set.of("runtime", "storage")),
           entry("table", Set.of("runtime", "format", "changelog", "storage")),
           entry(
               "server",
@@ -74,6 +75,7 @@ class ArchitectureTest {
               Set.of(
                   "security",
                   "monitoring",
+                  "s3",
                   "iceberg",
                   "runtime",
                   "format",

@@ -3,12 +3,17 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
+import io.foldlake.client.TableWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -43,6 +48,38 @@ final class CounterTable {
       changes.add(Arrays.asList(id, value, value == null ? "D" : "U"));
     }
     return ArrowValues.createBatch(CHANGE_SCHEMA, changes, allocator);
+  }
+
+  /** Makes commits of 50 random changes, and returns the snapshot of the last. */
+  static long commitChanges(
+      FoldlakeClient client,
+      Table table,
+      Random random,
+      int commitCount,
+      Map<Long, Long> expectedRows) {
+    long snapshotId = 0;
+    try (TableWriter writer = table.openWriter()) {
+      for (int commit = 0; commit < commitCount; commit++) {
+        try (VectorSchemaRoot changes =
+            generateChanges(random, 50, expectedRows, client.getAllocator())) {
+          snapshotId = writer.commitRows(changes).snapshotId();
+        }
+      }
+    }
+    return snapshotId;
+  }
+
+  /** Folds the whole changelog. */
+  static Map<Long, Long> foldChanges(Table table) {
+    Map<Long, Long> rows = new HashMap<>();
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0).withEndSnapshotId(table.describeTable().snapshotId()))) {
+      for (ChangelogBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+        foldBatch(batch.rows(), rows);
+      }
+    }
+    return rows;
   }
 
   static Map<Long, Long> scanRows(Table table, ScanRequest request) {

@@ -133,8 +133,11 @@ public final class LocalCluster implements AutoCloseable {
     ClusterView view = node.getView();
     return node.awaitRegistration(Duration.ZERO)
         && runningNodes.keySet().stream()
-            .map(index -> configs.get(index).nodeId())
-            .allMatch(nodeId -> view.isAlive(nodeId) && view.placement().containsNode(nodeId));
+            .map(configs::get)
+            .allMatch(config ->
+                view.isAlive(config.nodeId())
+                    && (config.objectStore() != null
+                        || view.placement().containsNode(config.nodeId())));
   }
 
   @Override

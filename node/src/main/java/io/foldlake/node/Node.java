@@ -12,21 +12,30 @@ import io.foldlake.iceberg.IcebergHandler;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.s3.S3Files;
+import io.foldlake.s3.S3Location;
 import io.foldlake.security.NodeCredentials;
 import io.foldlake.security.TokenService;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
+import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
+import io.foldlake.storage.ObjectStore;
+import io.foldlake.storage.RemoteObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -102,7 +111,9 @@ public final class Node implements AutoCloseable {
             config.failureDomain(),
             false);
     ClusterMembership startedMembership =
-        addComponent(ClusterMembership.start(coordinator, localNode));
+        addComponent(
+            ClusterMembership.start(
+                coordinator, localNode, Objects.toString(config.objectStore(), null)));
     var statistics = new NodeStatistics(transport, startedMembership);
     statistics.addCounters(transport::getCounters);
     HttpEndpoint http =
@@ -119,7 +130,10 @@ public final class Node implements AutoCloseable {
       storageNode.start();
     }
     if (config.getMemoryPlan().hasTableRole()) {
-      var store = new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode);
+      ObjectStore store =
+          config.objectStore() == null
+              ? new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode)
+              : openRemoteStore(config.objectStore(), scheduler, statistics);
       startTableRoles(
           new ServerContext(scheduler, transport, startedMembership, coordinator, store),
           statistics,
@@ -127,6 +141,19 @@ public final class Node implements AutoCloseable {
           http);
     }
     return startedMembership;
+  }
+
+  private ObjectStore openRemoteStore(
+      S3Location location, Scheduler scheduler, NodeStatistics statistics) {
+    try {
+      var store =
+          new RemoteObjectStore(
+              addComponent(S3Files.connectTo(location, scheduler)), scheduler, openDisk("cache"));
+      statistics.addCounters(store::getCounters);
+      return store;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   private void startTableRoles(
@@ -143,6 +170,9 @@ public final class Node implements AutoCloseable {
     TableServer tableServer =
         addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
     statistics.addCounters(tableServer::getCounters);
+    if (hasRole(NodeRole.WORKER)) {
+      addComponent(new CatalogCopier(context));
+    }
     heapGovernorStart =
         () -> {
           var heap = new ProcessHeap();

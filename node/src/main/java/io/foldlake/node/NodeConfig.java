@@ -3,6 +3,7 @@ package io.foldlake.node;
 import static io.foldlake.common.FoldlakeException.invalidArgument;
 
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.s3.S3Location;
 import io.foldlake.security.NodeCredentials;
 import java.io.IOException;
 import java.io.Reader;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The validated settings of one node.
  *
  * @param coordinatorAddresses the transport addresses, whose port is the base port plus 1
+ * @param objectStore null for the replicated file service
  * @param credentialsDirectory null for a node without TLS and tokens, which must be on loopback
  */
 public record NodeConfig(
@@ -39,6 +41,7 @@ public record NodeConfig(
     String failureDomain,
     int replicaCount,
     long memoryLimitBytes,
+    @Nullable S3Location objectStore,
     boolean hasCoordinatorOverride,
     @Nullable Path credentialsDirectory) {
   public static final int DEFAULT_BASE_PORT = 7400;
@@ -61,6 +64,8 @@ public record NodeConfig(
         --replicas COUNT         Copies of each object in a new cluster, 1 to 5 (default 3)
         --memory SIZE            Limit of the whole process, such as 2g or 800m (default: three
                                  quarters of the machine)
+        --object-store URL       Keep the tables in s3://BUCKET/PREFIX, without storage nodes (default:
+                                 FOLDLAKE_OBJECT_STORE, else the replicated file service)
         --coordinator-override   Vote without confirming this node's Raft log with the other
                                  coordinators; loses commits if its disk is an old copy
         --config FILE            Properties file; arguments take precedence
@@ -79,6 +84,7 @@ public record NodeConfig(
           "failure-domain",
           "replicas",
           "memory",
+          "object-store",
           OVERRIDE_OPTION,
           "config");
   private static final int MAX_BASE_PORT = 65_536 - PORT_COUNT;
@@ -102,6 +108,10 @@ public record NodeConfig(
     }
     if (Set.copyOf(coordinatorAddresses).size() != coordinatorAddresses.size()) {
       throw invalidArgument("coordinators lists a node twice");
+    }
+    if (objectStore != null && roles.contains(NodeRole.STORAGE)) {
+      throw invalidArgument(
+          "roles=%s must not include storage with object-store=%s", roles, objectStore);
     }
     MemoryPlan.divideLimit(memoryLimitBytes, roles);
   }
@@ -159,9 +169,14 @@ public record NodeConfig(
             .map(NodeConfig::parseCoordinator)
             .toList();
     boolean isCoordinator = coordinators.contains(formatTransportAddress(host, basePort));
+    String objectStore =
+        options.getOrDefault("object-store", System.getenv("FOLDLAKE_OBJECT_STORE"));
     String roles =
         options.getOrDefault(
-            "roles", (isCoordinator ? "coordinator," : "") + "storage,worker,gateway");
+            "roles",
+            (isCoordinator ? "coordinator," : "")
+                + (objectStore == null ? "storage," : "")
+                + "worker,gateway");
     String memory = options.get("memory");
     String override = options.getOrDefault(OVERRIDE_OPTION, "false");
     if (!override.matches("true|false")) {
@@ -177,6 +192,7 @@ public record NodeConfig(
         options.getOrDefault("failure-domain", host),
         parseInteger("replicas", options.getOrDefault("replicas", "3"), 5),
         memory == null ? JvmOptions.getMachineMemoryBytes() / 4 * 3 : parseMemoryBytes(memory),
+        objectStore == null ? null : S3Location.parseUrl(objectStore),
         Boolean.parseBoolean(override),
         options.containsKey("credentials") ? Path.of(options.get("credentials")) : null);
   }

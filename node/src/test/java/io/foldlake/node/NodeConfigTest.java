@@ -33,6 +33,7 @@ class NodeConfigTest {
                 "127.0.0.1",
                 3,
                 2L << 30,
+                null,
                 false,
                 null));
   }
@@ -56,6 +57,7 @@ class NodeConfigTest {
                 "host3",
                 2,
                 2L << 30,
+                null,
                 true,
                 null));
   }
@@ -69,6 +71,8 @@ class NodeConfigTest {
     "--id a/b,id=a/b",
     "--host 0.0.0.0,host=0.0.0.0",
     "--roles reader,role=reader",
+    "--object-store s3://bucket/../other,object-store is not s3://BUCKET/PREFIX",
+    "--object-store https://bucket,object-store is not s3://BUCKET/PREFIX",
     "--roles storage,must include coordinator",
     "--coordinators host0,address=host0",
     "--replicas 0,replicas=0",

@@ -29,6 +29,31 @@ final class EncodedObject {
     return sizeBytes;
   }
 
+  /** Returns the bytes of the object's file. */
+  RemoteFiles.Content getFileContent() {
+    int fileBytes = ObjectFormat.computeFileBytes(new BufferCursor(payload).getRemainingBytes());
+    return new RemoteFiles.Content() {
+      @Override
+      public int getSizeBytes() {
+        return fileBytes;
+      }
+
+      @Override
+      public byte[] encodeRange(int offset, int length) {
+        int blockIndex = offset / ObjectFormat.BLOCK_BYTES;
+        BufferCursor cursor = new BufferCursor(payload);
+        cursor.sliceBytes(blockIndex * ObjectFormat.BLOCK_PAYLOAD_BYTES);
+        ByteBuffer blocks = ByteBuffer.allocate(length);
+        while (blocks.hasRemaining()) {
+          cursor.copyBytes(
+              blocks, Math.min(ObjectFormat.BLOCK_PAYLOAD_BYTES, cursor.getRemainingBytes()));
+          blocks.putInt(checksums.getInt(blockIndex++ * ObjectFormat.CHECKSUM_BYTES));
+        }
+        return blocks.array();
+      }
+    };
+  }
+
   /**
    * Returns the requests of one upload, each with at most {@code chunkBytes}, without copying
    * content.

@@ -27,9 +27,14 @@ final class ObjectFileReader implements AutoCloseable {
 
   ObjectFileReader(Disk disk, TransferBuffers buffers, String path, String name)
       throws IOException {
+    this(disk.openFile(path), buffers, name);
+  }
+
+  /** Takes over {@code file}, and closes it if its header is invalid. */
+  ObjectFileReader(Disk.InputFile file, TransferBuffers buffers, String name) throws IOException {
+    this.file = file;
     this.buffers = buffers;
     format = new ObjectFormat(name);
-    file = disk.openFile(path);
     ByteBuffer block = buffers.acquireBuffer();
     try {
       file.read(block.limit(BLOCK_BYTES), 0);
@@ -53,6 +58,16 @@ final class ObjectFileReader implements AutoCloseable {
       readBlocks((int) offset, content.length, content);
     }
     return new ObjectRange(sizeBytes, ByteBuffer.wrap(content));
+  }
+
+  /** Lets the file start loading what {@link #readRange} needs for the same arguments. */
+  void prefetchRange(long offset, int maxLength) {
+    int length = Math.clamp(sizeBytes - offset, 0, maxLength);
+    if (length > 0) {
+      int start = format.getHeaderBytes() + (int) offset;
+      int fileOffset = start / BLOCK_PAYLOAD_BYTES * BLOCK_BYTES;
+      file.prefetch(fileOffset, ObjectFormat.computeFileBytes(start + length) - fileOffset);
+    }
   }
 
   /** Verifies every block, at the rate of {@code rateLimiter}. */

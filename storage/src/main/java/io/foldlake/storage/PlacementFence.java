@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The durable generation version below which a node refuses puts, and under which alone it confirms
- * and trims copies. Only the repair task raises it.
+ * and trims copies. Only the repair task sets it.
  */
 final class PlacementFence {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementFence.class);
@@ -42,7 +42,7 @@ final class PlacementFence {
     return version;
   }
 
-  void raiseVersion(long newVersion) throws IOException {
+  void setVersion(long newVersion) throws IOException {
     try (Disk.OutputFile file = disk.createFile(PATH + ".tmp")) {
       file.write(encodeFence(newVersion));
       file.sync();

@@ -166,11 +166,22 @@ final class RepairLoop {
     offerDurationNanos = 0;
     Placement placement = cluster.getPlacement();
     long version = placement.getGenerationVersion();
-    if (version == 0 || version < fence.getVersion()) {
+    if (version == 0) {
       return false;
     }
-    if (version > fence.getVersion()) {
-      fence.raiseVersion(version);
+    if (version < fence.getVersion()) {
+      // A fence above the current generation is from coordinators that were lost, and would refuse
+      // every put.
+      if (!cluster.refreshView() || cluster.getPlacement().getGenerationVersion() != version) {
+        return true;
+      }
+      LOG.warn(
+          "Lowering the placement fence from version={} to version={} of the new coordinators",
+          fence.getVersion(),
+          version);
+    }
+    if (version != fence.getVersion()) {
+      fence.setVersion(version);
     }
     if (version != listedVersion) {
       peerIds = computePeerIds(placement);

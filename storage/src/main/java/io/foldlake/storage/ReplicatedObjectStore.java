@@ -86,11 +86,12 @@ public final class ReplicatedObjectStore implements ObjectStore {
   @Override
   public ByteBuffer readRange(String name, long offset, int length) {
     if (offset < 0 || length < 0) {
-      throw createRangeError(name, offset, length, "");
+      throw ObjectRange.createRangeError(name, offset, length, "");
     }
     ObjectRange range = reader.readRange(name, offset, length, null);
     if (offset > range.objectSizeBytes() - length) {
-      throw createRangeError(name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+      throw ObjectRange.createRangeError(
+          name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
     }
     return readRemainder(name, offset, length, range.content());
   }
@@ -244,7 +245,8 @@ public final class ReplicatedObjectStore implements ObjectStore {
       ObjectRange range =
           reader.readRange(name, offset + content.position(), content.remaining(), null);
       if (!range.content().hasRemaining()) {
-        throw createRangeError(name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+        throw ObjectRange.createRangeError(
+            name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
       }
       content.put(range.content());
     }
@@ -275,13 +277,5 @@ public final class ReplicatedObjectStore implements ObjectStore {
       LOG.debug("Skipping storage node {}", nodeId, e);
     }
     return new Empty();
-  }
-
-  private static FoldlakeException createRangeError(
-      String name, long offset, int length, String sizeText) {
-    return new FoldlakeException(
-        ErrorCode.DATA_UNAVAILABLE,
-        "Range offset=%d, length=%d is outside object %s%s"
-            .formatted(offset, length, name, sizeText));
   }
 }

@@ -1,6 +1,5 @@
 package io.foldlake.table;
 
-import io.foldlake.storage.MemoryObjectStore;
 import io.foldlake.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -9,7 +8,7 @@ import java.util.function.Consumer;
 
 /** An in-memory store that lets a test act on, or fail, each write and read. */
 final class ObservedStore implements ObjectStore {
-  private final ObjectStore objects = new MemoryObjectStore();
+  private final ObjectStore objects = TestStores.createStore();
   volatile Consumer<String> putListener = name -> {};
   volatile Consumer<String> readListener = name -> {};
 

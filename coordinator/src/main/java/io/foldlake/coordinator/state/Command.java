@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 @JsonSubTypes({
   @JsonSubTypes.Type(Command.CreateTable.class),
+  @JsonSubTypes.Type(Command.ImportTable.class),
   @JsonSubTypes.Type(Command.DropTable.class),
   @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
   @JsonSubTypes.Type(Command.RaiseTerm.class),
@@ -37,6 +39,9 @@ public sealed interface Command {
   }
 
   record CreateTable(String tableId, String tableName, byte[] definition) implements Command {}
+
+  /** Adds a table that was recovered from the object store. */
+  record ImportTable(TableState table) implements Command {}
 
   record DropTable(String tableId) implements Command {}
 
@@ -81,8 +86,15 @@ public sealed interface Command {
 
   record DeleteToken(String tokenId) implements Command {}
 
-  /** Adds or updates a node. A known node keeps its draining flag. */
-  record RegisterNode(NodeInfo node) implements Command {}
+  /**
+   * Adds or updates a node. A known node keeps its draining flag. All nodes have one {@code
+   * objectStore}, which is null for the file service.
+   */
+  record RegisterNode(NodeInfo node, @Nullable String objectStore) implements Command {
+    public RegisterNode(NodeInfo node) {
+      this(node, null);
+    }
+  }
 
   record SetNodeDraining(String nodeId, boolean isDraining) implements Command {}
 

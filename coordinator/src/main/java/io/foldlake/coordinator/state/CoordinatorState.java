@@ -8,6 +8,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ public final class CoordinatorState {
       long tableRemovalVersion,
       long placementChangeVersion,
       @Nullable PlacementMap placement,
+      @Nullable String objectStore,
       List<NodeRecord> nodes,
       List<TableRecord.Image> tables,
       List<String> droppedTableIds,
@@ -45,6 +47,7 @@ public final class CoordinatorState {
   private final SortedMap<String, TokenState> tokens = new TreeMap<>();
   private final RequestHistory requests = new RequestHistory();
   private @Nullable PlacementMap placement;
+  private @Nullable String objectStore;
   private long version;
   private long viewVersion;
   private long nodeRemovalVersion;
@@ -69,7 +72,10 @@ public final class CoordinatorState {
           viewVersion = Math.max(viewVersion, table.getAssignedVersion());
           yield outcome;
         }
-        case Command.CreateTable command -> createTable(command, entry.timeMillis());
+        case Command.CreateTable command ->
+            addTable(TableRecord.createTable(command, entry.timeMillis(), version));
+        case Command.ImportTable command ->
+            addTable(TableRecord.importTable(command.table(), version));
         case Command.DropTable command -> dropTable(command.tableId());
         case Command.ForgetDroppedTable command ->
             droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
@@ -88,6 +94,7 @@ public final class CoordinatorState {
           yield Outcome.APPLIED;
         }
         case Command.RegisterNode command -> {
+          checkObjectStore(command);
           NodeInfo known = findNode(command.node().nodeId());
           yield putNode(
               command.node(), known == null ? command.node().isDraining() : known.isDraining());
@@ -107,32 +114,47 @@ public final class CoordinatorState {
     }
   }
 
-  private Outcome createTable(Command.CreateTable command, long timeMillis) {
-    TableRecord existing = tablesByName.get(command.tableName());
+  private Outcome addTable(TableRecord table) {
+    TableState state = table.getState();
+    TableRecord existing = tablesByName.get(state.tableName());
     if (existing != null
-        && existing.getState().tableId().equals(command.tableId())
-        && Arrays.equals(existing.getState().definition(), command.definition())) {
+        && existing.getState().tableId().equals(state.tableId())
+        && Arrays.equals(existing.getState().definition(), state.definition())) {
       return new Outcome(true, existing.getState(), null, "");
     }
-    if (droppedTableIds.contains(command.tableId())) {
+    if (droppedTableIds.contains(state.tableId())) {
       throw new FoldlakeException(
           ErrorCode.TABLE_NOT_FOUND,
-          "The table with tableId=%s was dropped".formatted(command.tableId()));
+          "The table with tableId=%s was dropped".formatted(state.tableId()));
     }
-    if (existing != null || tablesById.containsKey(command.tableId())) {
+    if (existing != null || tablesById.containsKey(state.tableId())) {
       throw new FoldlakeException(
-          ErrorCode.TABLE_EXISTS, "table=%s already exists".formatted(command.tableName()));
+          ErrorCode.TABLE_EXISTS, "table=%s already exists".formatted(state.tableName()));
     }
     Limits.checkLimit("tableCount", tablesById.size() + 1L, Limits.MAX_TABLE_COUNT);
     Limits.checkLimit("droppedTableCount", droppedTableIds.size(), Limits.MAX_DROPPED_TABLE_COUNT);
     long catalogBytes =
-        tablesById.values().stream().mapToLong(table -> table.getState().definition().length).sum();
+        tablesById.values().stream().mapToLong(other -> other.getState().definition().length).sum();
     Limits.checkLimit(
-        "catalogBytes", catalogBytes + command.definition().length, Limits.MAX_CATALOG_BYTES);
-    TableRecord table = TableRecord.createTable(command, timeMillis, version);
+        "catalogBytes", catalogBytes + state.definition().length, Limits.MAX_CATALOG_BYTES);
     indexTable(table);
     viewVersion = version;
-    return new Outcome(true, table.getState(), null, "");
+    return new Outcome(true, state, null, "");
+  }
+
+  /**
+   * The first node decides, since nodes with different stores could not read each other's files.
+   */
+  private void checkObjectStore(Command.RegisterNode command) {
+    if (nodes.isEmpty() && tablesById.isEmpty()) {
+      objectStore = command.objectStore();
+    } else if (!Objects.equals(objectStore, command.objectStore())) {
+      throw FoldlakeException.invalidArgument(
+          "node=%s has object-store=%s, but the cluster has object-store=%s",
+          command.node().nodeId(),
+          Objects.requireNonNullElse(command.objectStore(), "none"),
+          Objects.requireNonNullElse(objectStore, "none"));
+    }
   }
 
   private void indexTable(TableRecord table) {
@@ -267,6 +289,7 @@ public final class CoordinatorState {
         tableRemovalVersion,
         placementChangeVersion,
         placement,
+        objectStore,
         List.copyOf(nodes.values()),
         tablesById.values().stream().map(TableRecord::createImage).toList(),
         List.copyOf(droppedTableIds),
@@ -289,6 +312,7 @@ public final class CoordinatorState {
     tableRemovalVersion = image.tableRemovalVersion();
     placementChangeVersion = image.placementChangeVersion();
     placement = image.placement();
+    objectStore = image.objectStore();
     nodes.clear();
     image.nodes().forEach(node -> nodes.put(node.node().nodeId(), node));
     tablesById.clear();

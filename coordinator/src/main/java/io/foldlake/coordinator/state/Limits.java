@@ -30,6 +30,7 @@ public final class Limits {
         checkName("tableName", create.tableName());
         checkLimit("definitionBytes", create.definition().length, MAX_DEFINITION_BYTES);
       }
+      case Command.ImportTable imported -> checkName("tableName", imported.table().tableName());
       case Command.DropTable drop -> checkName("tableId", drop.tableId());
       case Command.ForgetDroppedTable forget -> checkName("tableId", forget.tableId());
       case Command.RaiseTerm raise -> checkName("committerNodeId", raise.committerNodeId());

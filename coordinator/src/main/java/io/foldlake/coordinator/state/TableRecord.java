@@ -83,6 +83,16 @@ final class TableRecord {
     return new TableRecord(new Image(state, new TreeMap<>(), version, version));
   }
 
+  /** Consumer versions of another cluster could repeat in this one, so they are replaced. */
+  static TableRecord importTable(TableState state, long version) {
+    var table = new TableRecord(new Image(state, new TreeMap<>(), version, version));
+    SortedMap<String, ConsumerPosition> positions = new TreeMap<>(state.consumers());
+    positions.replaceAll((_, position) ->
+        new ConsumerPosition(position.snapshotId(), position.updatedAtMillis(), version));
+    table.consumers = Collections.unmodifiableSortedMap(positions);
+    return table;
+  }
+
   TableState getState() {
     return new TableState(
         initialState.tableId(),

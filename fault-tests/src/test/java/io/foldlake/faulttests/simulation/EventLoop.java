@@ -2,6 +2,8 @@ package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.Futures;
 import java.io.PrintStream;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -15,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EventLoop {
 
+  private static final long MAX_INHERITED_DIRECT_BYTES = 128 << 20;
+
   private final SplittableRandom random;
   private final Thread loopThread = Thread.currentThread();
   private final PriorityQueue<Event> events =
@@ -23,7 +27,7 @@ final class EventLoop {
   private long nowNanos;
   private long eventCount;
   private long traceHash;
-  private Throwable failure;
+  private volatile Throwable failure;
 
   private record Event(long timeNanos, long number, Runnable action) {}
 
@@ -72,12 +76,24 @@ final class EventLoop {
 
   /** Runs events until {@code completion} is done, and rethrows the first failure of any task. */
   void runUntil(CompletableFuture<?> completion, Duration timeLimit) {
+    releaseDirectMemory();
     PrintStream originalError = System.err;
     System.setErr(new ErrorLogMonitor(originalError, this::reportFailure));
     try {
       runEvents(completion, timeLimit);
     } finally {
       System.setErr(originalError);
+    }
+  }
+
+  /**
+   * Only a collection frees the direct buffers of earlier runs. A task that reached their limit
+   * would wait for the JVM's reference handler, outside the simulation.
+   */
+  private static void releaseDirectMemory() {
+    if (ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .anyMatch(pool -> pool.getMemoryUsed() > MAX_INHERITED_DIRECT_BYTES)) {
+      System.gc();
     }
   }
 

@@ -14,6 +14,9 @@ final class History {
   final List<SnapshotRead> snapshotReads = new ArrayList<>();
   long latestAcknowledgedSnapshotId;
 
+  /** The head after all coordinators were lost, which can hold commits that were refused. */
+  long recoveredSnapshotId;
+
   /** An upsert, or a delete if {@code value} is null. */
   record Operation(long key, String value) {}
 

@@ -69,7 +69,7 @@ final class HistoryChecker {
       assertThat(appliedNames.add(commit.name))
           .as("commit=%s is applied once", commit.name)
           .isTrue();
-      assertThat(commit.mayBeApplied)
+      assertThat(commit.mayBeApplied || snapshotId == history.recoveredSnapshotId)
           .as("commit=%s, which is applied, was not refused", commit.name)
           .isTrue();
       assertThat(snapshotId)

@@ -31,12 +31,14 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final SimulatedProcess client;
   private final ServerSettings settings;
-  private final InMemoryLogGroup logGroup = new InMemoryLogGroup();
+
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedNode> coordinatorNodes;
   private final List<TableServer> startedServers = new ArrayList<>();
   private CallInterceptor interceptor = CallInterceptor.Call::invokeMethod;
   private int addedNodeCount;
+  private InMemoryLogGroup logGroup = new InMemoryLogGroup();
+  private boolean acceptsClients = true;
   private SimulatedNode leader;
   private SimulatedProcess leaderProcess;
 
@@ -110,6 +112,17 @@ final class SimulatedCluster {
     node.destroyNode();
   }
 
+  /** Cuts the power of all nodes, and restarts them with empty coordinators. */
+  void replaceCoordinators() {
+    nodes.forEach(
+        node -> node.crashNode(true, Duration.ofMillis(loop.getRandom().nextInt(20, 2000))));
+    logGroup = new InMemoryLogGroup("replacement");
+  }
+
+  void setAcceptsClients(boolean acceptsClients) {
+    this.acceptsClients = acceptsClients;
+  }
+
   boolean isEveryNodeRunning() {
     return nodes.stream().allMatch(node -> node.isServing() && !node.getProcess().isPaused());
   }
@@ -177,11 +190,21 @@ final class SimulatedCluster {
    * a broken call.
    */
   <T> T callGateway(SimulatedNode node, Function<TableService, T> request) {
-    if (!node.isServing()) {
+    checkConnection(node, acceptsClients);
+    return callAsOperator(node, request);
+  }
+
+  private void checkConnection(SimulatedNode node, boolean isAccepted) {
+    if (!isAccepted) {
       client.sleep(Duration.ofMillis(20));
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED, "node=" + node.getNodeId() + " refused the connection");
     }
+  }
+
+  /** Calls a gateway even while clients are refused. */
+  <T> T callAsOperator(SimulatedNode node, Function<TableService, T> request) {
+    checkConnection(node, node.isServing());
     SimulatedProcess process = node.getProcess();
     TableService service = node.getTableService();
     CompletableFuture<T> response = process.submit(() -> request.apply(service));

@@ -10,6 +10,7 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.StorageNode;
@@ -136,6 +137,8 @@ final class SimulatedNode {
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
     cluster.addServer(server);
+    var _ =
+        new CatalogCopier(new ServerContext(started, transport, membership, coordinator, store));
   }
 
   /** Kills the process, if it runs, and starts it again after {@code downtime}. */

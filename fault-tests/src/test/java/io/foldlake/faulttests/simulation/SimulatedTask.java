@@ -15,6 +15,7 @@ final class SimulatedTask {
   private final Semaphore externalResumptions = new Semaphore(0);
   private Thread thread;
   private boolean isStepScheduled;
+  private volatile boolean isWaiting;
 
   SimulatedTask(EventLoop loop, Executor stepExecutor) {
     this.loop = loop;
@@ -50,6 +51,7 @@ final class SimulatedTask {
       stepExecutor.execute(() -> runStep(continuation));
     } else {
       externalResumptions.release();
+      checkResumption();
     }
   }
 
@@ -60,22 +62,38 @@ final class SimulatedTask {
   private void runStep(Runnable continuation) {
     while (true) {
       isStepScheduled = false;
+      isWaiting = false;
       continuation.run();
       Thread.State state = thread.getState();
-      if (isStepScheduled || state == Thread.State.WAITING || state == Thread.State.TERMINATED) {
+      if (isStepScheduled || state == Thread.State.TERMINATED) {
+        return;
+      }
+      if (state == Thread.State.WAITING) {
+        isWaiting = true;
+        checkResumption();
         return;
       }
       if (state == Thread.State.TIMED_WAITING || !awaitExternalResumption()) {
-        IllegalStateException failure =
-            new IllegalStateException(
-                "a task in state="
-                    + state
-                    + " is in a timed JDK wait, or needs the monitor of a blocked task");
-        failure.setStackTrace(thread.getStackTrace());
-        loop.reportFailure(failure);
+        reportFailure(
+            "a task in state="
+                + state
+                + " is in a timed JDK wait, or needs the monitor of a blocked task");
         return;
       }
     }
+  }
+
+  /** The loop does not run such a task again, which would otherwise look like a stalled node. */
+  private void checkResumption() {
+    if (isWaiting && externalResumptions.availablePermits() > 0) {
+      reportFailure("a waiting task was resumed by a thread outside the simulation");
+    }
+  }
+
+  private void reportFailure(String message) {
+    var failure = new IllegalStateException(message);
+    failure.setStackTrace(thread.getStackTrace());
+    loop.reportFailure(failure);
   }
 
   private boolean awaitExternalResumption() {

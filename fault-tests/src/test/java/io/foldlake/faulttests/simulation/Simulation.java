@@ -109,6 +109,7 @@ final class Simulation {
         List.of("large_commit_attempts", "row_file_build_count", "row_file_hit_count")) {
       counts.put(name, cluster.sumCounter(name));
     }
+    counts.put("coordinator_losses", history.recoveredSnapshotId > 0 ? 1L : 0L);
     counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
     return counts;
   }
@@ -134,6 +135,10 @@ final class Simulation {
       tasks.add(startRepeating(this::shrinkCaches, 400));
     }
     faults.injectFaults(FAULT_DURATION);
+    if (loop.drawChance(0.1) && faults.awaitDrainedNodes().isEmpty()) {
+      history.recoveredSnapshotId = new CoordinatorLoss(cluster).loseAndRecover();
+      readers.forgetLostTag();
+    }
     isStopping = true;
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
     cluster.waitUntil(
@@ -147,7 +152,10 @@ final class Simulation {
     checkReads(readers);
     StorageChecker storage = new StorageChecker(cluster, faults.awaitDrainedNodes());
     storage.checkTable(SimulatedTable.NAME);
-    storage.checkDroppedTables(recreator.getDroppedTableIds());
+    // Lost coordinators forget a table that was created or dropped after their last copy.
+    if (history.recoveredSnapshotId == 0) {
+      storage.checkDroppedTables(recreator.getDroppedTableIds());
+    }
     checkReads(readers);
   }
 

@@ -10,8 +10,11 @@ import io.foldlake.server.ServerCounters;
 import io.foldlake.server.TableRegistry;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.CatalogRecovery;
+import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
             state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
     handle.observeState(state);
     return handle;
+  }
+
+  @Override
+  public List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
+    return new CatalogRecovery(context).recoverTables(isDryRun, allowsMissingNodes);
   }
 
   @Override

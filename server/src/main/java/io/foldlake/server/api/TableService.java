@@ -1,7 +1,9 @@
 package io.foldlake.server.api;
 
 import io.foldlake.coordinator.Coordinator;
+import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.table.metadata.TableDefinition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ public interface TableService {
    * TABLE_NOT_FOUND.
    */
   TableHandle openTable(String tableName, @Nullable String tableId);
+
+  /** Adds the tables that lost coordinators left in the object store. */
+  List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes);
 
   /**
    * Returns the coordinator, for listing and dropping tables, consumers, tags and cluster

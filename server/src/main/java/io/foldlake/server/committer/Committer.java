@@ -482,7 +482,7 @@ final class Committer {
             result.changelogFiles(),
             writerCommits,
             newDefinition);
-    return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch());
+    return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch(), term);
   }
 
   /**

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param newDefinition set in the manifest of an alteration
  */
 record Manifest(
+    long term,
+    long attemptNumber,
     SnapshotSummary summary,
     @Nullable ObjectRef checkpointFile,
     @Nullable ObjectRef parent,
@@ -28,6 +30,8 @@ record Manifest(
     List<BucketDelta> buckets,
     List<WriterCommit> writerCommits) {
   void writeTo(MetadataOutput output) {
+    output.writeVarint(term);
+    output.writeVarint(attemptNumber);
     summary.writeTo(output);
     output.writeList(Stream.ofNullable(checkpointFile).toList(), output::writeObject);
     output.writeList(Stream.ofNullable(parent).toList(), output::writeObject);
@@ -50,8 +54,12 @@ record Manifest(
   }
 
   static Manifest readFrom(MetadataInput input) {
+    long term = input.readVarint();
+    long attemptNumber = input.readVarint();
     SnapshotSummary summary = SnapshotSummary.readFrom(input);
     return new Manifest(
+        term,
+        attemptNumber,
         summary,
         getOptionalElement(input.readList(MetadataInput::readObject)),
         getOptionalElement(input.readList(MetadataInput::readObject)),

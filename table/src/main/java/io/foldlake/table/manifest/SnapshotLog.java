@@ -12,12 +12,14 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriteAttempt;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,6 +36,7 @@ public final class SnapshotLog {
   private final SnapshotLoader loader;
   private final CheckpointWriter checkpointWriter;
   private final LoggedSnapshot initialSnapshot;
+  private final AtomicLong attemptCount = new AtomicLong();
 
   public SnapshotLog(
       String tableId,
@@ -81,10 +84,19 @@ public final class SnapshotLog {
     if (manifestName == null) {
       return initialSnapshot;
     }
-    return loader.loadSnapshot(
-        ObjectRef.parseName(manifestName)
-            .orElseThrow(
-                () -> new IllegalArgumentException("invalid manifestName=" + manifestName)));
+    return loader.loadSnapshot(parseManifestName(manifestName));
+  }
+
+  /** Reads who wrote a manifest, whether or not it was published. */
+  public WriteAttempt readAttempt(String manifestName) {
+    Manifest manifest = Manifest.readFrom(store.readObject(parseManifestName(manifestName)));
+    return new WriteAttempt(
+        manifest.summary().snapshotId(), manifest.term(), manifest.attemptNumber());
+  }
+
+  private static ObjectRef parseManifestName(String manifestName) {
+    return ObjectRef.parseName(manifestName)
+        .orElseThrow(() -> new IllegalArgumentException("invalid manifestName=" + manifestName));
   }
 
   /**
@@ -179,7 +191,7 @@ public final class SnapshotLog {
    * <p>The snapshots that name an object must be consecutive: every part of a shared file is added
    * by the same snapshot, or never.
    */
-  public WrittenSnapshot writeSnapshot(Snapshot base, SnapshotDelta delta, long epoch) {
+  public WrittenSnapshot writeSnapshot(Snapshot base, SnapshotDelta delta, long epoch, long term) {
     LoggedSnapshot previous = (LoggedSnapshot) base;
     long snapshotId = base.getSnapshotId() + 1;
     for (WriterCommit commit : delta.writerCommits()) {
@@ -209,6 +221,8 @@ public final class SnapshotLog {
     ObjectRef parent = previous.chain.isEmpty() ? null : previous.chain.getLast().entry.manifest();
     var manifest =
         new Manifest(
+            term,
+            attemptCount.incrementAndGet(),
             summary,
             checkpoint.file(),
             parent,

@@ -158,7 +158,8 @@ class RetentionTest {
               .writeSnapshot(
                   model.head,
                   new SnapshotDelta(startMillis + offsetMillis, List.of(), List.of(), List.of()),
-                  0)
+                  0,
+                  1)
               .snapshot();
     }
     Map<Integer, FloorTargets> expectedTargets =

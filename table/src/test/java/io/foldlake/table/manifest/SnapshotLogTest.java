@@ -85,7 +85,8 @@ class SnapshotLogTest {
               model.head,
               new SnapshotDelta(
                   0, List.of(BucketDelta.computeDelta(base, result)), List.of(), List.of()),
-              9);
+              9,
+              1);
       assertThat(written.minimumEpoch()).isEqualTo(expectedEpoch);
       model.head = written.snapshot();
     }
@@ -152,7 +153,8 @@ class SnapshotLogTest {
                   large.head,
                   new SnapshotDelta(
                       TableModel.CREATED_AT_MILLIS + id, List.of(), List.of(), commits),
-                  0)
+                  0,
+                  1)
               .snapshot();
     }
     assertThat(large.store.writtenBytes / snapshotCount / writersPerSnapshot).isLessThan(400);

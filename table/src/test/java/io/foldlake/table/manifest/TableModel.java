@@ -140,7 +140,7 @@ final class TableModel {
     var delta =
         new SnapshotDelta(
             expected.timestampMillis(), deltas, changelogFiles, expected.writerCommits());
-    return new Attempt(log.writeSnapshot(head, delta, epoch), expected);
+    return new Attempt(log.writeSnapshot(head, delta, epoch, 1), expected);
   }
 
   private Slice generateSlice(ObjectRef file) {

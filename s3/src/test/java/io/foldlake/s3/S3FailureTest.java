@@ -1,0 +1,123 @@
+package io.foldlake.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.storage.RemoteObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** Error responses that S3 documents, from a mock server. */
+class S3FailureTest {
+  private record Response(int status, String body) {}
+
+  private static final Response SUCCESS = new Response(200, "");
+
+  @TempDir Path directory;
+  @AutoClose private final SystemScheduler scheduler = new SystemScheduler("test");
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private S3Files files;
+
+  private static Response createError(int status, String code) {
+    return new Response(
+        status, "<Error><Code>%s</Code><Message>%1$s</Message></Error>".formatted(code));
+  }
+
+  private RemoteObjectStore openStore(Function<String, Response> responder) throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> answerRequest(exchange, responder));
+    server.start();
+    files =
+        new S3Files(
+            S3Client.builder()
+                .endpointOverride(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+                .forcePathStyle(true)
+                .region(Region.US_EAST_1)
+                .credentialsProvider(() -> AwsBasicCredentials.create("test", "test")),
+            S3Location.parseUrl("s3://bucket/prefix"),
+            scheduler);
+    return new RemoteObjectStore(files, scheduler, new LocalDisk(directory));
+  }
+
+  private void answerRequest(HttpExchange exchange, Function<String, Response> responder)
+      throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI());
+      Response response = responder.apply(requests.getLast());
+      byte[] body = response.body().getBytes(StandardCharsets.UTF_8);
+      exchange.sendResponseHeaders(response.status(), body.length == 0 ? -1 : body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @AfterEach
+  void stopServer() {
+    files.close();
+    server.stop(0);
+  }
+
+  @Test
+  void repeatsAPutAfterSlowDownAndInternalError() throws IOException {
+    List<Response> responses =
+        List.of(createError(503, "SlowDown"), createError(500, "InternalError"), SUCCESS);
+    openStore(_ -> responses.get(requests.size() - 1)).put("t/0/a", List.of());
+    assertThat(requests).hasSize(3).containsOnly("PUT /bucket/prefix/t/0/a");
+  }
+
+  @Test
+  void reportsDeniedAccessWithoutRepeating() throws IOException {
+    RemoteObjectStore store = openStore(_ -> createError(403, "AccessDenied"));
+    assertThatThrownBy(() -> store.put("t/0/a", List.of()))
+        .hasMessageContainingAll("TEMPORARILY_REFUSED", "s3://bucket/prefix/", "AccessDenied");
+    assertThat(requests).hasSize(1);
+  }
+
+  @Test
+  void abortsAnUploadWhoseCompletionFailsWithStatus200() throws IOException {
+    RemoteObjectStore store =
+        openStore(request -> {
+          if (request.endsWith("?uploads")) {
+            return new Response(
+                200,
+                "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>");
+          }
+          return request.startsWith("POST") ? createError(200, "InvalidPart") : SUCCESS;
+        });
+    assertThatThrownBy(() -> store.put("t/0/a", List.of(ByteBuffer.allocate(9 << 20))))
+        .hasMessageContainingAll("TEMPORARILY_REFUSED", "InvalidPart");
+    assertThat(requests).filteredOn(request -> request.contains("partNumber")).hasSize(2);
+    assertThat(requests.getLast()).isEqualTo("DELETE /bucket/prefix/t/0/a?uploadId=u");
+  }
+
+  @Test
+  void reportsKeysThatADeletionKept() throws IOException {
+    RemoteObjectStore store =
+        openStore(_ ->
+            new Response(
+                200,
+                "<DeleteResult><Error><Key>prefix/t/0/a</Key><Code>AccessDenied</Code></Error></DeleteResult>"));
+    assertThatThrownBy(() -> store.delete(List.of("t/0/a", "t/0/b")))
+        .hasMessageContainingAll("keyCount=1", "prefix/t/0/a");
+  }
+}

@@ -1,0 +1,81 @@
+package io.foldlake.server.recovery;
+
+import io.foldlake.runtime.Futures;
+import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.metadata.ObjectRef;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A read-only view of the objects in one listing of a table. It tells an object that was deleted
+ * from one that cannot be read, which must fail a recovery rather than shorten a table's history.
+ */
+final class ListedObjects implements ObjectStore {
+  private static final class UnlistedObjectException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
+  private final ObjectStore store;
+  private final Set<String> names;
+
+  ListedObjects(ObjectStore store, String tableId) {
+    this.store = store;
+    names = new LinkedHashSet<>(store.list(tableId));
+  }
+
+  /** Returns false if {@code action} reads or checks an object that is not listed. */
+  boolean hasAllObjects(Runnable action) {
+    try {
+      action.run();
+      return true;
+    } catch (RuntimeException e) {
+      if (Futures.unwrapFailure(e) instanceof UnlistedObjectException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  void checkListed(String name) {
+    if (!names.contains(name)) {
+      throw new UnlistedObjectException();
+    }
+  }
+
+  long findMaxEpoch(long minEpoch) {
+    return names.stream()
+        .flatMap(name -> ObjectRef.parseName(name).stream())
+        .mapToLong(ObjectRef::epoch)
+        .reduce(minEpoch, Math::max);
+  }
+
+  @Override
+  public ByteBuffer readRange(String name, long offset, int length) {
+    checkListed(name);
+    return store.readRange(name, offset, length);
+  }
+
+  @Override
+  public ByteBuffer readObject(String name) {
+    checkListed(name);
+    return store.readObject(name);
+  }
+
+  @Override
+  public List<String> list(String namespace) {
+    return List.copyOf(names);
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> content) {
+    throw new UnsupportedOperationException("a recovery writes no object of a table");
+  }
+
+  @Override
+  public void delete(Collection<String> deletedNames) {
+    throw new UnsupportedOperationException("a recovery deletes no object of a table");
+  }
+}

@@ -1,0 +1,21 @@
+package io.foldlake.server.recovery;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of a recovery for one table.
+ *
+ * @param error why the table was not recovered, in which case the numbers are 0
+ * @param catalogTimeMillis when its tags and consumers were copied
+ * @param notes what was left out or has changed
+ */
+public record RecoveryReport(
+    String tableName,
+    @Nullable String error,
+    long catalogTimeMillis,
+    long snapshotId,
+    long snapshotTimeMillis,
+    long snapshotFloor,
+    long changelogFloor,
+    List<String> notes) {}

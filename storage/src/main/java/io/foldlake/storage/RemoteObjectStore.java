@@ -1,0 +1,107 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps objects in an external service, with a cache on the local disk. The files have the format
+ * of the file service, so a ranged read is verified whether it comes from the service or the cache.
+ * Thread-safe.
+ */
+public final class RemoteObjectStore implements ObjectStore {
+  private final RemoteFiles files;
+  private final SegmentCache cache;
+  private final TransferBuffers buffers = new TransferBuffers();
+
+  /** Empties {@code cacheDisk}, and then uses up to a quarter of its free space. */
+  public RemoteObjectStore(RemoteFiles files, Scheduler scheduler, Disk cacheDisk)
+      throws IOException {
+    this.files = files;
+    cache = new SegmentCache(files, scheduler, cacheDisk);
+  }
+
+  public Map<String, Long> getCounters() {
+    return cache.getCounters();
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> content) {
+    ObjectName.parseName(name);
+    RemoteFiles.Content file = new EncodedObject(name, content).getFileContent();
+    try {
+      files.writeFile(name, file);
+    } catch (IOException e) {
+      throw createError(ErrorCode.TEMPORARILY_REFUSED, "write object " + name, e);
+    }
+    cache.addFile(name, file);
+  }
+
+  @Override
+  public ByteBuffer readRange(String name, long offset, int length) {
+    ObjectRange range = readVerified(name, Math.max(0, offset), Math.max(0, length));
+    if (offset < 0 || length < 0 || offset > range.objectSizeBytes() - length) {
+      throw ObjectRange.createRangeError(
+          name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+    }
+    return range.content();
+  }
+
+  @Override
+  public ByteBuffer readObject(String name) {
+    return readVerified(name, 0, MAX_OBJECT_BYTES).content();
+  }
+
+  /** The damage that fails the first attempt can be in the cache, which the second one bypasses. */
+  private ObjectRange readVerified(String name, long offset, int maxLength) {
+    ObjectName.parseName(name);
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      try (var reader = new ObjectFileReader(cache.openFile(name), buffers, name)) {
+        reader.prefetchRange(offset, maxLength);
+        return reader.readRange(offset, maxLength);
+      } catch (IOException e) {
+        if (e instanceof SegmentCache.DownloadException) {
+          throw createError(ErrorCode.DATA_UNAVAILABLE, "read object " + name, e);
+        }
+        cache.removeFile(name);
+        if (isRepeated) {
+          throw createError(ErrorCode.DATA_UNAVAILABLE, "verify object " + name, e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void delete(Collection<String> names) {
+    names.forEach(ObjectName::parseName);
+    names.forEach(cache::removeFile);
+    try {
+      files.deleteFiles(List.copyOf(names));
+    } catch (IOException e) {
+      throw createError(ErrorCode.TEMPORARILY_REFUSED, "delete objectCount=" + names.size(), e);
+    }
+  }
+
+  @Override
+  public List<String> list(String namespace) {
+    ObjectName.checkNamespace(namespace);
+    try {
+      return files.listFiles(namespace + "/").stream()
+          .filter(ObjectName::isValidName)
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw createError(ErrorCode.TEMPORARILY_REFUSED, "list namespace=" + namespace, e);
+    }
+  }
+
+  private static FoldlakeException createError(ErrorCode code, String action, IOException cause) {
+    return new FoldlakeException(code, "Cannot " + action + ": " + cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,110 @@
+package io.foldlake.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RemoteObjectStoreTest implements RemoteFiles {
+  private static final String NAME = "t/0/a";
+
+  @TempDir Path directory;
+  @AutoClose private final SystemScheduler scheduler = new SystemScheduler("test");
+  private final Map<String, byte[]> remoteBytes = new ConcurrentHashMap<>();
+  private final byte[] content = new byte[3_000_000];
+  private RemoteObjectStore store;
+
+  @BeforeEach
+  void putObject() throws IOException {
+    new Random(1).nextBytes(content);
+    store = new RemoteObjectStore(this, scheduler, new LocalDisk(directory));
+    store.put(NAME, List.of(ByteBuffer.wrap(content, 0, 7), ByteBuffer.wrap(content).position(7)));
+  }
+
+  private List<Path> listCacheFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList();
+    }
+  }
+
+  @Test
+  void readsItsOwnObjectFromTheCacheUntilItIsDeleted() throws IOException {
+    assertThat(store.readRange(NAME, 1_000_000, 1_500_000))
+        .isEqualTo(ByteBuffer.wrap(content, 1_000_000, 1_500_000));
+    assertThat(store.getCounters()).containsEntry("object_store_download_count", 0L);
+    assertThatThrownBy(() -> store.readRange(NAME, 2_999_999, 2)).hasMessageContaining("outside");
+
+    store.delete(List.of(NAME));
+    assertThat(listCacheFiles()).isEmpty();
+    assertThatThrownBy(() -> store.readObject(NAME)).hasMessageStartingWith("DATA_UNAVAILABLE");
+  }
+
+  @Test
+  void replacesADamagedCache() throws IOException {
+    for (Path path : listCacheFiles()) {
+      byte[] bytes = Files.readAllBytes(path);
+      bytes[5000] ^= 1;
+      Files.write(path, bytes);
+    }
+    assertThat(store.readObject(NAME)).isEqualTo(ByteBuffer.wrap(content));
+  }
+
+  @Test
+  void readsWithoutACacheDirectory() throws IOException {
+    for (Path path : listCacheFiles()) {
+      Files.delete(path);
+    }
+    Files.delete(directory);
+    assertThat(store.readObject(NAME)).isEqualTo(ByteBuffer.wrap(content));
+  }
+
+  @Test
+  void refusesDamagedRemoteBytes() throws IOException {
+    remoteBytes.get(NAME)[2_000_000] ^= 1;
+    store = new RemoteObjectStore(this, scheduler, new LocalDisk(directory));
+    assertThat(store.readRange(NAME, 0, 10)).isEqualTo(ByteBuffer.wrap(content, 0, 10));
+    assertThatThrownBy(() -> store.readObject(NAME))
+        .hasMessageContainingAll("DATA_UNAVAILABLE", "checksum");
+  }
+
+  @Override
+  public void writeFile(String name, Content file) {
+    remoteBytes.put(name, file.encodeRange(0, file.getSizeBytes()));
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int maxLength) throws IOException {
+    byte[] bytes = remoteBytes.get(name);
+    if (bytes == null) {
+      throw new NoSuchFileException(name);
+    }
+    return Arrays.copyOfRange(
+        bytes, (int) offset, (int) Math.min(bytes.length, offset + maxLength));
+  }
+
+  @Override
+  public void deleteFiles(List<String> names) {
+    names.forEach(remoteBytes::remove);
+  }
+
+  @Override
+  public List<String> listFiles(String namePrefix) {
+    return remoteBytes.keySet().stream().filter(name -> name.startsWith(namePrefix)).toList();
+  }
+}
