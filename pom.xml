@@ -46,6 +46,7 @@
     <arrow.jvm.options>--add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</arrow.jvm.options>
     <iceberg.version>1.12.0</iceberg.version>
     <test.jvm.options>-Xmx2g</test.jvm.options>
+    <test.fork.count>1</test.fork.count>
   </properties>
 
   <dependencyManagement>
@@ -165,6 +166,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${arrow.jvm.options} ${test.jvm.options}</argLine>
+          <forkCount>${test.fork.count}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>

@@ -11,6 +11,7 @@
   <properties>
     <!-- The simulation schedules virtual threads itself, and abandons those of crashed nodes. -->
     <test.jvm.options>-Xmx2g --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.options>
+    <test.fork.count>0.1C</test.fork.count>
   </properties>
   <dependencies>
     <dependency>

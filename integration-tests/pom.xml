@@ -8,6 +8,9 @@
   </parent>
   <artifactId>foldlake-integration-tests</artifactId>
   <description>End-to-end and architecture tests</description>
+  <properties>
+    <test.fork.count>0.13C</test.fork.count>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>

@@ -26,9 +26,9 @@ final class ProcessCluster implements AutoCloseable {
   private static final int MAX_NODE_COUNT = 5;
 
   /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-  private static final int FIRST_PORT = 10_000;
+  private static final int FIRST_PORT = 20_000;
 
-  private static final int PORT_BLOCK_COUNT = 10;
+  private static final int PORT_BLOCK_COUNT = 40;
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** The outcome of a command. */

@@ -2,6 +2,7 @@ package io.foldlake.node;
 
 import io.foldlake.cluster.ClusterView;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final int END_PORT = 32_000;
 
   private final List<NodeConfig> configs = new ArrayList<>();
+  private final List<ServerSocket> portReservations = new ArrayList<>();
   private final Map<Integer, Node> runningNodes = new TreeMap<>();
 
   private LocalCluster(Path dataDirectory, int nodeCount, List<String> sharedArguments) {
@@ -40,7 +42,11 @@ public final class LocalCluster implements AutoCloseable {
             .ints(FIRST_PORT / NodeConfig.PORT_COUNT, END_PORT / NodeConfig.PORT_COUNT)
             .map(slot -> slot * NodeConfig.PORT_COUNT)
             .distinct()
-            .filter(port -> isPortFree(port) && isPortFree(port + 1) && isPortFree(port + 3))
+            .filter(port ->
+                isPortFree(port)
+                    && isPortFree(port + 1)
+                    && isPortFree(port + 3)
+                    && reservePorts(port))
             .limit(nodeCount)
             .boxed()
             .toList();
@@ -83,6 +89,17 @@ public final class LocalCluster implements AutoCloseable {
     } catch (RuntimeException | Error e) {
       cluster.close();
       throw e;
+    }
+  }
+
+  /** Holds a port that no node binds, which keeps the clusters of concurrent tests apart. */
+  private boolean reservePorts(int basePort) {
+    try {
+      return portReservations.add(
+          new ServerSocket(
+              basePort + NodeConfig.PORT_COUNT - 1, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -143,5 +160,12 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     List.copyOf(runningNodes.keySet()).reversed().forEach(this::stopNode);
+    try {
+      for (ServerSocket reservation : portReservations) {
+        reservation.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -169,8 +169,9 @@ final class SegmentCache {
   /** Concurrent calls for one segment share a request. */
   private byte[] downloadSegment(SegmentKey key) throws DownloadException {
     var ownDownload = new CompletableFuture<byte[]>();
-    CompletableFuture<byte[]> download = downloads.computeIfAbsent(key, _ -> ownDownload);
-    if (download.equals(ownDownload)) {
+    CompletableFuture<byte[]> download = downloads.putIfAbsent(key, ownDownload);
+    if (download == null) {
+      download = ownDownload;
       var _ =
           ownDownload
               .completeAsync(() -> requestSegment(key), Runnable::run)
