@@ -34,6 +34,12 @@ final class HeapGovernor implements HeapGuard.Admission {
   private static final Duration STREAM_GRANT = Duration.ofSeconds(2);
   private static final long MIN_RESERVE_BYTES = 112 << 20;
   private static final long MAX_RESERVE_BYTES = 384 << 20;
+  /**
+   * Grants of this share of the heap come from the reserve. The old generation is often full of
+   * garbage, and a forced collection for an ordinary scan would pause all owners at once.
+   */
+  private static final int UNCONDITIONAL_HEAP_DIVISOR = 24;
+
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
@@ -149,8 +155,10 @@ final class HeapGovernor implements HeapGuard.Admission {
 
   private long getSpareBytes() {
     long capacityBytes = heap.getCapacityBytes();
-    return capacityBytes
+    return Math.max(
+        capacityBytes / UNCONDITIONAL_HEAP_DIVISOR,
+        capacityBytes
         - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
-        - heap.getTenuredBytes();
+        - heap.getTenuredBytes());
   }
 }
