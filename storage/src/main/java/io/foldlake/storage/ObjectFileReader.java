@@ -27,7 +27,8 @@ final class ObjectFileReader implements AutoCloseable {
 
   ObjectFileReader(Disk disk, TransferBuffers buffers, String path, String name)
       throws IOException {
-    this(disk.openFile(path), buffers, name);
+    // Read-ahead, up to 8 MiB on some systems, would load the columns that a scan skips.
+    this(disk.openRandomAccessFile(path), buffers, name);
   }
 
   /** Takes over {@code file}, and closes it if its header is invalid. */
