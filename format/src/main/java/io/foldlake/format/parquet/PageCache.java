@@ -127,7 +127,7 @@ public final class PageCache {
     rowFiles = null;
   }
 
-  /** Creates a cache that keeps row files on {@code disk}, whose content it deletes first. */
+  /** Creates a cache that keeps row files on {@code disk}, and reuses those that it finds there. */
   public PageCache(long capacityBytes, Disk disk, Scheduler scheduler) {
     this.capacityBytes = capacityBytes;
     rowFiles = new RowFileCache(this, disk, scheduler);

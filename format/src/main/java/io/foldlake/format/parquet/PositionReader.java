@@ -128,7 +128,7 @@ final class PositionReader {
       return null;
     }
     NonBlocking.checkBlockingAllowed();
-    RowFile rowFile = rowFileEntry.getFile();
+    RowFile rowFile = rowFileEntry.openFile();
     if (rowFile == null) {
       rowFileEntry.recordMisses(rowCount);
     } else {

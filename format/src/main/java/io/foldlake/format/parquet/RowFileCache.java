@@ -30,6 +30,12 @@ final class RowFileCache {
 
   private static final int MIN_MISS_COUNT = 4;
   private static final Duration MISS_WINDOW = Duration.ofSeconds(30);
+
+  /**
+   * A request is dropped if its file was not read for this long, as after its bucket moved away.
+   */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
@@ -45,6 +51,8 @@ final class RowFileCache {
   private final Disk disk;
   private final Scheduler scheduler;
   private final HeldBlocks heldBlocks;
+  private final RowFileDirectory files;
+  private final long startNanos;
   private final LinkedHashSet<Entry> requestedEntries = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> builtEntries = new LinkedHashSet<>();
   private final LongAdder hitCount = new LongAdder();
@@ -52,13 +60,14 @@ final class RowFileCache {
   private long buildCount;
   private long fileBytes;
   private int builderCount;
-  private int lastFileId;
+
   private boolean isSweepScheduled;
 
   /** The state of one data file, guarded by the cache. */
   final class Entry {
     private final BlockStore store;
     private volatile @Nullable RowFile file;
+    private RowFileDirectory.@Nullable Location location;
     private volatile long lastUseNanos;
     private long windowStartNanos = scheduler.getNanoTime();
     private int windowMissCount;
@@ -73,6 +82,15 @@ final class RowFileCache {
       return file;
     }
 
+    /** As {@link #getFile}, but also opens a copy that the previous process left. Can block. */
+    @Nullable RowFile openFile() {
+      RowFileDirectory.Location claimed = file == null ? files.claimFile(store.fileName) : null;
+      if (claimed != null) {
+        installFile(this, claimed, loadFile(this, claimed));
+      }
+      return file;
+    }
+
     void recordHits(int rowCount) {
       lastUseNanos = scheduler.getNanoTime();
       hitCount.add(rowCount);
@@ -83,7 +101,8 @@ final class RowFileCache {
       FileDirectory directory = store.directory;
       synchronized (RowFileCache.this) {
         missCount += rowCount;
-        long elapsedNanos = scheduler.getNanoTime() - windowStartNanos;
+        lastUseNanos = scheduler.getNanoTime();
+        long elapsedNanos = lastUseNanos - windowStartNanos;
         if (elapsedNanos < 0
             || isRequested
             || isReleased
@@ -134,7 +153,8 @@ final class RowFileCache {
         builtEntries.remove(this);
         fileBytes -= removed.index.getFileBytes();
         pages.unpinBytes(removed.index.getSizeBytes());
-        scheduler.execute(() -> deleteFile(removed.fileId, removed.input));
+        RowFileDirectory.Location removedLocation = requireNonNull(location);
+        scheduler.execute(() -> files.deleteFile(removedLocation, removed.input));
       }
       isRequested = false;
       windowMissCount = 0;
@@ -147,12 +167,11 @@ final class RowFileCache {
     this.disk = disk;
     this.scheduler = scheduler;
     heldBlocks = new HeldBlocks(disk, pages.getCapacityBytes() / 4);
-    try {
-      for (String path : disk.list("")) {
-        disk.delete(path);
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot delete the row files of the previous run: {}", e.toString());
+    files = new RowFileDirectory(disk);
+    startNanos = scheduler.getNanoTime();
+    if (files.hasUnclaimedFiles()) {
+      isSweepScheduled = true;
+      scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
     }
   }
 
@@ -168,7 +187,6 @@ final class RowFileCache {
   private void buildRequestedFiles() {
     while (true) {
       Entry entry;
-      int fileId;
       boolean isBelowFileLimit;
       synchronized (this) {
         if (requestedEntries.isEmpty()) {
@@ -176,27 +194,31 @@ final class RowFileCache {
           return;
         }
         entry = requestedEntries.removeFirst();
-        fileId = ++lastFileId;
+        if (scheduler.getNanoTime() - entry.lastUseNanos > REQUEST_TIMEOUT.toNanos()) {
+          entry.isRequested = false;
+          continue;
+        }
         isBelowFileLimit = builtEntries.size() < MAX_FILE_COUNT;
       }
       // The margin keeps a copy from being deleted as soon as the disk's other content grows.
       boolean hasSpace =
           isBelowFileLimit && readSpareBytes(1.1) > entry.store.directory.decodedSizeBytes();
-      RowFile file = hasSpace ? buildFile(entry, fileId) : null;
-      if (!addFile(entry, file) && hasSpace) {
-        deleteFile(fileId, file == null ? null : file.input);
-      }
+      RowFileDirectory.Location location = files.allocateLocation(entry.store.fileName);
+      installFile(entry, location, hasSpace ? buildFile(entry, location) : null);
     }
   }
 
-  private @Nullable RowFile buildFile(Entry entry, int fileId) {
+  private @Nullable RowFile buildFile(Entry entry, RowFileDirectory.Location location) {
     try {
       RowFile.Index index;
-      try (Disk.OutputFile output = disk.createFile(getPath(fileId))) {
-        index = new RowFileWriter(entry.store, fileId).writeRows(output);
+      try (Disk.OutputFile output = disk.createFile(location.getPath())) {
+        index = new RowFileWriter(entry.store, location.fileId()).writeRows(output);
+        output.write(RowFileFooter.encodeIndex(index));
       }
-      return new RowFile(
-          fileId, index, disk.openRandomAccessFile(getPath(fileId)), entry.store, heldBlocks);
+      synchronized (this) {
+        buildCount++;
+      }
+      return openRowFile(entry, location, index);
     } catch (IOException | RuntimeException e) {
       // Usually the data file expired meanwhile. Its readers report any damage.
       LOG.debug("Cannot build the row file of data file={}", entry.store.fileName, e);
@@ -204,16 +226,51 @@ final class RowFileCache {
     }
   }
 
-  private synchronized boolean addFile(Entry entry, @Nullable RowFile file) {
+  private @Nullable RowFile loadFile(Entry entry, RowFileDirectory.Location location) {
+    try (Disk.InputFile input = disk.openRandomAccessFile(location.getPath())) {
+      return openRowFile(
+          entry,
+          location,
+          RowFileFooter.readIndex(input, disk.getFileSizeBytes(location.getPath())));
+    } catch (IOException e) {
+      LOG.debug("Cannot reuse the row file of data file={}", entry.store.fileName, e);
+      return null;
+    }
+  }
+
+  private RowFile openRowFile(Entry entry, RowFileDirectory.Location location, RowFile.Index index)
+      throws IOException {
+    return new RowFile(
+        location.fileId(),
+        index,
+        disk.openRandomAccessFile(location.getPath()),
+        entry.store,
+        heldBlocks);
+  }
+
+  /** Makes {@code file} the entry's copy, or else deletes whatever is at {@code location}. */
+  private void installFile(
+      Entry entry, RowFileDirectory.Location location, @Nullable RowFile file) {
+    if (!addFile(entry, location, file)) {
+      files.deleteFile(location, file == null ? null : file.input);
+    }
+  }
+
+  private synchronized boolean addFile(
+      Entry entry, RowFileDirectory.Location location, @Nullable RowFile file) {
+    if (entry.file != null) {
+      return false;
+    }
     if (file == null || entry.isReleased || !pages.pinBytes(file.index.getSizeBytes())) {
       entry.removeFile();
       return false;
     }
     entry.lastUseNanos = scheduler.getNanoTime();
     entry.file = file;
+    entry.location = location;
     builtEntries.add(entry);
     fileBytes += file.index.getFileBytes();
-    buildCount++;
+
     if (!isSweepScheduled) {
       isSweepScheduled = true;
       scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
@@ -224,6 +281,11 @@ final class RowFileCache {
   /** Deletes idle copies, and the least recently used ones while the disk is below its reserve. */
   private void sweepFiles() {
     long spareBytes = readSpareBytes(1);
+    if (files.hasUnclaimedFiles()
+        && (spareBytes < 0 || scheduler.getNanoTime() - startNanos > IDLE_TIMEOUT.toNanos())) {
+      files.deleteUnclaimedFiles();
+      spareBytes = readSpareBytes(1);
+    }
     long cacheableBytes = disk.getCacheableBytes();
     synchronized (this) {
       heldBlocks.shouldBypassCache = fileBytes / 2 > cacheableBytes;
@@ -243,7 +305,7 @@ final class RowFileCache {
           use.entry.removeFile();
         }
       }
-      isSweepScheduled = !builtEntries.isEmpty();
+      isSweepScheduled = !builtEntries.isEmpty() || files.hasUnclaimedFiles();
       heldBlocks.sweepBlocks(isSweepScheduled ? HELD_SWEEP_COUNT : 0);
       if (isSweepScheduled) {
         scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
@@ -259,17 +321,5 @@ final class RowFileCache {
     } catch (IOException e) {
       return 0;
     }
-  }
-
-  private void deleteFile(int fileId, Disk.@Nullable InputFile input) {
-    try (input) {
-      disk.delete(getPath(fileId));
-    } catch (IOException e) {
-      LOG.warn("Cannot delete row file={}: {}", getPath(fileId), e.toString());
-    }
-  }
-
-  private static String getPath(int fileId) {
-    return fileId + ".rows";
   }
 }
