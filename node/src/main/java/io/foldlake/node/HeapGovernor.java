@@ -34,6 +34,7 @@ final class HeapGovernor implements HeapGuard.Admission {
   private static final Duration STREAM_GRANT = Duration.ofSeconds(2);
   private static final long MIN_RESERVE_BYTES = 112 << 20;
   private static final long MAX_RESERVE_BYTES = 384 << 20;
+
   /**
    * Grants of this share of the heap come from the reserve. The old generation is often full of
    * garbage, and a forced collection for an ordinary scan would pause all owners at once.
@@ -158,7 +159,7 @@ final class HeapGovernor implements HeapGuard.Admission {
     return Math.max(
         capacityBytes / UNCONDITIONAL_HEAP_DIVISOR,
         capacityBytes
-        - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
-        - heap.getTenuredBytes());
+            - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
+            - heap.getTenuredBytes());
   }
 }

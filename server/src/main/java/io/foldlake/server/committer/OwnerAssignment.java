@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class OwnerAssignment {
   private final SortedMap<String, Long> excludedUntilNanos = new TreeMap<>();
   private final Map<String, Integer> fetchFailureCounts = new HashMap<>();
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
+  private final SilentWorkers silentWorkers = new SilentWorkers();
   private final BucketHandover handover = new BucketHandover();
   private final long[] bucketBytes;
   private @Nullable Inputs inputs;
@@ -93,7 +95,10 @@ final class OwnerAssignment {
   void updateAssignment(Snapshot head) {
     long nowNanos = context.scheduler().getNanoTime();
     ClusterView view = context.membership().getView();
-    view.suspectedNodeIds().forEach(this::excludeWorker);
+    for (String nodeId : view.suspectedNodeIds()) {
+      excludeSilentWorker(nodeId, CompletableFuture.completedFuture(null));
+    }
+    silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos).forEach(excludedUntilNanos::remove);
     if (inputs != null && !inputs.view().equals(view)) {
       Set<String> knownNodeIds = inputs.view().nodes().keySet();
       view.nodes().keySet().stream()
@@ -230,7 +235,17 @@ final class OwnerAssignment {
   }
 
   void excludeWorker(String nodeId) {
+    silentWorkers.recordFailure(nodeId);
     excludedUntilNanos.put(nodeId, context.scheduler().getNanoTime() + EXCLUSION_NANOS);
+  }
+
+  /** Excludes a worker until it is not suspected and {@code pendingCall} has succeeded. */
+  void excludeSilentWorker(String nodeId, CompletableFuture<?> pendingCall) {
+    long nowNanos = context.scheduler().getNanoTime();
+    if (excludedUntilNanos.put(nodeId, nowNanos + EXCLUSION_NANOS) == null
+        && bucketsByOwner.containsKey(nodeId)) {
+      silentWorkers.recordSilence(nodeId, pendingCall, nowNanos);
+    }
   }
 
   /**

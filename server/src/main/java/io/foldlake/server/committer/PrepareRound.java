@@ -24,14 +24,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The prepare step of one attempt. The buckets of an owner that fails, is suspected or does not
- * answer a probe go to other workers. Exactly one whole result is taken for each bucket; the others
- * become orphans.
+ * answer a probe go to other workers. A silent owner can still answer first. Exactly one whole
+ * result is taken for each bucket; the others become orphans.
  */
 final class PrepareRound {
   private static final Logger LOG = LoggerFactory.getLogger(PrepareRound.class);
@@ -57,6 +59,10 @@ final class PrepareRound {
   private final List<SizeSample> samples;
   private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
   private final List<OwnerCall> calls = new ArrayList<>();
+  private final List<OwnerCall> finishedCalls = new ArrayList<>();
+
+  /** The unanswered calls whose buckets were given to other workers. */
+  private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
   /** The combined results of the owners, or the commits whose rows are lost. */
   record Result(
@@ -117,8 +123,7 @@ final class PrepareRound {
             callOwner(nodeId, ownedBuckets, 0);
           }
         });
-    List<BucketDelta> deltas = new ArrayList<>();
-    List<ChangelogFile> changelogFiles = new ArrayList<>();
+
     while (!calls.isEmpty()) {
       if (isCancelled.getAsBoolean()) {
         throw new FoldlakeException(
@@ -128,8 +133,11 @@ final class PrepareRound {
           .scheduler()
           .await(
               CompletableFuture.anyOf(
-                  calls.stream().map(call -> call.response).toArray(CompletableFuture[]::new)),
+                  Stream.concat(calls.stream(), replacedCalls.stream())
+                      .map(call -> call.response)
+                      .toArray(CompletableFuture[]::new)),
               CHECK_INTERVAL);
+      acceptLateResponses();
       for (OwnerCall call : List.copyOf(calls)) {
         if (call.response.isDone() && !call.response.isCompletedExceptionally()) {
           calls.remove(call);
@@ -138,13 +146,15 @@ final class PrepareRound {
           if (!response.lostStageIds().isEmpty()) {
             return new Result(List.of(), List.of(), response.lostStageIds());
           }
+
           OwnerProtocol.Refusal refusal = response.refusal();
           if (refusal != null) {
             throw new CommitRefusedException(
                 refusal.commitIndex(), refusal.code(), refusal.detail());
           }
-          deltas.addAll(response.buckets());
-          changelogFiles.addAll(response.changelogFiles());
+          
+          finishedCalls.add(call);
+
         } else if (call.response.isCompletedExceptionally()) {
           reassignBuckets(call, call.response.exceptionNow());
         } else if (isUnresponsive(call)) {
@@ -152,9 +162,35 @@ final class PrepareRound {
         }
       }
     }
+    List<BucketDelta> deltas = new ArrayList<>();
+    List<ChangelogFile> changelogFiles = new ArrayList<>();
+    for (OwnerCall call : finishedCalls) {
+      deltas.addAll(call.response.resultNow().buckets());
+      changelogFiles.addAll(call.response.resultNow().changelogFiles());
+    }
     deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
     changelogFiles.sort(Comparator.comparingInt(ChangelogFile::firstBucket));
     return new Result(deltas, changelogFiles, List.of());
+  }
+
+  /** Reinstates each replaced call that has its answer, and drops its replacements. */
+  private void acceptLateResponses() {
+    for (OwnerCall call : List.copyOf(replacedCalls)) {
+      if (call.response.isDone()
+          && replacedCalls.remove(call)
+          && !call.response.isCompletedExceptionally()
+          && call.response.resultNow().lostStageIds().isEmpty()) {
+        // The buckets of a replacement are a subset of those of the call that it replaces.
+        Predicate<OwnerCall> isReplacement =
+            other ->
+                other.reassignmentCount > call.reassignmentCount
+                    && other.buckets.intersects(call.buckets);
+        calls.removeIf(isReplacement);
+        finishedCalls.removeIf(isReplacement);
+        replacedCalls.removeIf(isReplacement);
+ calls.add(call);
+      }
+    }
   }
 
   /**
@@ -200,7 +236,12 @@ final class PrepareRound {
         && refusal.getCode() == ErrorCode.BACKPRESSURE) {
       throw refusal;
     }
-    assignment.excludeWorker(call.nodeId);
+    if (call.response.isCompletedExceptionally()) {
+      assignment.excludeWorker(call.nodeId);
+    } else {
+      replacedCalls.add(call);
+      assignment.excludeSilentWorker(call.nodeId, call.response);
+    }
     assignment.updateAssignment(base);
     if (call.reassignmentCount == REASSIGNMENT_LIMIT) {
       throw new FoldlakeException(
