@@ -41,6 +41,7 @@ final class LookupBatcher {
   private final Scheduler scheduler;
   private final SnapshotResolver resolver;
   private final LookupRouter router;
+  private final LateLookups lateLookups;
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
@@ -52,7 +53,7 @@ final class LookupBatcher {
   /** Ends the current pause early; null while no task pauses. */
   private @Nullable CompletableFuture<Void> pauseSignal;
 
-  private record Request(
+  record Request(
       @Nullable Long snapshotId,
       RowBatch keyRows,
       CompletableFuture<TableHandle.LookupResponse> response) {}
@@ -61,17 +62,23 @@ final class LookupBatcher {
     this.scheduler = scheduler;
     this.resolver = resolver;
     this.router = router;
+    lateLookups = new LateLookups(scheduler, resolver, router, this::enqueueRequest);
   }
 
   CompletableFuture<TableHandle.LookupResponse> lookUpRows(
       @Nullable Long snapshotId, RowBatch keyRows) {
     Request request = new Request(snapshotId, keyRows, new CompletableFuture<>());
+    enqueueRequest(request);
+    return request.response();
+  }
+
+  private void enqueueRequest(Request request) {
     long nowNanos = scheduler.getNanoTime();
     CompletableFuture<Void> endedPause = null;
     boolean startsTask = false;
     synchronized (this) {
       requests.add(request);
-      queuedKeyCount += keyRows.rowCount();
+      queuedKeyCount += request.keyRows().rowCount();
       lastArrivalNanos = nowNanos;
       if (pauseSignal != null) {
         endedPause = hasSufficientRequests() ? pauseSignal : null;
@@ -90,7 +97,6 @@ final class LookupBatcher {
     } else if (endedPause != null) {
       endedPause.complete(null);
     }
-    return request.response();
   }
 
   private boolean hasSufficientRequests() {
@@ -166,25 +172,17 @@ final class LookupBatcher {
     batch.forEach(request -> keyBatches.add(request.keyRows()));
     RowBatch keyRows = RowBatch.concatenateBatches(keyBatches);
     long startNanos = scheduler.getNanoTime();
-    LookupRouter.FoundRows found =
+    LateLookups.Replies replies =
         snapshotId == null
-            ? resolver.retryLatest(() -> findRows(null, keyRows))
-            : findRows(snapshotId, keyRows);
+            ? resolver.retryLatest(() -> findRows(null, keyRows, batch))
+            : findRows(snapshotId, keyRows, batch);
     if (keyRows.rowCount() < SMALL_BATCH_KEY_COUNT) {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
-    int firstKey = 0;
-    for (Request request : batch) {
-      request
-          .response()
-          .complete(
-              new TableHandle.LookupResponse(
-                  found.snapshot().getSnapshotId(),
-                  found.snapshot().getDefinition().schema(),
-                  found.selectKeys(firstKey, request.keyRows().rowCount())));
-      firstKey += request.keyRows().rowCount();
-    }
-    return firstKey;
+
+    lateLookups.sendReplies(replies);
+    return keyRows.rowCount();
+
   }
 
   /** Called before the replies, because only requests that arrive until then show concurrency. */
@@ -209,7 +207,8 @@ final class LookupBatcher {
    * For a small batch, the owners are asked about the last loaded head while the linearizable read
    * of the head is under way. Their answers count only if that read returns the same snapshot.
    */
-  private LookupRouter.FoundRows findRows(@Nullable Long snapshotId, RowBatch keyRows) {
+  private LateLookups.Replies findRows(
+      @Nullable Long snapshotId, RowBatch keyRows, List<Request> batch) {
     Snapshot guess =
         snapshotId == null && keyRows.rowCount() < SMALL_BATCH_KEY_COUNT
             ? resolver.findLoadedHead()
@@ -222,6 +221,6 @@ final class LookupBatcher {
         speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
             ? speculative
             : router.startLookup(head.snapshot(), snapshot, keyRows);
-    return resolver.readSnapshotFiles(snapshot.getSnapshotId(), () -> router.awaitRows(lookup));
+    return lateLookups.collectReplies(lookup, batch, keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
   }
 }

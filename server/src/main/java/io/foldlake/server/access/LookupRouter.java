@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -78,10 +77,40 @@ final class LookupRouter {
       String nodeId,
       int[] keyIndexes,
       RowBatch keyRows,
-      @Nullable CompletableFuture<TableEngine.LookupResult> response) {}
+      @Nullable CompletableFuture<TableEngine.LookupResult> response) {
+    boolean isPending() {
+      return response != null && !response.isDone();
+    }
+  }
 
   /** A lookup whose calls to other nodes are sent. It can be abandoned. */
-  record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {}
+  record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {
+    /** Returns the keys whose owner has not answered yet. */
+    BitSet findPendingKeys() {
+      BitSet keys = new BitSet();
+      calls.stream()
+          .filter(Call::isPending)
+          .forEach(call -> Arrays.stream(call.keyIndexes()).forEach(keys::set));
+      return keys;
+    }
+
+    /** Returns the part of this lookup that answers {@code keys}. */
+    StartedLookup selectCalls(BitSet keys) {
+      return new StartedLookup(
+          snapshot,
+          keyCount,
+          calls.stream()
+              .filter(call -> Arrays.stream(call.keyIndexes()).anyMatch(keys::get))
+              .toList());
+    }
+
+    CompletableFuture<?>[] listPendingResponses() {
+      return calls.stream()
+          .filter(Call::isPending)
+          .map(Call::response)
+          .toArray(CompletableFuture<?>[]::new);
+    }
+  }
 
   LookupRouter(ServerContext context, LocalTable table, CommitterChannel channel) {
     this.context = context;
@@ -134,8 +163,9 @@ final class LookupRouter {
             new int[lookup.keyCount()]);
     Arrays.fill(found.sourceIndexes(), -1);
     for (Call call : lookup.calls()) {
-      if (call.response() != null && !call.response().isDone()) {
-        awaitResponses(lookup.calls());
+      if (call.isPending()) {
+        // Waits for all calls at once, so that the thread is woken once.
+        awaitResponses(lookup, CompletableFuture.allOf(lookup.listPendingResponses()));
       }
       TableEngine.LookupResult result =
           call.response() != null && call.response().state() == Future.State.SUCCESS
@@ -151,16 +181,10 @@ final class LookupRouter {
     return found;
   }
 
-  /** Waits for all calls at once, so that the thread is woken once. Gives up suspected owners. */
-  private void awaitResponses(List<Call> calls) {
-    CompletableFuture<?> responses =
-        CompletableFuture.allOf(
-            calls.stream()
-                .map(Call::response)
-                .filter(Objects::nonNull)
-                .toArray(CompletableFuture<?>[]::new));
+  /** Waits for {@code responses}, which depends on the calls. Gives up suspected owners. */
+  void awaitResponses(StartedLookup lookup, CompletableFuture<?> responses) {
     while (!context.scheduler().await(responses, SUSPICION_CHECK_INTERVAL)) {
-      for (Call call : calls) {
+      for (Call call : lookup.calls()) {
         if (call.response() != null && context.isSuspected(call.nodeId())) {
           call.response().cancel(false);
         }
