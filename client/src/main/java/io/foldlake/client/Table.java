@@ -211,7 +211,17 @@ public final class Table {
   }
 
   public TableScanner openScanner(ScanRequest request) {
-    return new TableScanner(this, request);
+    return new TableScanner(this, request, false);
+  }
+
+  /**
+   * Counts the rows of {@code request} and sums its columns, which are integers or decimals of at
+   * most 18 digits. The owners of the buckets do the work, and send no rows.
+   */
+  public ScanTotals computeTotals(ScanRequest request) {
+    try (TableScanner scanner = new TableScanner(this, request, true)) {
+      return ScanTotals.readTotals(scanner);
+    }
   }
 
   /** Opens a session whose lookups read the latest snapshot. */

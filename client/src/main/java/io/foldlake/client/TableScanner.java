@@ -31,11 +31,13 @@ public final class TableScanner implements AutoCloseable {
 
   private final Table table;
   private final ScanRequest request;
+  private final boolean isTotals;
   private final List<Split> splits = new ArrayList<>();
   private @Nullable Long snapshotId;
   private int nextSplitIndex;
 
-  TableScanner(Table table, ScanRequest request) {
+  TableScanner(Table table, ScanRequest request, boolean isTotals) {
+    this.isTotals = isTotals;
     this.table = table;
     this.request = request;
     for (int attemptCount = 1; ; attemptCount++) {
@@ -218,6 +220,8 @@ public final class TableScanner implements AutoCloseable {
           gateway.isLoopback() ? null : true,
           "ordered",
           true,
+          "totals",
+          isTotals ? true : null,
           "snapshot_id",
           snapshotId,
           "schema_snapshot_id",

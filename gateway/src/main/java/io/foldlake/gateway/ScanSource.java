@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -49,6 +50,10 @@ final class ScanSource implements MessageSource {
   private final boolean isOrdered;
   private final SnapshotReader snapshot;
   private final BatchSender sender;
+
+  /** The columns of the reply if it has totals instead of rows. */
+  private final @Nullable List<ColumnDefinition> totalColumns;
+
   private Runnable memoryRelease = () -> {};
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
   private volatile CompletableFuture<?> chunkSignal = new CompletableFuture<>();
@@ -56,13 +61,7 @@ final class ScanSource implements MessageSource {
 
   ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
-        "snapshot_id",
-        "columns",
-        "filter",
-        "buckets",
-        "ordered",
-        "compressed",
-        ColumnBinding.SCHEMA_SNAPSHOT_ID);
+"snapshot_id","columns","filter","buckets","ordered","compressed","totals",ColumnBinding.SCHEMA_SNAPSHOT_ID);
     TableHandle table = context.openTable(request);
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
@@ -93,12 +92,11 @@ final class ScanSource implements MessageSource {
               Long.toString(snapshot.getSnapshot().getSnapshotId()),
               "table_id",
               table.getTableId());
+      List<ColumnDefinition> columns = columnIndexes.stream().map(schema.columns()::get).toList();
+      this.totalColumns = request.getFlag("totals") ? BucketTotals.describeColumns(columns) : null;
       this.sender =
           new BatchSender(
-              call,
-              context.memory(),
-              columnIndexes.stream().map(schema.columns()::get).toList(),
-              metadata);
+              call, context.memory(), totalColumns == null ? columns : totalColumns, metadata);
       if (isCompressed) {
         sender.enableCompression();
       }
@@ -128,8 +126,7 @@ final class ScanSource implements MessageSource {
       int bucket = unstartedBuckets.next();
       pending.addLast(
           matchingBuckets.get(bucket)
-              ? startChunk(
-                  bucket, () -> snapshot.scanBucket(definition, bucket, columnIndexes, filters))
+? startChunk(bucket, () -> scanBucket(bucket))
               : new PendingChunk(
                   bucket, CompletableFuture.completedFuture(new Chunk(List.of(), null))));
     }
@@ -169,6 +166,11 @@ final class ScanSource implements MessageSource {
     snapshot.close();
   }
 
+  private Iterator<RowBatch> scanBucket(int bucket) {
+    Iterator<RowBatch> rows = snapshot.scanBucket(definition, bucket, columnIndexes, filters);
+    return totalColumns == null ? rows : new BucketTotals(rows, totalColumns);
+  }
+
   private void sendChunk(List<RowBatch> batches, byte @Nullable [] metadata) {
     if (batches.isEmpty() && metadata != null) {
       sender.sendMetadata(metadata);
@@ -204,6 +206,8 @@ final class ScanSource implements MessageSource {
       if (batch.rowCount() > 0) {
         batches.add(batch);
         sizeBytes += Math.max(batch.getSizeBytes(), batch.rowCount());
+      } else if (totalColumns != null) {
+        return new Chunk(batches, rows);
       }
     }
     if (batches.size() > 1 && sizeBytes / batches.size() < SMALL_BATCH_BYTES) {

@@ -19,8 +19,10 @@ import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.ScanRequest;
+import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -179,29 +181,31 @@ final class Analysts {
   }
 
   private void scanTable(Table table, long startMicros, RunClock clock) {
-    Projection projection = context.workload().getScanProjection();
-    List<Filter> filters =
-        projection == Projection.FILTERED_CHARGES
-            ? List.of(new Filter(ShipmentSchema.STATUS, "=", Projection.FILTER_STATUS))
-            : List.of();
     long minSnapshotId = context.acknowledgedSnapshotId().get();
-
-    try (TableScanner scanner =
-        table.openScanner(
-            ScanRequest.ALL_ROWS
-                .withColumns(projection.getColumns())
-                .withFilters(filters)
-                .withParallelism(SCAN_PARALLELISM))) {
-      // No filter here: a row that the server should have removed must change the digest.
-      Digest digest = computeDigest(scanner, Projection.CHARGES);
-      checkFreshness("A scan", minSnapshotId, scanner.getSnapshotId());
-      scans.add(
-          new Scan(
-              startMicros,
-              clock.getElapsedMicros() - startMicros,
-              scanner.getSnapshotId(),
-              digest));
+    long snapshotId;
+    Digest digest;
+    if (context.workload().getScanProjection() == Projection.FILTERED_CHARGES) {
+      ScanTotals totals =
+          table.computeTotals(
+              ScanRequest.ALL_ROWS
+                  .withColumns(List.of(ShipmentSchema.CHARGE))
+                  .withFilters(
+                      List.of(new Filter(ShipmentSchema.STATUS, "=", Projection.FILTER_STATUS))));
+      snapshotId = totals.snapshotId();
+      BigDecimal charge = requireNonNull(totals.sums().get(ShipmentSchema.CHARGE));
+      digest = new Digest(totals.rowCount(), 0, charge.unscaledValue().longValueExact());
+    } else {
+      try (TableScanner scanner =
+          table.openScanner(
+              ScanRequest.ALL_ROWS
+                  .withColumns(Projection.CHARGES.getColumns())
+                  .withParallelism(SCAN_PARALLELISM))) {
+        digest = computeDigest(scanner, Projection.CHARGES);
+        snapshotId = scanner.getSnapshotId();
+      }
     }
+    checkFreshness("A scan", minSnapshotId, snapshotId);
+    scans.add(new Scan(startMicros, clock.getElapsedMicros() - startMicros, snapshotId, digest));
   }
 
   /** Reads the remaining rows of a scan. */

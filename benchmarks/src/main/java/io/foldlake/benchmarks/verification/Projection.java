@@ -11,7 +11,7 @@ public enum Projection {
   BILLING,
   /** Two columns of all rows. */
   CHARGES,
-  /** Two columns of the rows whose status is {@link #FILTER_STATUS}. */
+  /** The row count and total charge, but no hash, of the rows with {@link #FILTER_STATUS}. */
   FILTERED_CHARGES;
 
   public static final String FILTER_STATUS = "CUSTOMS";

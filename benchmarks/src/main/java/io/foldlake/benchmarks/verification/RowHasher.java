@@ -61,7 +61,8 @@ public final class RowHasher {
       hashSum += sign * Hashing.mixBits(hashes[row]);
       chargeCents += sign * charges.getLong(row * 16);
     }
-    return new Digest(signedRowCount, hashSum, chargeCents);
+    return new Digest(
+        signedRowCount, projection == Projection.FILTERED_CHARGES ? 0 : hashSum, chargeCents);
   }
 
   private static boolean matchesFilter(ByteBuffer offsets, ByteBuffer bytes, int row) {
