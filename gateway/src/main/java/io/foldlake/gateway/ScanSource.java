@@ -61,7 +61,14 @@ final class ScanSource implements MessageSource {
 
   ScanSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
-"snapshot_id","columns","filter","buckets","ordered","compressed","totals",ColumnBinding.SCHEMA_SNAPSHOT_ID);
+        "snapshot_id",
+        "columns",
+        "filter",
+        "buckets",
+        "ordered",
+        "compressed",
+        "totals",
+        ColumnBinding.SCHEMA_SNAPSHOT_ID);
     TableHandle table = context.openTable(request);
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
@@ -126,7 +133,7 @@ final class ScanSource implements MessageSource {
       int bucket = unstartedBuckets.next();
       pending.addLast(
           matchingBuckets.get(bucket)
-? startChunk(bucket, () -> scanBucket(bucket))
+              ? startChunk(bucket, () -> scanBucket(bucket))
               : new PendingChunk(
                   bucket, CompletableFuture.completedFuture(new Chunk(List.of(), null))));
     }

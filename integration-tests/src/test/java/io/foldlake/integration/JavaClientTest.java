@@ -13,12 +13,14 @@ import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.NodeStatistics;
 import io.foldlake.client.ScanRequest;
+import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterDescription;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -112,6 +114,37 @@ class JavaClientTest extends RunningClusterTest {
       CounterTable.foldBatch(result.rows(), foundRows);
       assertThat(foundRows).isEqualTo(snapshots.firstEntry().getValue());
     }
+  }
+
+  @Test
+  void computesExactTotals() {
+    Table table = CounterTable.createTable(client, "totals", Map.of());
+    ScanRequest request = ScanRequest.ALL_ROWS.withColumns(List.of("value"));
+    assertThat(table.computeTotals(request))
+        .isEqualTo(new ScanTotals(0, 0, Map.of("value", BigDecimal.ZERO)));
+    commitRows(table, List.of(1, 100), List.of(2, -7), Arrays.asList(3, null));
+    long snapshotId =
+        commitRows(
+                table,
+                LongStream.range(4, 104)
+                    .mapToObj(id -> List.of(id, Long.MAX_VALUE))
+                    .toArray(List<?>[]::new))
+            .snapshotId();
+    commitRows(table, List.of(1, 5));
+    BigDecimal largeSum = BigDecimal.valueOf(Long.MAX_VALUE).multiply(BigDecimal.valueOf(100));
+    assertThat(table.computeTotals(request.withSnapshotId(snapshotId)))
+        .isEqualTo(
+            new ScanTotals(snapshotId, 103, Map.of("value", largeSum.add(BigDecimal.valueOf(93)))));
+    ScanTotals filtered =
+        table.computeTotals(request.withFilters(List.of(new Filter("id", "<", 4))));
+    assertThat(filtered.rowCount()).isEqualTo(3);
+    assertThat(filtered.sums()).isEqualTo(Map.of("value", BigDecimal.valueOf(-2)));
+    assertThat(table.computeTotals(request.withColumns(List.of())).rowCount()).isEqualTo(103);
+
+    Schema names = new Schema(List.of(Field.notNullable("name", ArrowType.Utf8.INSTANCE)));
+    Table textTable = client.createTable("text_totals", names, List.of("name"), 1, Map.of());
+    assertErrorCode(
+        ErrorCode.INVALID_ARGUMENT, () -> textTable.computeTotals(ScanRequest.ALL_ROWS));
   }
 
   @Test

@@ -69,6 +69,13 @@ class HeapGovernorTest {
   }
 
   @Test
+  void admitsAnOrdinaryScanWithoutACollection() {
+    garbageBytes = 900 * MIB;
+    governor.awaitMemory(8 * MIB, true);
+    assertThat(garbageBytes).isEqualTo(900 * MIB);
+  }
+
+  @Test
   void refusesAStreamWhileOpenOnesHoldTheirShare() {
     governor.awaitMemory(100 * MIB, true).run();
     governor.awaitMemory(100 * MIB, true);

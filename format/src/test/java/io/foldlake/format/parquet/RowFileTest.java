@@ -12,6 +12,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowFileTest {
   private static final int ROW_COUNT = 50_000;
@@ -36,7 +38,7 @@ class RowFileTest {
       DataFileWriter.writeFile(SCHEMA, Shipments.generateBatches(SCHEMA, ROW_COUNT, 1));
   private static final int[] ROWS = {0, 77, 78, 20_000, ROW_COUNT - 1};
 
-  private final ManualScheduler scheduler = new ManualScheduler();
+  private ManualScheduler scheduler = new ManualScheduler();
   private final MemoryFile stored = new MemoryFile(SHIPMENTS);
   private Path directory = Path.of("");
   private long freeBytes = 1L << 40;
@@ -93,11 +95,11 @@ class RowFileTest {
             new MemoryFile(encoded),
             new PageCache(1 << 30));
     Disk disk = new LocalDisk(directory);
-    RowFile.Index index;
     try (Disk.OutputFile output = disk.createFile("1.rows")) {
-      index = new RowFileWriter(store, 1).writeRows(output);
+      output.write(RowFileFooter.encodeIndex(new RowFileWriter(store, 1).writeRows(output)));
     }
     try (Disk.InputFile input = disk.openRandomAccessFile("1.rows")) {
+      RowFile.Index index = RowFileFooter.readIndex(input, disk.getFileSizeBytes("1.rows"));
       HeldBlocks heldBlocks = new HeldBlocks(disk, seed % 5 == 0 ? 20_000 : 1 << 30);
       heldBlocks.shouldBypassCache = seed % 4 > 0;
       RowFile file = new RowFile(1, index, input, store, heldBlocks);
@@ -154,24 +156,23 @@ class RowFileTest {
     var rows = readRows(file);
     assertThat(stored.readCount).isEqualTo(readCount);
     assertThat(rows).isEqualTo(readRows(stored.openFile(new PageCache(0))));
-    assertThat(directory.resolve("1.rows").toFile().length())
-        .isLessThan(SHIPMENTS.sizeBytes() * 12L / 10);
+    assertThat(findRowFile().toFile().length()).isLessThan(SHIPMENTS.sizeBytes() * 12L / 10);
   }
 
   @Test
   void fallsBackToTheDataFileAfterDamageAndRebuildsLater() throws IOException {
     DataFile file = openCopiedFile(createCache());
     var expected = readRows(file);
-    byte[] content = Files.readAllBytes(directory.resolve("1.rows"));
+    byte[] content = Files.readAllBytes(findRowFile());
     content[1000] ^= 1;
-    Files.write(directory.resolve("1.rows"), content);
+    Files.write(findRowFile(), content);
 
     assertThat(readRows(file)).isEqualTo(expected);
     scheduler.advanceTime(Duration.ofMinutes(2));
     assertThat(directory).isEmptyDirectory();
     readRows(file);
     scheduler.advanceTime(Duration.ZERO);
-    assertThat(directory.resolve("2.rows")).exists();
+    assertThat(findRowFile()).exists();
   }
 
   @Test
@@ -189,7 +190,7 @@ class RowFileTest {
   }
 
   @Test
-  void isDeletedWhenIdleOrReleasedOrAtTheNextStart() {
+  void isDeletedWhenIdleOrReleased() {
     PageCache cache = createCache();
     DataFile idleFile = openCopiedFile(cache);
     assertThat(directory).isNotEmptyDirectory();
@@ -201,9 +202,53 @@ class RowFileTest {
     scheduler.advanceTime(Duration.ZERO);
     assertThat(directory).isEmptyDirectory();
     assertThat(cache.getUsedBytes()).isZero();
+  }
 
-    openCopiedFile(cache);
-    createCache();
+  private Path findRowFile() {
+    File[] files = directory.toFile().listFiles();
+    assertThat(files).hasSize(1);
+    return files[0].toPath();
+  }
+
+  /** Returns a cache on the same directory, and drops the tasks of the previous one. */
+  private PageCache restartCache() {
+    scheduler = new ManualScheduler();
+    return createCache();
+  }
+
+  @Test
+  void isReusedAfterARestart() {
+    var expected = readRows(openCopiedFile(createCache()));
+    PageCache cache = restartCache();
+    assertThat(readRows(stored.openFile(cache))).isEqualTo(expected);
+    assertThat(cache.getCounters())
+        .containsEntry("row_file_hit_count", (long) ROWS.length)
+        .containsEntry("row_file_miss_count", 0L)
+        .containsEntry("row_file_build_count", 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7, 10, 14, 100})
+  void isNotReusedWithATornOrDamagedFooter(int distanceFromEnd) throws IOException {
+    var expected = readRows(openCopiedFile(createCache()));
+    byte[] content = Files.readAllBytes(findRowFile());
+    if (distanceFromEnd == 0) {
+      content = Arrays.copyOf(content, content.length / 2);
+    } else {
+      content[content.length - distanceFromEnd] ^= 64;
+    }
+    Files.write(findRowFile(), content);
+    assertThat(readRows(stored.openFile(restartCache()))).isEqualTo(expected);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void isDeletedIfNobodyClaimsItAfterARestart() {
+    openCopiedFile(createCache());
+    restartCache();
+    scheduler.advanceTime(Duration.ofMinutes(9));
+    assertThat(directory).isNotEmptyDirectory();
+    scheduler.advanceTime(Duration.ofMinutes(2));
     assertThat(directory).isEmptyDirectory();
   }
 

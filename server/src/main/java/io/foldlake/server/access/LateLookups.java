@@ -152,7 +152,7 @@ final class LateLookups {
           .complete(
               new TableHandle.LookupResponse(
                   replies.found.snapshot().getSnapshotId(),
- replies.found.snapshot().getDefinition().schema(),
+                  replies.found.snapshot().getDefinition().schema(),
                   replies.found.selectKeys(member.fromKey, member.toKey - member.fromKey)));
     }
   }

@@ -182,7 +182,6 @@ final class LookupBatcher {
 
     lateLookups.sendReplies(replies);
     return keyRows.rowCount();
-
   }
 
   /** Called before the replies, because only requests that arrive until then show concurrency. */

@@ -98,7 +98,9 @@ final class OwnerAssignment {
     for (String nodeId : view.suspectedNodeIds()) {
       excludeSilentWorker(nodeId, CompletableFuture.completedFuture(null));
     }
-    silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos).forEach(excludedUntilNanos::remove);
+    for (String nodeId : silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos)) {
+ excludedUntilNanos.remove(nodeId);
+ }
     if (inputs != null && !inputs.view().equals(view)) {
       Set<String> knownNodeIds = inputs.view().nodes().keySet();
       view.nodes().keySet().stream()

@@ -152,7 +152,7 @@ final class PrepareRound {
             throw new CommitRefusedException(
                 refusal.commitIndex(), refusal.code(), refusal.detail());
           }
-          
+
           finishedCalls.add(call);
 
         } else if (call.response.isCompletedExceptionally()) {
@@ -188,7 +188,7 @@ final class PrepareRound {
         calls.removeIf(isReplacement);
         finishedCalls.removeIf(isReplacement);
         replacedCalls.removeIf(isReplacement);
- calls.add(call);
+        calls.add(call);
       }
     }
   }
