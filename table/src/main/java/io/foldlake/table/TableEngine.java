@@ -1,5 +1,7 @@
 package io.foldlake.table;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -298,6 +300,26 @@ public final class TableEngine {
 
   public DataFile openDataFile(ObjectRef file) {
     return sliceStore.openFile(file);
+  }
+
+  /**
+   * Loads the files that belong to {@code bucket} alone, so that its first prepare here is fast.
+   */
+  public void preloadBucket(BucketState bucket) {
+    for (SortedRun run : bucket.runs().reversed()) {
+      for (Slice slice : run.slices()) {
+        if (slice.rowCount() == slice.fileRowCount()) {
+          try {
+            sliceStore.openFile(slice.file()).preloadContent();
+          } catch (FoldlakeException e) {
+            // A file that was merged meanwhile can have expired.
+            if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+              throw e;
+            }
+          }
+        }
+      }
+    }
   }
 
   /** Reads stored bytes, bypassing caches. */

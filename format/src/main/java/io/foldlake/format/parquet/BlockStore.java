@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockStore {
   private static final int MAX_CACHED_READ_BYTES = 256 << 10;
   private static final int MAX_UNCACHED_READ_BYTES = 2 << 20;
+  private static final int PRELOAD_BLOCK_COUNT = 128;
 
   final String fileName;
   final FileDirectory directory;
@@ -138,6 +139,18 @@ final class BlockStore {
         cacheBlocks(firstBlocks[read], parsed, buffer.array());
       }
       System.arraycopy(parsed, 0, blocks, firstBlocks[read], parsed.length);
+    }
+  }
+
+  /** Caches the blocks of those sections that the cache admits. */
+  void loadAdmittedBlocks() {
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < cachedBlocks.length; index++) {
+      indexes.set(index, getSection(index).requestAdmission());
+      if (index == cachedBlocks.length - 1 || indexes.cardinality() == PRELOAD_BLOCK_COUNT) {
+        loadBlocks(indexes, new Block[cachedBlocks.length], true);
+        indexes.clear();
+      }
     }
   }
 

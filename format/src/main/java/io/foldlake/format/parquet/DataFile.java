@@ -175,6 +175,11 @@ public final class DataFile {
     return ranges;
   }
 
+  /** Does now what reads by key would do over time: caches the file, or builds its row file. */
+  public void preloadContent() {
+    positionReader.preloadContent();
+  }
+
   /** Removes this file's content from the cache. The file stays readable. */
   public void releaseCache() {
     store.releaseCache();

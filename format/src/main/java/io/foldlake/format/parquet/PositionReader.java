@@ -142,6 +142,13 @@ final class PositionReader {
         > Math.max(MIN_DENSE_ROW_COUNT, store.directory.rowCount() / ROWS_PER_SPARSE_ROW);
   }
 
+  void preloadContent() {
+    if (!store.pageSection.requestAdmission() && rowFileEntry != null) {
+      rowFileEntry.preloadFile();
+    }
+    store.loadAdmittedBlocks();
+  }
+
   void releaseRowFile() {
     if (rowFileEntry != null) {
       rowFileEntry.releaseEntry();

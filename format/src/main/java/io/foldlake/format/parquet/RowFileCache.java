@@ -91,6 +91,26 @@ final class RowFileCache {
       return file;
     }
 
+    /** Builds the copy on the calling thread, unless it exists or is requested. */
+    void preloadFile() {
+      if (openFile() != null) {
+        return;
+      }
+      synchronized (RowFileCache.this) {
+        if (!canRequest()) {
+          return;
+        }
+        isRequested = true;
+      }
+      buildEntry(this);
+    }
+
+    private boolean canRequest() {
+      return !isRequested
+          && !isReleased
+          && store.directory.decodedSizeBytes() / store.directory.rowCount() <= MAX_MEAN_ROW_BYTES;
+    }
+
     void recordHits(int rowCount) {
       lastUseNanos = scheduler.getNanoTime();
       hitCount.add(rowCount);
@@ -103,10 +123,7 @@ final class RowFileCache {
         missCount += rowCount;
         lastUseNanos = scheduler.getNanoTime();
         long elapsedNanos = lastUseNanos - windowStartNanos;
-        if (elapsedNanos < 0
-            || isRequested
-            || isReleased
-            || directory.decodedSizeBytes() / directory.rowCount() > MAX_MEAN_ROW_BYTES) {
+        if (elapsedNanos < 0 || !canRequest()) {
           return;
         }
         if (elapsedNanos > MISS_WINDOW.toNanos()) {
@@ -187,7 +204,6 @@ final class RowFileCache {
   private void buildRequestedFiles() {
     while (true) {
       Entry entry;
-      boolean isBelowFileLimit;
       synchronized (this) {
         if (requestedEntries.isEmpty()) {
           builderCount--;
@@ -198,14 +214,21 @@ final class RowFileCache {
           entry.isRequested = false;
           continue;
         }
-        isBelowFileLimit = builtEntries.size() < MAX_FILE_COUNT;
       }
-      // The margin keeps a copy from being deleted as soon as the disk's other content grows.
-      boolean hasSpace =
-          isBelowFileLimit && readSpareBytes(1.1) > entry.store.directory.decodedSizeBytes();
-      RowFileDirectory.Location location = files.allocateLocation(entry.store.fileName);
-      installFile(entry, location, hasSpace ? buildFile(entry, location) : null);
+      buildEntry(entry);
     }
+  }
+
+  private void buildEntry(Entry entry) {
+    boolean isBelowFileLimit;
+    synchronized (this) {
+      isBelowFileLimit = builtEntries.size() < MAX_FILE_COUNT;
+    }
+    // The margin keeps a copy from being deleted as soon as the disk's other content grows.
+    boolean hasSpace =
+        isBelowFileLimit && readSpareBytes(1.1) > entry.store.directory.decodedSizeBytes();
+    RowFileDirectory.Location location = files.allocateLocation(entry.store.fileName);
+    installFile(entry, location, hasSpace ? buildFile(entry, location) : null);
   }
 
   private @Nullable RowFile buildFile(Entry entry, RowFileDirectory.Location location) {

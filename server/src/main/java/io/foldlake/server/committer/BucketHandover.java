@@ -1,26 +1,34 @@
 package io.foldlake.server.committer;
 
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /**
- * Paces the moves of buckets whose owner still works. A new owner starts with empty caches, and
- * every snapshot waits for it. See journal/bucket-placement.md.
+ * Moves a bucket whose owner still works only after its new owner has preloaded it, because every
+ * snapshot would wait for an owner with empty caches. See journal/bucket-placement.md.
  */
 final class BucketHandover {
   /** A smaller bucket moves at once. */
   private static final long MIN_PACED_BYTES = 1 << 20;
 
-  /** A worker takes 32 MB of buckets a second. */
-  private static final long NANOS_PER_BYTE = 31;
+  /** A worker preloads about this much at a time, or one larger bucket. */
+  private static final long PRELOAD_BYTES = 64 << 20;
 
-  private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
+  /** Asks a worker to load buckets. */
+  interface Preloader {
+    CompletableFuture<?> preloadBuckets(String worker, BitSet buckets);
+  }
 
-  private final Map<String, Long> nextMoveNanos = new HashMap<>();
+  private record Preload(BitSet buckets, CompletableFuture<?> completion) {}
+
+  private final Map<String, Preload> preloads = new HashMap<>();
 
   /** The owner that each bucket lost by a failure, and that may still have its caches. */
   private final Map<Integer, String> failedOwners = new HashMap<>();
@@ -39,11 +47,16 @@ final class BucketHandover {
       List<String> targetOwners,
       Buckets buckets,
       Predicate<String> isAvailable,
-      long nowNanos) {
+      Preloader preloader) {
     if (currentOwners.isEmpty()) {
       return targetOwners;
     }
     List<String> owners = new ArrayList<>(currentOwners);
+    // A failed preload only costs time, and so does not prevent the move.
+    Map<String, Preload> finished = new HashMap<>(preloads);
+    finished.values().removeIf(preload -> !preload.completion.isDone());
+    preloads.keySet().removeAll(finished.keySet());
+    SortedMap<String, BitSet> requests = new TreeMap<>();
     Map<String, Integer> bucketCounts = new HashMap<>();
     owners.forEach(owner -> bucketCounts.merge(owner, 1, Integer::sum));
     for (int bucket = 0; bucket < owners.size(); bucket++) {
@@ -62,9 +75,17 @@ final class BucketHandover {
         boolean isUseful =
             bucketCounts.getOrDefault(owner, 0) > bucketCounts.getOrDefault(target, 0) + 1
                 || (replicas.contains(target) && !replicas.contains(owner));
-        if (!isUseful
-            || !buckets.areReplicasSettled()
-            || !reserveMove(target, sizeBytes, nowNanos)) {
+        if (!isUseful || !buckets.areReplicasSettled()) {
+          continue;
+        }
+        if (!finished.containsKey(target) || !finished.get(target).buckets.get(bucket)) {
+          if (!preloads.containsKey(target)) {
+            BitSet requested = requests.computeIfAbsent(target, _ -> new BitSet());
+            requested.set(
+                bucket,
+                requested.stream().mapToLong(other -> buckets.sizeBytes()[other]).sum()
+                    < PRELOAD_BYTES);
+          }
           continue;
         }
         failedOwners.remove(bucket);
@@ -73,17 +94,8 @@ final class BucketHandover {
       bucketCounts.merge(owner, -1, Integer::sum);
       bucketCounts.merge(target, 1, Integer::sum);
     }
+    requests.forEach((worker, requested) ->
+        preloads.put(worker, new Preload(requested, preloader.preloadBuckets(worker, requested))));
     return List.copyOf(owners);
-  }
-
-  private boolean reserveMove(String worker, long sizeBytes, long nowNanos) {
-    long waitNanos =
-        Math.max(
-            -BURST_NANOS, nextMoveNanos.getOrDefault(worker, nowNanos - BURST_NANOS) - nowNanos);
-    if (waitNanos > 0) {
-      return false;
-    }
-    nextMoveNanos.put(worker, nowNanos + waitNanos + sizeBytes * NANOS_PER_BYTE);
-    return true;
   }
 }

@@ -6,6 +6,8 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -41,6 +43,7 @@ final class OwnerAssignment {
   /** A byte of waiting commits justifies as many owners as this many bytes of the table. */
   private static final int BACKLOG_WEIGHT = 4;
 
+  private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(5);
   private static final int SLOW_PREPARE_LIMIT = 5;
   private static final int FETCH_FAILURE_LIMIT = 2;
   private static final long SIZE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -99,8 +102,8 @@ final class OwnerAssignment {
       excludeSilentWorker(nodeId, CompletableFuture.completedFuture(null));
     }
     for (String nodeId : silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos)) {
- excludedUntilNanos.remove(nodeId);
- }
+      excludedUntilNanos.remove(nodeId);
+    }
     if (inputs != null && !inputs.view().equals(view)) {
       Set<String> knownNodeIds = inputs.view().nodes().keySet();
       view.nodes().keySet().stream()
@@ -152,8 +155,17 @@ final class OwnerAssignment {
               targetOwners,
               new BucketHandover.Buckets(bucketBytes, bucketReplicas, areReplicasSettled(view)),
               availableWorkers::contains,
-              nowNanos));
+              (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
+  }
+
+  private CompletableFuture<?> preloadBuckets(String worker, Snapshot head, BitSet buckets) {
+    return context.callNode(
+        worker,
+        OwnerProtocol.PRELOAD,
+        new OwnerProtocol.PreloadRequest(
+            table.tableId(), BucketVersions.describeBuckets(head, head, buckets)),
+        PRELOAD_TIMEOUT);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.foldlake.server.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
@@ -56,6 +57,11 @@ public final class OwnerService {
             CompletableFuture.completedFuture(
                 new OwnerProtocol.ProbeResponse(runningRequestIds.contains(request.requestId()))));
     transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
+    transport.registerAsync(
+        OwnerProtocol.PRELOAD,
+        request ->
+            CompletableFuture.supplyAsync(
+                () -> preloadBuckets(request), context.scheduler()::executeInBackground));
     transport.register(OwnerProtocol.LOOK_UP, this::lookUpRowsInTurn);
     transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }
@@ -74,6 +80,17 @@ public final class OwnerService {
     return ownedTables
         .computeIfAbsent(request.tableId(), _ -> new OwnedTable(context, table, compactionRunner))
         .assignBuckets(request);
+  }
+
+  private Empty preloadBuckets(OwnerProtocol.PreloadRequest request) {
+    LocalTable table = registry.getTable(request.tableId());
+    table
+        .bucketStates()
+        .resolveStates(request.buckets())
+        .values()
+        .forEach(table.engine()::preloadBucket);
+    counters.addCount("preloaded_buckets", request.buckets().buckets().length);
+    return new Empty();
   }
 
   /** Bounds the threads of lookups, which otherwise leave a prepare a small share of a core. */

@@ -2,6 +2,7 @@ package io.foldlake.server.protocol;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
@@ -20,6 +21,8 @@ public final class OwnerProtocol {
       new RpcMethod<>("owner.probe", ProbeRequest.class, ProbeResponse.class);
   public static final RpcMethod<AssignRequest, AssignResponse> ASSIGN =
       new RpcMethod<>("owner.assign", AssignRequest.class, AssignResponse.class);
+  public static final RpcMethod<PreloadRequest, Empty> PRELOAD =
+      new RpcMethod<>("owner.preload", PreloadRequest.class, Empty.class);
   public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP =
       new RpcMethod<>("owner.lookUp", LookupRequest.class, TableEngine.LookupResult.class);
 
@@ -109,6 +112,9 @@ public final class OwnerProtocol {
    */
   public record AssignResponse(
       boolean hasFinishedCompactions, boolean hasPendingCompactions, long minimumEpoch) {}
+
+  /** Asks a future owner to fill its caches with {@code buckets}. It answers when it has. */
+  public record PreloadRequest(String tableId, BucketVersions buckets) {}
 
   /** Asks for the rows of keys, all of which are in {@code buckets}. */
   public record LookupRequest(String tableId, BucketVersions buckets, RowBatch keyRows) {}
