@@ -2,6 +2,7 @@ package io.foldlake.runtime;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -71,7 +72,14 @@ public final class LocalDisk implements Disk {
 
   @Override
   public InputFile openRandomAccessFile(String path) throws IOException {
-    FileInputStream stream = new FileInputStream(root.resolve(path).toFile());
+    FileInputStream stream;
+    try {
+      stream = new FileInputStream(root.resolve(path).toFile());
+    } catch (FileNotFoundException e) {
+      // The stream reports every failure so. A channel tells a missing file from other causes.
+      openFile(path).close();
+      throw e;
+    }
     FileAdvice.adviseRange(stream.getFD(), 0, 0, FileAdvice.RANDOM);
     return new AdvisedFile(
         new ChannelFile(stream.getChannel()),
