@@ -54,13 +54,15 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
   }
 
   private void printNodes(ClusterDescription cluster) throws IOException {
-    printer.printLine(
-        "Leader %s; %d replicas; %d under-replicated objects%s\n"
+    boolean hasStorage =
+        cluster.nodes().stream().anyMatch(node -> node.roles().contains("storage"));
+    String replication =
+        "; %d replicas; %d under-replicated objects%s"
             .formatted(
-                cluster.leader(),
                 cluster.replicaCount(),
                 cluster.underReplicatedCount(),
-                cluster.isRebalancing() ? "; rebalancing" : ""));
+                cluster.isRebalancing() ? "; rebalancing" : "");
+    printer.printLine("Leader " + cluster.leader() + (hasStorage ? replication : "") + "\n");
     Printer.RowPrinter rows =
         printer.startRows(
             List.of(

@@ -47,6 +47,7 @@ public final class ClusterInspector {
   private final TableService tables;
   private final ActivityCollector collector;
   private final List<String> coordinatorAddresses;
+  private final boolean usesFileService;
 
   /** Allows one read of the cluster at a time, and guards the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -59,12 +60,14 @@ public final class ClusterInspector {
       ClusterMembership membership,
       TableService tables,
       ActivityCollector collector,
-      List<String> coordinatorAddresses) {
+      List<String> coordinatorAddresses,
+      boolean usesFileService) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.tables = tables;
     this.collector = collector;
     this.coordinatorAddresses = coordinatorAddresses;
+    this.usesFileService = usesFileService;
   }
 
   /** Returns the reply of {@code diagnose_cluster}, from a read that begins after the call. */
@@ -128,7 +131,7 @@ public final class ClusterInspector {
         membership.getLocalNode().nodeId(),
         status.leaderNodeId(),
         List.of(),
-        status.view().placement().replicaCount(),
+        getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
         describeNodes(status.view(), status.storage()),
@@ -164,12 +167,16 @@ public final class ClusterInspector {
         membership.getLocalNode().nodeId(),
         null,
         unreachable,
-        view.placement().replicaCount(),
+        getReplicaCount(view),
         false,
         0,
         describeNodes(probedView, Map.of()),
         List.of(),
         Futures.join(activity));
+  }
+
+  private int getReplicaCount(ClusterView view) {
+    return usesFileService ? view.placement().replicaCount() : 0;
   }
 
   private static List<ClusterReport.Node> describeNodes(

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader null if the gateway reaches no coordinator leader; the nodes are then its last
  *     view, and there are no tables
  * @param unreachableCoordinators without a leader, the coordinators that do not answer the gateway
+ * @param replicaCount 0 if an external object store holds the objects
  */
 record ClusterReport(
     long timeMillis,

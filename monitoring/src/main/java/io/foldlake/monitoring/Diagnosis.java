@@ -92,7 +92,7 @@ final class Diagnosis {
   private void checkReplication() {
     int liveCount = countLiveNodes(NodeRole.STORAGE);
     int requiredCount = report.replicaCount() / 2 + 1;
-    if (liveCount < requiredCount) {
+    if (report.replicaCount() > 0 && liveCount < requiredCount) {
       addProblem(
           Code.TOO_FEW_STORAGE_NODES,
           "Storage nodes up: %d. A commit needs %d of the %d copies."
@@ -186,7 +186,9 @@ final class Diagnosis {
           Code.TABLE_UNREADABLE,
           "The latest snapshot of table \"%s\" cannot be read: %s"
               .formatted(table.name(), table.error()),
-          "Restart the storage nodes that are down, with their disks. Then run:",
+          report.replicaCount() > 0
+              ? "Restart the storage nodes that are down, with their disks. Then run:"
+              : "Check that the nodes reach the object store. Then run:",
           formatCommand("verify", table.name()));
       return;
     }

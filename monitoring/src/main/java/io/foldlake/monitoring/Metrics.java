@@ -142,7 +142,7 @@ final class Metrics {
     double divisor = name.endsWith("_ms") ? 1e3 : name.endsWith("_us") ? 1e6 : 1;
     snapshots.metricSnapshot(
         CounterSnapshot.builder()
-            .name(PREFIX + name.replaceFirst("_[mu]s$", "_seconds").replaceFirst("_count$", "s"))
+            .name(PREFIX + name.replaceFirst("_[mu]s$", "_seconds").replaceFirst("_count$", ""))
             .help(help)
             .dataPoint(
                 CounterSnapshot.CounterDataPointSnapshot.builder().value(value / divisor).build())

@@ -21,6 +21,7 @@ class DiagnosisTest {
   private final List<ClusterReport.Node> nodes = new ArrayList<>();
   private final List<ClusterReport.Table> tables = new ArrayList<>();
   private final List<Activity.Point> points = new ArrayList<>();
+  private int replicaCount = 3;
   private long underReplicatedCount;
 
   @BeforeEach
@@ -55,7 +56,7 @@ class DiagnosisTest {
         "n0",
         "n0",
         List.of(),
-        3,
+        replicaCount,
         false,
         underReplicatedCount,
         nodes,
@@ -103,6 +104,22 @@ class DiagnosisTest {
     nodes.clear();
     nodes.add(createNode(3, true, false, 500, 10));
     assertThat(findCodes()).containsExactly(Code.TOO_FEW_STORAGE_NODES, Code.NO_WORKER);
+  }
+
+  @Test
+  void objectStoreNeedsNoStorageNodes() {
+    replicaCount = 0;
+    nodes.clear();
+    nodes.add(
+        new ClusterReport.Node(
+            "n0",
+            "host:0",
+            List.of(NodeRole.COORDINATOR, NodeRole.WORKER),
+            "rack",
+            true,
+            false,
+            null));
+    assertThat(findProblems()).isEmpty();
   }
 
   @Test

@@ -180,7 +180,7 @@ public final class Node implements AutoCloseable {
               new HeapGovernor(heap, context.scheduler(), tableServer::resizeCaches));
         };
     if (hasRole(NodeRole.GATEWAY)) {
-      monitoring.startConsole(tableServer, config.coordinatorAddresses());
+      monitoring.startConsole(tableServer, config);
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());
       FlightGateway gateway =
           addComponent(

@@ -38,10 +38,15 @@ final class NodeMonitoring implements AutoCloseable {
   }
 
   /** Adds the views of the whole cluster, which a gateway serves. */
-  void startConsole(TableServer tableServer, List<String> coordinatorAddresses) {
+  void startConsole(TableServer tableServer, NodeConfig config) {
     var inspector =
         new ClusterInspector(
-            scheduler, membership, tableServer.getTableService(), collector, coordinatorAddresses);
+            scheduler,
+            membership,
+            tableServer.getTableService(),
+            collector,
+            config.coordinatorAddresses(),
+            config.objectStore() == null);
     statistics.setGatewaySources(
         tableServer::getLatencies, () -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
     http.addLazyHandler(

@@ -56,6 +56,9 @@ async function refreshPage() {
     `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis)}`;
   renderSummary(getElement("summary"), cluster);
   setProblems(problems);
+  // Without a leader, the tables are unknown rather than absent.
+  getElement("tables").hidden = !cluster.leader;
+  getElement("consumers").hidden = !cluster.leader;
   for (const setCluster of clusterViews) {
     setCluster(cluster);
   }

@@ -62,20 +62,24 @@ export function renderSummary(container, cluster) {
       cluster.nodes.filter((node) => node.roles.includes("coordinator")),
       cluster.leader ? `leader ${cluster.leader}` : "no leader",
     ),
-    createLeaderCard(
-      "Replication",
-      missingCount > 0 ? `${formatCompact(missingCount)} under-replicated` : "Complete",
-      `${formatCount(cluster.replica_count, "replica")}${cluster.is_rebalancing ? ", rebalancing" : ""}`,
-      missingCount > 0 ? "warning" : "",
-    ),
-    createLeaderCard(
-      "Stored",
-      formatBytes(computeSum(liveNodes, (node) => node.storage?.used_bytes)),
-      `in ${formatCount(
-        computeSum(liveNodes, (node) => node.storage?.object_count),
-        "object",
-      )}, with replicas`,
-    ),
+    cluster.replica_count > 0
+      ? [
+          createLeaderCard(
+            "Replication",
+            missingCount > 0 ? `${formatCompact(missingCount)} under-replicated` : "Complete",
+            `${formatCount(cluster.replica_count, "replica")}${cluster.is_rebalancing ? ", rebalancing" : ""}`,
+            missingCount > 0 ? "warning" : "",
+          ),
+          createLeaderCard(
+            "Stored",
+            formatBytes(computeSum(liveNodes, (node) => node.storage?.used_bytes)),
+            `in ${formatCount(
+              computeSum(liveNodes, (node) => node.storage?.object_count),
+              "object",
+            )}, with replicas`,
+          ),
+        ]
+      : createCard("Storage", "Object store", "replicated by its provider"),
     createLeaderCard(
       "Rows",
       formatCompact(computeSum(cluster.tables, (table) => table.content?.row_count)),

@@ -59,7 +59,7 @@ function buildPath(activity, getValue, scaleX, scaleY) {
     const position = `${scaleX(point.time_millis).toFixed(1)} ${scaleY(getValue(point)).toFixed(1)}`;
     path +=
       point.time_millis - previousMillis > 3 * activity.interval_millis
-        ? `M${position}h0`
+        ? `M${position}m-1 0h2`
         : `L${position}`;
     previousMillis = point.time_millis;
   }

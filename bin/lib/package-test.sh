@@ -1,0 +1,54 @@
+# shellcheck shell=bash
+# Defines test_package, which uses the release archive and the Maven artifacts outside the checkout.
+# Needs PROJECT_ROOT, JAVA_HOME, systemd-analyze and promtool.
+
+# Runs Maven with a temporary local repository in front of the user's, which it only reads.
+run_isolated_maven() {
+  "$PROJECT_ROOT/mvnw" -B -q "-Dmaven.repo.local=$work_directory/local-repository" \
+    "-Dmaven.repo.local.tail=$HOME/.m2/repository" "$@"
+}
+
+# Builds the source file $2 with the outside project's profile $1, and checks that it prints $3.
+check_outside_program() {
+  local project=$work_directory/$1 output
+  mkdir -p "$project/src/main/java"
+  cp integration-tests/src/test/outside-project/pom.xml "$project"
+  cp "$2" "$project/src/main/java"
+  run_isolated_maven -f "$project" "-P$1" "-Dfoldlake.version=$version" \
+    "-Dfoldlake.repository=file://$work_directory/repository" \
+    compile dependency:3.9.0:build-classpath -Dmdep.outputFile=classpath
+  grep -q "$work_directory/local-repository/io/foldlake/foldlake-$1/" "$project/classpath"
+  output=$("$JAVA_HOME/bin/java" --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    --enable-native-access=ALL-UNNAMED -cp "$project/target/classes:$(<"$project/classpath")" \
+    "io.foldlake.outside.$(basename "$2" .java)" "grpc+tls://127.0.0.1:$base_port")
+  [[ $output == "$3" ]] || { echo "$2 printed '$output'; expected '$3'" >&2 && return 1; }
+}
+
+delete_work_directory() {
+  if [[ -f $work_directory/cluster/cluster.json ]]; then "$launcher" cluster stop --data-dir "$work_directory/cluster"; fi
+  rm -rf "$work_directory"
+}
+
+test_package() {
+  work_directory=$(mktemp -d)
+  trap delete_work_directory EXIT
+  tar -xzf "$(bin/package "$work_directory")" -C "$work_directory"
+  local root version base_port=$((32100 + RANDOM % 60 * 10))
+  root=$(echo "$work_directory"/foldlake-*/)
+  launcher=${root}bin/foldlake
+  version=$("$launcher" --version | cut -d' ' -f2)
+  (cd "$work_directory" && "$launcher" demo)
+
+  # systemd-analyze only warns of an unknown setting, so any output is a failure.
+  sed "s|/opt/foldlake/|$root|" "${root}deploy/foldlake.service" >"$work_directory/foldlake.service"
+  systemd-analyze verify "$work_directory/foldlake.service" 2>&1 | diff /dev/null -
+  promtool check rules "${root}deploy/prometheus-alerts.yml"
+
+  run_isolated_maven -pl client -am -Dmaven.test.skip=true -Dmaven.install.skip=true deploy \
+    "-DaltDeploymentRepository=foldlake::file://$work_directory/repository"
+  "$launcher" cluster start --data-dir "$work_directory/cluster" --secure --nodes 1 --memory 1g --base-port "$base_port"
+  export FOLDLAKE_CA_FILE=$work_directory/cluster/credentials/ca.crt
+  export FOLDLAKE_TOKEN_FILE=$work_directory/cluster/credentials/admin.token
+  check_outside_program client integration-tests/src/test/java/io/foldlake/outside/ClientProgram.java \
+    "rows=10000 changes=10000 {id=2, status=sent}"
+}

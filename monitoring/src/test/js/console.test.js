@@ -1,0 +1,224 @@
+// Drives the console of a secured cluster in Chromium. The tests run in order; the last stops nodes.
+// FOLDLAKE_SCREENSHOT_DIRECTORY receives a screenshot of each test.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { createTestCluster } from "./test-cluster.js";
+
+const TIMEOUT_MILLIS = 90_000;
+const HOSTILE_TABLE = `<img src=x onerror="alert(1)">'&#%2e+ ?name=\u202e${"W".repeat(60)}`;
+const HOSTILE_CONSUMER = "</td><script>alert(2)</script>\\";
+const HOSTILE_COLUMN = "<svg onload=alert(3)>";
+const HOSTILE_TAG = "<b onclick=alert(4)>";
+
+let cluster;
+let browser;
+let monitorToken;
+
+before(async () => {
+  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], {
+    encoding: "utf8",
+  }).trim();
+  browser = await chromium.launch({ executablePath });
+  cluster = await createTestCluster();
+  await cluster.startNodes();
+  const { runCommand } = cluster;
+  const rowFile = join(cluster.directory, "rows.csv");
+  await writeFile(rowFile, `id,${HOSTILE_COLUMN}\n1,<i>row value</i>\n2,b\n3,c\n`);
+  const schemaOptions = [`--columns=id:int64,${HOSTILE_COLUMN}:string`, "--primary-key=id"];
+  const expiryOptions = ["snapshot_retention", "changelog_retention", "consumer_max_lag"].map(
+    (name) => `--option=${name}=0s`,
+  );
+  await Promise.all(
+    [
+      [HOSTILE_TABLE, "--bucket-count=1024"],
+      ["expiring", ...expiryOptions],
+    ].map(async ([name, ...options]) => {
+      await runCommand("table", "create", name, ...schemaOptions, ...options);
+      await runCommand("consumer", "set", name, HOSTILE_CONSUMER, "0");
+      await runCommand("import", name, rowFile);
+    }),
+  );
+  await runCommand("tag", "create", HOSTILE_TABLE, HOSTILE_TAG);
+  monitorToken = await cluster.createToken("all", "*");
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster?.deleteCluster();
+});
+
+/** Runs `check` on a new page, and fails on a script error, a dialog or a request to another origin. */
+async function checkPage(name, { token = monitorToken, nodeIndex = 1 }, check) {
+  const context = await browser.newContext({
+    baseURL: cluster.getUrl(nodeIndex),
+    httpCredentials: { username: "", password: token },
+    ignoreHTTPSErrors: true,
+    viewport: { width: 1440, height: 900 },
+  });
+  context.setDefaultTimeout(TIMEOUT_MILLIS);
+  const page = await context.newPage();
+  const violations = [];
+  page.on("pageerror", (error) => violations.push(error.message));
+  page.on("dialog", (dialog) => violations.push(`dialog ${dialog.message()}`));
+  page.on(
+    "console",
+    (message) =>
+      /Content Security Policy|Trusted/.test(message.text()) && violations.push(message.text()),
+  );
+  page.on(
+    "request",
+    (request) =>
+      request.url().startsWith(cluster.getUrl(nodeIndex)) || violations.push(request.url()),
+  );
+  try {
+    await check(page);
+    assert.deepEqual(violations, []);
+  } finally {
+    if (process.env.FOLDLAKE_SCREENSHOT_DIRECTORY) {
+      await page.screenshot({
+        path: join(process.env.FOLDLAKE_SCREENSHOT_DIRECTORY, `${name}.png`),
+        fullPage: true,
+      });
+    }
+    await context.close();
+  }
+}
+
+function waitForText(page, selector, hasText) {
+  return page.locator(selector, { hasText }).first().waitFor();
+}
+
+async function assertNoHorizontalOverflow(page) {
+  for (const width of [420, 1440]) {
+    await page.setViewportSize({ width, height: 900 });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+  }
+}
+
+test("shows hostile names as text", () =>
+  checkPage("hostile", {}, async (page) => {
+    await page.goto("/");
+    await page.locator("#tables a", { hasText: "expiring" }).click();
+    await waitForText(page, "#detail h2", "expiring");
+    await page.locator("#tables a", { hasText: "onerror" }).click();
+    await waitForText(page, "#detail h2", "onerror");
+    await page.reload();
+    await waitForText(
+      page,
+      "#problems",
+      `Consumer "${HOSTILE_CONSUMER}" of table "expiring" has expired`,
+    );
+
+    assert.equal(await page.locator("#detail h2").textContent(), HOSTILE_TABLE);
+    assert.deepEqual(await page.locator("#consumers td:first-child").allTextContents(), [
+      HOSTILE_CONSUMER,
+      HOSTILE_CONSUMER,
+    ]);
+    assert.deepEqual(await page.locator("#consumers td:last-child").allTextContents(), [
+      "expired",
+      "6d 23h",
+    ]);
+    await waitForText(page, "#detail td", HOSTILE_COLUMN);
+    await waitForText(page, "#detail p", `${HOSTILE_TAG}=1`);
+    assert.equal(await page.locator("main :is(img, script, [onload], [onclick])").count(), 0);
+    assert.ok(!(await page.content()).includes("row value"));
+    await assertNoHorizontalOverflow(page);
+  }));
+
+test("draws the heat map and the rates of real commits", () =>
+  checkPage("rates", {}, async (page) => {
+    await page.goto(`/console/#${new URLSearchParams({ table: HOSTILE_TABLE })}`);
+    await waitForText(page, "#detail", "1,024 buckets");
+    assert.equal(await page.locator(".cells > *").count(), 1024);
+    assert.equal(await page.locator(".cells > :not(.level-0)").count(), 3);
+    await page
+      .locator('[aria-label="Commit latency"] .line[d^="M"]')
+      .first()
+      .waitFor({ state: "attached" });
+  }));
+
+test("shows a token only its tables, and nothing without a token", async () => {
+  const token = await cluster.createToken("limited", "expiring");
+  await checkPage("limited", { token }, async (page) => {
+    const fetchResponse = async (path) => {
+      const response = await page.request.get(path);
+      return { status: response.status(), body: await response.text() };
+    };
+    await page.goto("/");
+    await waitForText(page, "#detail h2", "expiring");
+    assert.deepEqual(await page.locator("#tables a").allTextContents(), ["expiring"]);
+    for (const path of ["/console/api/cluster", "/metrics/cluster"]) {
+      const { body } = await fetchResponse(path);
+      assert.match(body, /expiring/);
+      assert.doesNotMatch(body, /onerror/);
+    }
+    assert.equal(
+      (await fetchResponse(`/console/api/table?${new URLSearchParams({ name: HOSTILE_TABLE })}`))
+        .status,
+      403,
+    );
+  });
+  await checkPage("refused", { token: "wrong" }, async (page) => {
+    for (const [path, expectedStatus] of Object.entries({
+      "/console/": 401,
+      "/console/api/cluster": 401,
+      "/metrics": 401,
+      "/metrics/cluster": 401,
+      "/health": 200,
+    })) {
+      assert.equal((await page.request.get(path)).status(), expectedStatus, path);
+    }
+  });
+});
+
+test("serves metrics that Prometheus accepts", () =>
+  checkPage("metrics", {}, async (page) => {
+    for (const path of ["/metrics", "/metrics/cluster"]) {
+      const input = await (await page.request.get(path)).text();
+      assert.match(input, /^# TYPE foldlake_/m);
+      execFileSync("promtool", ["check", "metrics"], { input });
+    }
+  }));
+
+test("stays short with 1,000 nodes and 100 tables", () =>
+  checkPage("large", {}, async (page) => {
+    // Multiplies the nodes and tables of a real reply.
+    const reply = await (await page.request.get("/console/api/cluster")).json();
+    const { nodes, tables } = reply.cluster;
+    for (let index = nodes.length; index < 1000; index++) {
+      nodes.push({ ...nodes[0], id: `n${index}`, roles: ["storage"], is_alive: index !== 777 });
+    }
+    for (let index = tables.length; index < 100; index++) {
+      tables.push({ ...tables[0], name: `table_${index}` });
+    }
+    await page.route("**/api/cluster", (route) => route.fulfill({ json: reply }));
+    await page.goto("/");
+    await waitForText(page, "#detail", "1,024 buckets");
+
+    await waitForText(page, "#summary", "999 of 1,000 up");
+    assert.equal(await page.locator(".node-map > *").count(), 1000);
+    assert.match(await page.locator("#nodes tbody tr").first().textContent(), /^n777 down/);
+    assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 2000);
+    await page.getByLabel("Filter tables").fill("TABLE_99");
+    assert.deepEqual(await page.locator("#tables a").allTextContents(), ["table_99"]);
+    await page.getByLabel("Filter tables").fill("");
+    await page.locator("#consumers button").click();
+    assert.equal(await page.locator("#consumers tbody tr").count(), 100);
+    await assertNoHorizontalOverflow(page);
+  }));
+
+test("reports a dead node, a lost quorum and a dead gateway", () =>
+  checkPage("failures", {}, async (page) => {
+    await page.goto("/");
+    await cluster.killNode(0);
+    await waitForText(page, "#problems", "Node n0 is down");
+    await cluster.killNode(2);
+    await waitForText(page, "#problems", "Coordinators that do not answer: n0, n2.");
+    await waitForText(page, "#summary", "1 of 3 up");
+    await cluster.killNode(1);
+    await waitForText(page, "#connection", "out of date");
+  }));
