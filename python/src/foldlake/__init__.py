@@ -10,6 +10,7 @@ from foldlake.errors import (
     InvalidArgumentError,
     LimitExceededError,
     PermissionDeniedError,
+    SchemaChangedError,
     SequenceError,
     SnapshotExpiredError,
     SnapshotNotFoundError,
@@ -19,6 +20,7 @@ from foldlake.errors import (
     UnauthenticatedError,
 )
 from foldlake.scan import Scan
+from foldlake.schema import add_column, drop_column, make_nullable, rename_column, widen_column
 from foldlake.table import Table
 from foldlake.writer import CommitResult, Writer, WriterDescription
 
@@ -34,6 +36,7 @@ __all__ = [
     "LimitExceededError",
     "PermissionDeniedError",
     "Scan",
+    "SchemaChangedError",
     "SequenceError",
     "SnapshotChanges",
     "SnapshotExpiredError",
@@ -45,5 +48,10 @@ __all__ = [
     "UnauthenticatedError",
     "Writer",
     "WriterDescription",
+    "add_column",
     "connect",
+    "drop_column",
+    "make_nullable",
+    "rename_column",
+    "widen_column",
 ]

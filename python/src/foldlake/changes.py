@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
@@ -16,10 +16,14 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class SnapshotChanges:
-    """All changes of one snapshot: the selected columns, `_kind`, `_snapshot_id` and `_commit_index`."""
+    """All changes of one snapshot: the selected columns, `_kind`, `_snapshot_id` and `_commit_index`.
+
+    A snapshot with `is_schema_change` has no rows, and the rows of later ones can have other columns.
+    """
 
     snapshot_id: int
     rows: pa.Table
+    is_schema_change: bool = False
 
 
 class ChangeStream:
@@ -28,24 +32,22 @@ class ChangeStream:
     It continues through another gateway after a failure. `position` is the last snapshot that it returned.
     """
 
-    def __init__(
-        self,
-        table: Table,
-        after_snapshot_id: int,
-        end_snapshot_id: int | None,
-        columns: Sequence[str] | None,
-        buckets: Sequence[int] | None,
-    ) -> None:
+    def __init__(self, table: Table, after_snapshot_id: int, fields: Mapping[str, Any]) -> None:
         self.position = after_snapshot_id
         self._table = table
-        self._fields = {
-            "op": "changes",
-            "end_snapshot_id": end_snapshot_id,
-            "columns": columns,
-            "buckets": buckets,
-        }
+        self._fields = {"op": "changes", **fields}
 
     def __iter__(self) -> Iterator[SnapshotChanges]:
+        # An Arrow stream has one schema, so each change of columns needs a new call.
+        while True:
+            for snapshot in self._read_snapshots():
+                yield snapshot
+                if snapshot.is_schema_change and self.position != self._fields["end_snapshot_id"]:
+                    break
+            else:
+                return
+
+    def _read_snapshots(self) -> Iterator[SnapshotChanges]:
         batches = []
         for batch, metadata in read_sections(
             self._table.pool,
@@ -54,7 +56,8 @@ class ChangeStream:
             batches.append(batch)
             if metadata:
                 self.position = metadata["end_of_snapshot"]
-                yield SnapshotChanges(self.position, pa.Table.from_batches(batches).replace_schema_metadata())
+                rows = pa.Table.from_batches(batches).replace_schema_metadata()
+                yield SnapshotChanges(self.position, rows, metadata.get("schema_changed", False))
                 batches = []
 
     def save_position(self, consumer: str) -> None:

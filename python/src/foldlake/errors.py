@@ -80,6 +80,12 @@ class SnapshotNotFoundError(FoldlakeError):
     code = "SNAPSHOT_NOT_FOUND"
 
 
+class SchemaChangedError(FoldlakeError):
+    """The request names a column that has been dropped."""
+
+    code = "SCHEMA_CHANGED"
+
+
 class DataUnavailableError(FoldlakeError):
     """No intact replica of a retained file is reachable."""
 

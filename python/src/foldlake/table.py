@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import pyarrow as pa
@@ -12,9 +12,16 @@ from pyarrow import flight
 
 from foldlake.changes import ChangeStream
 from foldlake.conversion import Rows, convert_keys, flatten_encodings, split_batches
-from foldlake.errors import CommitUnknownError, InvalidArgumentError, SequenceError, SnapshotNotFoundError
+from foldlake.errors import (
+    CommitUnknownError,
+    InvalidArgumentError,
+    SchemaChangedError,
+    SequenceError,
+    SnapshotNotFoundError,
+)
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.scan import Condition, Scan
+from foldlake.schema import ColumnChange, SchemaVersion
 from foldlake.writer import CommitResult, Writer, WriterDescription
 
 
@@ -27,11 +34,34 @@ class Table:
         self.name = name
         self.table_id: str = description["table_id"]
         self.bucket_count: int = description["bucket_count"]
-        descriptor = flight.FlightDescriptor.for_command(self.encode_request())
-        self.schema: pa.Schema = pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
-        self.key_schema: pa.Schema = pa.schema(map(self.schema.field, description["primary_key"]))
+        self.schema_version = self._read_schema(description)
         self._idle_writers: list[Writer] = []
         self._consumer_versions: dict[str, int] = {}
+
+    @property
+    def schema(self) -> pa.Schema:
+        """The columns when the table was opened, or at the last `alter_table` or `refresh_schema`."""
+        return self.schema_version.schema
+
+    @property
+    def key_schema(self) -> pa.Schema:
+        return self.schema_version.key_schema
+
+    def refresh_schema(self) -> None:
+        """Move to the latest schema, which later writes, lookups and streams name their columns by."""
+        self.schema_version = self._read_schema(self.describe_table())
+
+    def alter_table(self, *changes: ColumnChange, options: Mapping[str, str] | None = None) -> int:
+        """Apply all changes, in order, or none. Return the snapshot at which they take effect."""
+        reply = self._run_action(
+            "alter_table",
+            has_effect=True,
+            changes=changes,
+            options=options,
+            writer_id=f"alter-{uuid.uuid4()}",
+        )
+        self.refresh_schema()
+        return int(reply["snapshot_id"])
 
     def upsert_rows(self, rows: Rows) -> CommitResult:
         """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes."""
@@ -90,12 +120,13 @@ class Table:
 
     def get_rows(self, keys: Rows, *, snapshot_id: int | None = None, tag: str | None = None) -> pa.Table:
         """Return the rows of the keys that exist, from one snapshot and in the order of `keys`."""
-        key_rows = flatten_encodings(convert_keys(keys, self.key_schema)).combine_chunks()
+        version = self.schema_version
+        key_rows = flatten_encodings(convert_keys(keys, version.key_schema)).combine_chunks()
         batches = split_batches(key_rows)
         snapshot_id = self._resolve_snapshot(snapshot_id, tag)
         if snapshot_id is None and len(batches) > 1:
             snapshot_id = self.describe_table()["snapshot_id"]
-        parts = [self._look_up_batch(batch, snapshot_id) for batch in batches]
+        parts = [self._look_up_batch(batch, snapshot_id, version) for batch in batches]
         return pa.concat_tables(parts) if parts else self.schema.empty_table()
 
     def read_changes(
@@ -104,9 +135,30 @@ class Table:
         end_snapshot_id: int | None = None,
         columns: Sequence[str] | None = None,
         buckets: Sequence[int] | None = None,
+        *,
+        filters: Sequence[Condition] = (),
+        skip_unchanged_updates: bool = False,
+        schema_snapshot_id: int | None = None,
     ) -> ChangeStream:
-        """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits."""
-        return ChangeStream(self, after_snapshot_id, end_snapshot_id, columns, buckets)
+        """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits.
+
+        A row that enters `filters` arrives as an insert, and one that leaves them as a delete. Columns are
+        named as at `schema_snapshot_id`, to whose schema earlier changes are converted. The default is
+        `schema`, or the schema of an earlier `end_snapshot_id`.
+        """
+        if schema_snapshot_id is None:
+            schema_snapshot_id = self.schema_version.snapshot_id
+            if end_snapshot_id is not None:
+                schema_snapshot_id = min(schema_snapshot_id, end_snapshot_id)
+        fields = {
+            "end_snapshot_id": end_snapshot_id,
+            "columns": columns,
+            "buckets": buckets,
+            "filter": filters,
+            "skip_unchanged_updates": skip_unchanged_updates,
+            "schema_snapshot_id": schema_snapshot_id,
+        }
+        return ChangeStream(self, after_snapshot_id, fields)
 
     def set_consumer(self, consumer: str, snapshot_id: int) -> None:
         """Store a position. The table keeps the changelog after it."""
@@ -159,6 +211,12 @@ class Table:
         """Return a request of the Flight protocol on this table."""
         return encode_request({"table": self.name, "table_id": self.table_id, **fields})
 
+    def _read_schema(self, description: dict[str, Any]) -> SchemaVersion:
+        snapshot_id = description["schema_snapshot_id"]
+        descriptor = flight.FlightDescriptor.for_command(self.encode_request(schema_snapshot_id=snapshot_id))
+        schema = self.pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
+        return SchemaVersion(snapshot_id, schema, pa.schema(map(schema.field, description["primary_key"])))
+
     def _run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
         request = {"table": self.name, "table_id": self.table_id, **fields}
         return self.pool.run_action(name, request, has_effect=has_effect)
@@ -177,9 +235,11 @@ class Table:
 
     def _take_writer(self) -> Writer:
         try:
-            return self._idle_writers.pop()
+            writer = self._idle_writers.pop()
         except IndexError:
             return Writer(self)
+        writer.schema_version = self.schema_version
+        return writer
 
     def _return_writer(self, writer: Writer, result: CommitResult) -> CommitResult:
         """Keep a writer after a success only: after an error its sequence may or may not be used."""
@@ -196,9 +256,11 @@ class Table:
             raise SnapshotNotFoundError(f"table={self.name} has no tag={tag}")
         return tags[tag]
 
-    def _look_up_batch(self, keys: pa.RecordBatch, snapshot_id: int | None) -> pa.Table:
+    def _look_up_batch(
+        self, keys: pa.RecordBatch, snapshot_id: int | None, version: SchemaVersion
+    ) -> pa.Table:
         descriptor = flight.FlightDescriptor.for_command(
-            self.encode_request(op="lookup", snapshot_id=snapshot_id)
+            self.encode_request(op="lookup", snapshot_id=snapshot_id, schema_snapshot_id=version.snapshot_id)
         )
 
         def exchange_keys(connection: flight.FlightClient) -> pa.Table:
@@ -209,5 +271,9 @@ class Table:
                 writer.done_writing()
                 return reader.read_all()
 
-        rows = self.pool.run_request(exchange_keys).sort_by("_request_index")
-        return rows.drop_columns("_request_index").replace_schema_metadata()
+        try:
+            rows = self.pool.run_request(exchange_keys)
+        except SchemaChangedError:
+            # The table was altered after the reply's schema was sent. A new exchange has the new one.
+            return self._look_up_batch(keys, snapshot_id, version)
+        return rows.sort_by("_request_index").drop_columns("_request_index").replace_schema_metadata()

@@ -39,6 +39,8 @@ class WriterDescription:
 class Writer:
     """Commits in order, each commit once. Thread-safe.
 
+    It keeps the schema that its table had when it was opened, and its rows are converted to later ones.
+
     After an error the sequence is unchanged. After `CommitUnknownError`, repeat the same rows to learn the
     outcome; other rows get `SequenceError` if the first ones were published.
 
@@ -56,23 +58,24 @@ class Writer:
         self.source_position = source_position
         self.writer_id = writer_id or str(uuid.uuid4())
         self.next_sequence = next_sequence
+        self.schema_version = table.schema_version
         self._table = table
         self._lock = threading.Lock()
 
     def upsert_rows(self, rows: Rows, *, source_position: str | None = None) -> CommitResult:
         """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
-        return self._commit_rows(convert_rows(rows, self._table.schema), source_position)
+        return self._commit_rows(convert_rows(rows, self.schema_version.schema), source_position)
 
     def delete_rows(self, keys: Rows, *, source_position: str | None = None) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
-        key_rows = convert_keys(keys, self._table.key_schema)
+        key_rows = convert_keys(keys, self.schema_version.key_schema)
         return self._commit_rows(
             key_rows.append_column("_op", pa.repeat("D", len(key_rows))), source_position
         )
 
     def commit_position(self, source_position: str | None) -> CommitResult:
         """Commit a source position without rows."""
-        return self._commit_rows(self._table.key_schema.empty_table(), source_position)
+        return self._commit_rows(self.schema_version.key_schema.empty_table(), source_position)
 
     def _commit_rows(self, rows: pa.Table, source_position: str | None) -> CommitResult:
         rows = flatten_encodings(rows)
@@ -81,7 +84,10 @@ class Writer:
 
         def send_commit(connection: flight.FlightClient) -> CommitResult:
             command = self._table.encode_request(
-                op="commit", writer_id=self.writer_id, sequence=self.next_sequence
+                op="commit",
+                writer_id=self.writer_id,
+                sequence=self.next_sequence,
+                schema_snapshot_id=self.schema_version.snapshot_id,
             )
             writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
             with writer:

@@ -47,7 +47,7 @@ class SqlTest extends RunningClusterTest {
   }
 
   /** Returns each row as its values, separated by commas. */
-  private static List<String> readRows(ResultSet result, String... columns) throws SQLException {
+  static List<String> readRows(ResultSet result, String... columns) throws SQLException {
     try (result) {
       List<String> rows = new ArrayList<>();
       int columnCount = columns.length > 0 ? columns.length : result.getMetaData().getColumnCount();
@@ -63,7 +63,7 @@ class SqlTest extends RunningClusterTest {
     }
   }
 
-  private static List<String> runQuery(Connection connection, String sql) throws SQLException {
+  static List<String> runQuery(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return readRows(statement.executeQuery(sql));
     }
