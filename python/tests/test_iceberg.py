@@ -99,6 +99,37 @@ def test_reads_exact_snapshots_during_writes_and_compaction(client, engine):
         assert engine.read_table(table.name, table.schema, f"id = {row['id']}")[1].to_pylist() == [row]
 
 
+def test_reads_files_of_earlier_schemas(client, engine):
+    types = {"id": pa.int32(), "x": pa.int8(), "y": pa.string(), "f": pa.float32(), "d": pa.decimal128(5, 2)}
+    table = create_table(client, pa.schema(types), bucket_count=2)
+    rows = [{"id": key, "x": key % 9, "y": "old", "f": key / 4, "d": Decimal(key) / 4} for key in range(200)]
+    table.upsert_rows(rows)
+    table.alter_table(
+        foldlake.widen_column("id", pa.int64()),
+        foldlake.widen_column("x", pa.int64()),
+        foldlake.widen_column("f", pa.float64()),
+        foldlake.widen_column("d", pa.decimal128(30, 2)),
+        foldlake.rename_column("x", "z"),
+        foldlake.drop_column("y"),
+        foldlake.add_column("y", pa.string()),
+    )
+    table.upsert_rows({"id": [2**40], "z": [2**41], "y": ["new"], "f": [0.1], "d": [Decimal(10**25)]})
+
+    conditions = {
+        "id >= 0": ("id", ">=", 0),
+        "id = 7": ("id", "=", 7),
+        "z = 3": ("z", "=", 3),
+        "f > 20.5": ("f", ">", 20.5),
+        "d < 1.25": ("d", "<", "1.25"),
+        "y IS NULL": ("y", "is_null"),
+        "y = 'new'": ("y", "=", "new"),
+    }
+    for text, condition in conditions.items():
+        expected = table.scan_rows(filters=[condition]).to_arrow()
+        assert len(expected) > 0
+        assert_same_rows(engine.read_table(table.name, table.schema, text)[1], expected)
+
+
 def test_masks_compacted_slices_of_a_shared_file(cluster, client, engine):
     table = create_table(client, bucket_count=8)
     table.upsert_rows({"id": range(80), "value": ["first"] * 80})

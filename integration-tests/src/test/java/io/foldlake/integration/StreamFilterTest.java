@@ -1,5 +1,13 @@
 package io.foldlake.integration;
 
+import org.junit.jupiter.api.AfterAll;
+import io.foldlake.client.FoldlakeClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+
 import java.util.ArrayList;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import io.foldlake.client.ArrowValues;
@@ -30,9 +38,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.ChangelogBatch;
 import io.foldlake.client.ChangelogReader;
+import io.foldlake.node.LocalCluster;
 
 /** Random filtered streams over a random history, each folded and compared with filtered scans. */
-class StreamFilterTest extends RunningClusterTest {
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class StreamFilterTest {
   private static final String NAME = "filtered";
   private static final int BUCKET_COUNT = 4;
   private static final List<Field> FIELDS = List.of(
@@ -46,13 +57,17 @@ class StreamFilterTest extends RunningClusterTest {
   private static final List<List<Object>> VALUES = List.of(
       IntStream.range(0, 60).<Object>mapToObj(id -> id).toList(), List.of(-1, 0, 7), List.of("", "late", "lost"), List.of(-0.0, 0.0, 2.5, Double.NaN), List.of("-0.01", "0.00", "100000000000000000000.00"));
 
-  private Table table;
+  private LocalCluster cluster;
+private FoldlakeClient client;
+private Table table;
   private long endSnapshotId;
 
   private static <T> T chooseValue(Random random, List<T> values) { return values.get(random.nextInt(values.size())); }
 
   @BeforeAll
-  void commitHistory() {
+  void commitHistory(@TempDir Path directory) throws IOException {
+cluster = LocalCluster.startCluster(directory, 3);
+client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
     table = client.createTable(NAME, new Schema(FIELDS), List.of("id"), BUCKET_COUNT, Map.of());
     Schema changeSchema = new Schema(Stream.concat(FIELDS.stream(), Stream.of(Field.notNullable("_op", ArrowType.Utf8.INSTANCE))).toList());
     Random random = new Random(1);
@@ -68,7 +83,10 @@ class StreamFilterTest extends RunningClusterTest {
     endSnapshotId = table.describeTable().snapshotId();
   }
 
-  private static List<Object> generateChange(Random random) {
+  @AfterAll
+void stopCluster() { client.close(); cluster.close(); }
+
+private static List<Object> generateChange(Random random) {
     List<Object> row = new ArrayList<>();
     VALUES.forEach(values -> row.add(!row.isEmpty() && random.nextInt(5) == 0 ? null : chooseValue(random, values)));
     row.add(random.nextInt(6) == 0 ? "D" : "U");
@@ -139,8 +157,8 @@ class StreamFilterTest extends RunningClusterTest {
   @Test
   void sendsSameRowOrderFromEveryGateway() throws Exception {
     Set<List<List<Object>>> replies = new HashSet<>();
-    for (int node = 0; node < 3; node++) {
-      try (StockFlightClient stock = new StockFlightClient(cluster.getEndpoint(node))) {
+    for (String endpoint : cluster.getEndpoints()) {
+      try (StockFlightClient stock = new StockFlightClient(endpoint)) {
         replies.add(stock.readStream("{'op': 'changes', 'table': '%s', 'after_snapshot_id': 0, 'end_snapshot_id': %d, 'columns': ['id', 'count'], 'filter': [['status', '>', '']], 'skip_unchanged_updates': true}".formatted(NAME, endSnapshotId)).rows());
       }
     }

@@ -1,5 +1,9 @@
 package io.foldlake.table;
 
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,18 +64,19 @@ final class ModelTable {
   /** An upsert, or a delete if {@code value} is null. */
   record Write(int key, Long value) {}
 
-  /** The bucket states of a snapshot and the value of each key. */
-  record Version(List<BucketState> buckets, Map<Integer, Long> values) {}
+  /** The definition and bucket states of a snapshot and the value of each key. */
+  record Version(TableDefinition definition, List<BucketState> buckets, Map<Integer, Long> values) {}
 
   /** A prepared snapshot. */
   record Attempt(int snapshotId, List<List<Write>> commits, PrepareResult result) {}
 
   final ObservedStore store = new ObservedStore();
-  final TableDefinition definition;
+  volatile TableDefinition definition;
   final List<Version> history = new CopyOnWriteArrayList<>();
   private final KeyShape keyShape;
   private final List<ColumnDefinition> columns = new ArrayList<>();
-  private final int keyCount;
+  private final ExtraColumns extras;
+private final int keyCount;
   private final int[] keyBuckets;
   private final int[] keyRanks;
   private final Map<List<Object>, Integer> keyNumbers = new HashMap<>();
@@ -82,6 +87,10 @@ final class ModelTable {
   int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
+this(keyShape, keyCount, bucketCount, maxSortedRuns, false);
+}
+
+ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn) {
     this.keyShape = keyShape;
     this.keyCount = keyCount;
     addColumn(ColumnType.of(Kind.INT64), false);
@@ -89,9 +98,9 @@ final class ModelTable {
     List<Integer> keyIndexes = IntStream.range(1, columns.size()).boxed().toList();
     addColumn(ColumnType.of(Kind.STRING), true);
     addColumn(new ColumnType(Kind.DECIMAL, 30, 0, null), true);
-    definition =
-        new TableDefinition(
-            new TableSchema(columns, keyIndexes),
+    extras = new ExtraColumns(columns.size());
+TableSchema core = new TableSchema(columns, keyIndexes);
+definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : core,
             bucketCount,
             TableOptions.parseOptions(Map.of("max_sorted_runs", "" + maxSortedRuns)));
     KeyColumn keys =
@@ -109,7 +118,7 @@ final class ModelTable {
     }
     assertThat(keyNumbers).hasSize(keyCount);
     history.add(
-        new Version(
+        new Version(definition,
             IntStream.range(0, bucketCount)
                 .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
                 .toList(),
@@ -256,7 +265,7 @@ final class ModelTable {
         .as("parts of a file enter in one snapshot")
         .noneMatch(publishedFiles::contains);
     publishedFiles.addAll(addedFiles);
-    history.add(new Version(buckets, values));
+    history.add(new Version(definition,buckets, values));
     changes
         .values()
         .forEach(list -> list.replaceAll(change -> change.substring(0, change.indexOf(" @"))));
@@ -282,7 +291,13 @@ final class ModelTable {
             Integer.MAX_VALUE));
   }
 
-  List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
+  /** Publishes a snapshot with one random change of a column. */
+void alterTable(long nextValue, SplittableRandom random) {
+definition = extras.alterDefinition(definition, history.size(), nextValue, random);
+history.add(new Version(definition, getHead().buckets(), getHead().values()));
+}
+
+List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
     return engine.planCompactions(definition, getHead().buckets(), epoch, 0, isFull);
   }
 
@@ -300,19 +315,20 @@ final class ModelTable {
   void checkVersion(TableEngine engine, Version version) {
     checkReads(engine, version);
     for (BucketState bucket : version.buckets()) {
-      assertThat(engine.verifyBucket(definition, bucket)).isEmpty();
+      assertThat(engine.verifyBucket(version.definition(), bucket)).isEmpty();
     }
   }
 
   void checkReads(TableEngine engine, Version version) {
+TableSchema schema = version.definition().schema();
     Map<Integer, Long> scanned = new HashMap<>();
     for (BucketState bucket : version.buckets()) {
       int previousSize = scanned.size();
       engine
           .scanBucket(
-              definition, bucket, IntStream.range(0, columns.size()).boxed().toList(), List.of())
+              version.definition(), bucket, IntStream.range(0, schema.columns().size()).boxed().toList(), List.of())
           .forEachRemaining(batch ->
-              parseRows(batch)
+              parseRows(schema, batch)
                   .forEach(write ->
                       assertThat(scanned.put(write.key(), write.value()))
                           .as("second row of a key")
@@ -332,13 +348,13 @@ final class ModelTable {
   }
 
   void checkLookup(TableEngine engine, Version version, int... keys) {
-    LookupResult result = engine.lookUpRows(definition, version.buckets()::get, buildKeyRows(keys));
+    LookupResult result = engine.lookUpRows(version.definition(), version.buckets()::get, buildKeyRows(keys));
     int[] expectedIndexes =
         IntStream.range(0, keys.length)
             .filter(index -> version.values().containsKey(keys[index]))
             .toArray();
     assertThat(result.requestIndexes()).isEqualTo(expectedIndexes);
-    assertThat(parseRows(result.rows()))
+    assertThat(parseRows(version.definition().schema(), result.rows()))
         .isEqualTo(
             Arrays.stream(expectedIndexes)
                 .mapToObj(index -> put(keys[index], version.values().get(keys[index])))
@@ -350,11 +366,12 @@ final class ModelTable {
    * text is not null.
    */
   void checkFilteredScan(TableEngine engine, Version version, long minimumValue) {
-    ColumnDefinition text = columns.get(columns.size() - 2);
+    TableSchema schema = definition.schema();
+int valueIndex = schema.findFieldIndex(1);
+ColumnDefinition text = schema.columns().get(schema.findFieldIndex(columns.size() - 1));
     List<ColumnFilter> filters =
         List.of(
-            new ColumnFilter(
-                columns.getFirst(),
+            new ColumnFilter(schema.columns().get(valueIndex),
                 ColumnFilter.Operator.GREATER_OR_EQUAL,
                 new LongColumn(1, new long[] {minimumValue}, null)),
             new ColumnFilter(
@@ -365,7 +382,7 @@ final class ModelTable {
     AtomicLong rowCount = new AtomicLong();
     for (BucketState bucket : version.buckets()) {
       engine
-          .scanBucket(definition, bucket, List.of(0), filters)
+          .scanBucket(definition, bucket, List.of(valueIndex), filters)
           .forEachRemaining(batch ->
               ColumnValues.getRows(columns.subList(0, 1), batch)
                   .forEach(row -> scanned.add((Long) row.getFirst())));
@@ -382,7 +399,20 @@ final class ModelTable {
     assertThat(rowCount).hasValue(version.values().size());
   }
 
-  private Map<Integer, List<String>> readChanges(Attempt attempt) {
+  /** Counts the rows of the head that equal the row of {@code rowValue} in each extra column. */
+void checkExtraFilters(TableEngine engine, long rowValue) {
+for (ColumnDefinition column : definition.schema().columns()) {
+if (column.fieldId() > columns.size()) {
+  Object operand = extras.computeValue(column, rowValue);
+  ColumnFilter filter = new ColumnFilter(column, operand == null ? ColumnFilter.Operator.IS_NULL : ColumnFilter.Operator.EQUAL, ColumnValues.buildColumn(column.type(), Stream.ofNullable(operand).toList()));
+  AtomicLong rowCount = new AtomicLong();
+  getHead().buckets().forEach(bucket -> engine.scanBucket(definition, bucket, List.of(), List.of(filter)).forEachRemaining(batch -> rowCount.addAndGet(batch.rowCount())));
+  assertThat(rowCount).as("rows with %s=%s", column, operand).hasValue(getHead().values().values().stream().filter(value -> Objects.equals(extras.computeValue(column, value), operand)).count());
+}
+}
+}
+
+private Map<Integer, List<String>> readChanges(Attempt attempt) {
     Map<Integer, List<String>> changes = new TreeMap<>();
     for (ChangelogFile file : attempt.result().changelogFiles()) {
       ByteBuffer content = store.readObject(file.file().getName(TABLE_ID));
@@ -402,7 +432,7 @@ final class ModelTable {
         io.foldlake.changelog.ChangelogBatch batch = reader.readBatch(batchIndex);
         byte[] kinds = batch.decodeKinds();
         int[] commitIndexes = batch.decodeCommitIndexes();
-        List<Write> rows = parseRows(batch.decodeRows(columns));
+        List<Write> rows = parseRows(definition.schema(), batch.decodeRows(definition.schema().columns()));
         for (int row = 0; row < rows.size(); row++) {
           if (skippedRows.get(changeCount + row)) {
             continue;
@@ -431,12 +461,12 @@ final class ModelTable {
   }
 
   ChangeBatch buildChanges(List<Write> writes) {
-    RowBatchBuilder builder = new RowBatchBuilder(columns);
+    RowBatchBuilder builder = new RowBatchBuilder(definition.schema().columns());
     BitSet deletes = new BitSet();
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       deletes.set(row, write.value() == null);
-      builder.addValues(createRow(write.key(), write.value() == null ? 0 : write.value()));
+      builder.addValues(extras.expandRow(definition.schema(), createRow(write.key(), write.value() == null ? 0 : write.value())));
     }
     return new ChangeBatch(builder.buildBatch(), deletes);
   }
@@ -455,15 +485,14 @@ final class ModelTable {
   }
 
   /** Returns the key and value of each row, after checking all its other columns. */
-  private List<Write> parseRows(RowBatch batch) {
+  private List<Write> parseRows(TableSchema schema, RowBatch batch) {
     List<Write> writes = new ArrayList<>();
-    for (List<Object> values : ColumnValues.getRows(columns, batch)) {
-      List<Object> row = makeComparable(values);
+    for (List<Object> values : ColumnValues.getRows(schema.columns(), batch)) { List<Object> row = makeComparable(values);
+List<Object> coreRow = extras.selectCoreRow(schema, row);
       Write write =
           new Write(
-              requireNonNull(keyNumbers.get(row.subList(1, row.size() - 2))),
-              (Long) row.getFirst());
-      if (!row.equals(makeComparable(createRow(write.key(), write.value())))) {
+              requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))), (Long) coreRow.getFirst());
+      if (!row.equals(makeComparable(extras.expandRow(schema, createRow(write.key(), write.value()))))) {
         throw new AssertionError("row=%s differs from the written row of %s".formatted(row, write));
       }
       writes.add(write);

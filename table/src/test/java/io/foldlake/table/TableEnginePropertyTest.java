@@ -33,8 +33,13 @@ final class TableEnginePropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesMapAtEverySnapshot(int seed) {
-    new RandomHistory(seed).runSteps();
-  }
+    new RandomHistory(seed, false).runSteps(); }
+
+static IntStream listAlterationSeeds() { return listSeeds().limit(Integer.getInteger("seedCount", KEY_SHAPES.size())); }
+
+@ParameterizedTest
+@MethodSource("listAlterationSeeds")
+void matchesMapWhileColumnsChange(int seed) { new RandomHistory(seed, true).runSteps(); }
 
   private static final class RandomHistory {
     private final SplittableRandom random;
@@ -43,6 +48,7 @@ final class TableEnginePropertyTest {
     private final int keyCount;
     private final int deletePercent;
     private final boolean isAscending;
+private final boolean altersColumns;
     private final ModelTable table;
     private final TableEngine[] engines = new TableEngine[2];
     private final List<CompactionTask> tasks = new ArrayList<>();
@@ -54,7 +60,8 @@ final class TableEnginePropertyTest {
     private int ownerIndex;
     private boolean isInTask;
 
-    RandomHistory(int seed) {
+    RandomHistory(int seed, boolean altersColumns) {
+this.altersColumns = altersColumns;
       random = new SplittableRandom(seed);
       scheduler = new SeededScheduler(~seed);
       limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
@@ -66,7 +73,7 @@ final class TableEnginePropertyTest {
               KEY_SHAPES.get(seed % KEY_SHAPES.size()),
               keyCount,
               choose(1, 2, 5),
-              choose(4, 8, 12, 32));
+              choose(4, 8, 12, 32), altersColumns);
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -166,6 +173,11 @@ final class TableEnginePropertyTest {
     }
 
     private void commitRandomWrites() {
+if (altersColumns && random.nextInt(4) == 0) {
+// Planned compactions keep their schema. The committer discards early chunks.
+table.alterTable(nextValue, random);
+earlyChunks = List.of();
+}
       attempts.clear();
       table.omittedBucket = random.nextInt(12) == 0 ? 0 : -1;
       // Of several attempts on one base, as hedging and retries cause them, one is published.
@@ -182,6 +194,7 @@ final class TableEnginePropertyTest {
       Version head = table.getHead();
       table.checkVersion(engines[random.nextInt(2)], head);
       table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
+table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
       if (random.nextInt(5) > 0) {
         tasks.addAll(table.planCompactions(engines[ownerIndex], random.nextInt(40) == 0));
       }
