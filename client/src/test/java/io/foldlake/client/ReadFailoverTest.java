@@ -1,7 +1,5 @@
 package io.foldlake.client;
 
-import java.util.stream.Stream;
-
 import static io.foldlake.client.ScriptedCluster.createRange;
 import static io.foldlake.client.ScriptedCluster.getIds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 
@@ -79,19 +78,29 @@ class ReadFailoverTest extends ScriptedClusterTest {
   }
 
   @Test
-void repeatsFilterAndSchemaWhenItResumesInsideSnapshot() {
-List<String> selections = new CopyOnWriteArrayList<>();
-cluster.script = exchange -> {
-  selections.add(Stream.of("filter", "skip_unchanged_updates", "schema_snapshot_id").map(exchange.request::get).toList().toString());
-  sendSection(exchange, 1, "end_of_snapshot", 1, new AtomicInteger(100));
-};
-try (ChangelogReader reader = table.openChangelogReader(ChangelogRequest.startAfter(0).withEndSnapshotId(1L).withFilters(List.of(new Filter("id", ">", 7))).withSkipUnchangedUpdates(true))) {
-  assertThat(readChanges(reader)).isEqualTo(createRange(100, 200));
-}
-assertThat(selections).hasSize(2).containsOnly("[[[\"id\",\">\",7]], true, 0]");
-}
+  void repeatsFilterAndSchemaWhenItResumesInsideSnapshot() {
+    List<String> selections = new CopyOnWriteArrayList<>();
+    cluster.script =
+        exchange -> {
+          selections.add(
+              Stream.of("filter", "skip_unchanged_updates", "schema_snapshot_id")
+                  .map(exchange.request::get)
+                  .toList()
+                  .toString());
+          sendSection(exchange, 1, "end_of_snapshot", 1, new AtomicInteger(100));
+        };
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0)
+                .withEndSnapshotId(1L)
+                .withFilters(List.of(new Filter("id", ">", 7)))
+                .withSkipUnchangedUpdates(true))) {
+      assertThat(readChanges(reader)).isEqualTo(createRange(100, 200));
+    }
+    assertThat(selections).hasSize(2).containsOnly("[[[\"id\",\">\",7]], true, 0]");
+  }
 
-@Test
+  @Test
   void changelogReaderLeavesPausedGateway() {
     AtomicReference<ScriptedCluster.FakeGateway> firstGateway = new AtomicReference<>();
     cluster.script =

@@ -1,9 +1,5 @@
 package io.foldlake.table;
 
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,13 +41,16 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plays the committer for one or more engines, and keeps a map of what each snapshot must hold. A
@@ -65,7 +64,8 @@ final class ModelTable {
   record Write(int key, Long value) {}
 
   /** The definition and bucket states of a snapshot and the value of each key. */
-  record Version(TableDefinition definition, List<BucketState> buckets, Map<Integer, Long> values) {}
+  record Version(
+      TableDefinition definition, List<BucketState> buckets, Map<Integer, Long> values) {}
 
   /** A prepared snapshot. */
   record Attempt(int snapshotId, List<List<Write>> commits, PrepareResult result) {}
@@ -76,7 +76,7 @@ final class ModelTable {
   private final KeyShape keyShape;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final ExtraColumns extras;
-private final int keyCount;
+  private final int keyCount;
   private final int[] keyBuckets;
   private final int[] keyRanks;
   private final Map<List<Object>, Integer> keyNumbers = new HashMap<>();
@@ -87,10 +87,11 @@ private final int keyCount;
   int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
-this(keyShape, keyCount, bucketCount, maxSortedRuns, false);
-}
+    this(keyShape, keyCount, bucketCount, maxSortedRuns, false);
+  }
 
-ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn) {
+  ModelTable(
+      KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn) {
     this.keyShape = keyShape;
     this.keyCount = keyCount;
     addColumn(ColumnType.of(Kind.INT64), false);
@@ -99,8 +100,10 @@ ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, 
     addColumn(ColumnType.of(Kind.STRING), true);
     addColumn(new ColumnType(Kind.DECIMAL, 30, 0, null), true);
     extras = new ExtraColumns(columns.size());
-TableSchema core = new TableSchema(columns, keyIndexes);
-definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : core,
+    TableSchema core = new TableSchema(columns, keyIndexes);
+    definition =
+        new TableDefinition(
+            hasExtraColumn ? extras.prependColumn(core) : core,
             bucketCount,
             TableOptions.parseOptions(Map.of("max_sorted_runs", "" + maxSortedRuns)));
     KeyColumn keys =
@@ -118,7 +121,8 @@ definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : c
     }
     assertThat(keyNumbers).hasSize(keyCount);
     history.add(
-        new Version(definition,
+        new Version(
+            definition,
             IntStream.range(0, bucketCount)
                 .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
                 .toList(),
@@ -265,7 +269,7 @@ definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : c
         .as("parts of a file enter in one snapshot")
         .noneMatch(publishedFiles::contains);
     publishedFiles.addAll(addedFiles);
-    history.add(new Version(definition,buckets, values));
+    history.add(new Version(definition, buckets, values));
     changes
         .values()
         .forEach(list -> list.replaceAll(change -> change.substring(0, change.indexOf(" @"))));
@@ -292,12 +296,12 @@ definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : c
   }
 
   /** Publishes a snapshot with one random change of a column. */
-void alterTable(long nextValue, SplittableRandom random) {
-definition = extras.alterDefinition(definition, history.size(), nextValue, random);
-history.add(new Version(definition, getHead().buckets(), getHead().values()));
-}
+  void alterTable(long nextValue, SplittableRandom random) {
+    definition = extras.alterDefinition(definition, history.size(), nextValue, random);
+    history.add(new Version(definition, getHead().buckets(), getHead().values()));
+  }
 
-List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
+  List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
     return engine.planCompactions(definition, getHead().buckets(), epoch, 0, isFull);
   }
 
@@ -320,13 +324,16 @@ List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
   }
 
   void checkReads(TableEngine engine, Version version) {
-TableSchema schema = version.definition().schema();
+    TableSchema schema = version.definition().schema();
     Map<Integer, Long> scanned = new HashMap<>();
     for (BucketState bucket : version.buckets()) {
       int previousSize = scanned.size();
       engine
           .scanBucket(
-              version.definition(), bucket, IntStream.range(0, schema.columns().size()).boxed().toList(), List.of())
+              version.definition(),
+              bucket,
+              IntStream.range(0, schema.columns().size()).boxed().toList(),
+              List.of())
           .forEachRemaining(batch ->
               parseRows(schema, batch)
                   .forEach(write ->
@@ -348,7 +355,8 @@ TableSchema schema = version.definition().schema();
   }
 
   void checkLookup(TableEngine engine, Version version, int... keys) {
-    LookupResult result = engine.lookUpRows(version.definition(), version.buckets()::get, buildKeyRows(keys));
+    LookupResult result =
+        engine.lookUpRows(version.definition(), version.buckets()::get, buildKeyRows(keys));
     int[] expectedIndexes =
         IntStream.range(0, keys.length)
             .filter(index -> version.values().containsKey(keys[index]))
@@ -367,11 +375,12 @@ TableSchema schema = version.definition().schema();
    */
   void checkFilteredScan(TableEngine engine, Version version, long minimumValue) {
     TableSchema schema = definition.schema();
-int valueIndex = schema.findFieldIndex(1);
-ColumnDefinition text = schema.columns().get(schema.findFieldIndex(columns.size() - 1));
+    int valueIndex = schema.findFieldIndex(1);
+    ColumnDefinition text = schema.columns().get(schema.findFieldIndex(columns.size() - 1));
     List<ColumnFilter> filters =
         List.of(
-            new ColumnFilter(schema.columns().get(valueIndex),
+            new ColumnFilter(
+                schema.columns().get(valueIndex),
                 ColumnFilter.Operator.GREATER_OR_EQUAL,
                 new LongColumn(1, new long[] {minimumValue}, null)),
             new ColumnFilter(
@@ -400,19 +409,33 @@ ColumnDefinition text = schema.columns().get(schema.findFieldIndex(columns.size(
   }
 
   /** Counts the rows of the head that equal the row of {@code rowValue} in each extra column. */
-void checkExtraFilters(TableEngine engine, long rowValue) {
-for (ColumnDefinition column : definition.schema().columns()) {
-if (column.fieldId() > columns.size()) {
-  Object operand = extras.computeValue(column, rowValue);
-  ColumnFilter filter = new ColumnFilter(column, operand == null ? ColumnFilter.Operator.IS_NULL : ColumnFilter.Operator.EQUAL, ColumnValues.buildColumn(column.type(), Stream.ofNullable(operand).toList()));
-  AtomicLong rowCount = new AtomicLong();
-  getHead().buckets().forEach(bucket -> engine.scanBucket(definition, bucket, List.of(), List.of(filter)).forEachRemaining(batch -> rowCount.addAndGet(batch.rowCount())));
-  assertThat(rowCount).as("rows with %s=%s", column, operand).hasValue(getHead().values().values().stream().filter(value -> Objects.equals(extras.computeValue(column, value), operand)).count());
-}
-}
-}
+  void checkExtraFilters(TableEngine engine, long rowValue) {
+    for (ColumnDefinition column : definition.schema().columns()) {
+      if (column.fieldId() > columns.size()) {
+        Object operand = extras.computeValue(column, rowValue);
+        ColumnFilter filter =
+            new ColumnFilter(
+                column,
+                operand == null ? ColumnFilter.Operator.IS_NULL : ColumnFilter.Operator.EQUAL,
+                ColumnValues.buildColumn(column.type(), Stream.ofNullable(operand).toList()));
+        AtomicLong rowCount = new AtomicLong();
+        getHead()
+            .buckets()
+            .forEach(bucket ->
+                engine
+                    .scanBucket(definition, bucket, List.of(), List.of(filter))
+                    .forEachRemaining(batch -> rowCount.addAndGet(batch.rowCount())));
+        assertThat(rowCount)
+            .as("rows with %s=%s", column, operand)
+            .hasValue(
+                getHead().values().values().stream()
+                    .filter(value -> Objects.equals(extras.computeValue(column, value), operand))
+                    .count());
+      }
+    }
+  }
 
-private Map<Integer, List<String>> readChanges(Attempt attempt) {
+  private Map<Integer, List<String>> readChanges(Attempt attempt) {
     Map<Integer, List<String>> changes = new TreeMap<>();
     for (ChangelogFile file : attempt.result().changelogFiles()) {
       ByteBuffer content = store.readObject(file.file().getName(TABLE_ID));
@@ -432,7 +455,8 @@ private Map<Integer, List<String>> readChanges(Attempt attempt) {
         io.foldlake.changelog.ChangelogBatch batch = reader.readBatch(batchIndex);
         byte[] kinds = batch.decodeKinds();
         int[] commitIndexes = batch.decodeCommitIndexes();
-        List<Write> rows = parseRows(definition.schema(), batch.decodeRows(definition.schema().columns()));
+        List<Write> rows =
+            parseRows(definition.schema(), batch.decodeRows(definition.schema().columns()));
         for (int row = 0; row < rows.size(); row++) {
           if (skippedRows.get(changeCount + row)) {
             continue;
@@ -466,7 +490,10 @@ private Map<Integer, List<String>> readChanges(Attempt attempt) {
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       deletes.set(row, write.value() == null);
-      builder.addValues(extras.expandRow(definition.schema(), createRow(write.key(), write.value() == null ? 0 : write.value())));
+      builder.addValues(
+          extras.expandRow(
+              definition.schema(),
+              createRow(write.key(), write.value() == null ? 0 : write.value())));
     }
     return new ChangeBatch(builder.buildBatch(), deletes);
   }
@@ -487,12 +514,15 @@ private Map<Integer, List<String>> readChanges(Attempt attempt) {
   /** Returns the key and value of each row, after checking all its other columns. */
   private List<Write> parseRows(TableSchema schema, RowBatch batch) {
     List<Write> writes = new ArrayList<>();
-    for (List<Object> values : ColumnValues.getRows(schema.columns(), batch)) { List<Object> row = makeComparable(values);
-List<Object> coreRow = extras.selectCoreRow(schema, row);
+    for (List<Object> values : ColumnValues.getRows(schema.columns(), batch)) {
+      List<Object> row = makeComparable(values);
+      List<Object> coreRow = extras.selectCoreRow(schema, row);
       Write write =
           new Write(
-              requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))), (Long) coreRow.getFirst());
-      if (!row.equals(makeComparable(extras.expandRow(schema, createRow(write.key(), write.value()))))) {
+              requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))),
+              (Long) coreRow.getFirst());
+      if (!row.equals(
+          makeComparable(extras.expandRow(schema, createRow(write.key(), write.value()))))) {
         throw new AssertionError("row=%s differs from the written row of %s".formatted(row, write));
       }
       writes.add(write);

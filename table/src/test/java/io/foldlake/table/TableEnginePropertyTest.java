@@ -33,13 +33,18 @@ final class TableEnginePropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesMapAtEverySnapshot(int seed) {
-    new RandomHistory(seed, false).runSteps(); }
+    new RandomHistory(seed, false).runSteps();
+  }
 
-static IntStream listAlterationSeeds() { return listSeeds().limit(Integer.getInteger("seedCount", KEY_SHAPES.size())); }
+  static IntStream listAlterationSeeds() {
+    return listSeeds().limit(Integer.getInteger("seedCount", KEY_SHAPES.size()));
+  }
 
-@ParameterizedTest
-@MethodSource("listAlterationSeeds")
-void matchesMapWhileColumnsChange(int seed) { new RandomHistory(seed, true).runSteps(); }
+  @ParameterizedTest
+  @MethodSource("listAlterationSeeds")
+  void matchesMapWhileColumnsChange(int seed) {
+    new RandomHistory(seed, true).runSteps();
+  }
 
   private static final class RandomHistory {
     private final SplittableRandom random;
@@ -48,7 +53,7 @@ void matchesMapWhileColumnsChange(int seed) { new RandomHistory(seed, true).runS
     private final int keyCount;
     private final int deletePercent;
     private final boolean isAscending;
-private final boolean altersColumns;
+    private final boolean altersColumns;
     private final ModelTable table;
     private final TableEngine[] engines = new TableEngine[2];
     private final List<CompactionTask> tasks = new ArrayList<>();
@@ -61,7 +66,7 @@ private final boolean altersColumns;
     private boolean isInTask;
 
     RandomHistory(int seed, boolean altersColumns) {
-this.altersColumns = altersColumns;
+      this.altersColumns = altersColumns;
       random = new SplittableRandom(seed);
       scheduler = new SeededScheduler(~seed);
       limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
@@ -73,7 +78,8 @@ this.altersColumns = altersColumns;
               KEY_SHAPES.get(seed % KEY_SHAPES.size()),
               keyCount,
               choose(1, 2, 5),
-              choose(4, 8, 12, 32), altersColumns);
+              choose(4, 8, 12, 32),
+              altersColumns);
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -120,6 +126,7 @@ this.altersColumns = altersColumns;
       table.checkVersion(engines[ownerIndex], table.getHead());
       for (BucketState bucket : table.getHead().buckets()) {
         assertThat(bucket.runs().size()).isLessThanOrEqualTo(1);
+        assertThat(bucket.hasOutdatedSlices(table.definition)).isFalse();
         assertThat(
                 bucket.runs().stream()
                     .flatMap(run -> run.slices().stream())
@@ -173,11 +180,11 @@ this.altersColumns = altersColumns;
     }
 
     private void commitRandomWrites() {
-if (altersColumns && random.nextInt(4) == 0) {
-// Planned compactions keep their schema. The committer discards early chunks.
-table.alterTable(nextValue, random);
-earlyChunks = List.of();
-}
+      if (altersColumns && random.nextInt(4) == 0) {
+        // Planned compactions keep their schema. The committer discards early chunks.
+        table.alterTable(nextValue, random);
+        earlyChunks = List.of();
+      }
       attempts.clear();
       table.omittedBucket = random.nextInt(12) == 0 ? 0 : -1;
       // Of several attempts on one base, as hedging and retries cause them, one is published.
@@ -194,7 +201,7 @@ earlyChunks = List.of();
       Version head = table.getHead();
       table.checkVersion(engines[random.nextInt(2)], head);
       table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
-table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
+      table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
       if (random.nextInt(5) > 0) {
         tasks.addAll(table.planCompactions(engines[ownerIndex], random.nextInt(40) == 0));
       }

@@ -59,7 +59,8 @@ final class VerifyBucketTest {
                 tombstoneCount,
                 slice.decodedBytes(),
                 slice.firstKey(),
-                lastKey)),
+                lastKey,
+                slice.schemaSnapshotId())),
         run.positionLists());
   }
 

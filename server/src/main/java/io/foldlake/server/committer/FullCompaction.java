@@ -2,7 +2,6 @@ package io.foldlake.server.committer;
 
 import io.foldlake.rpc.Empty;
 import io.foldlake.table.metadata.BucketState;
-import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SortedRun;
 import java.util.BitSet;
@@ -35,23 +34,15 @@ final class FullCompaction {
       BucketState state = head.getBuckets().get(bucket);
       // A bucket that takes commits may never have a single run, so it is enough that its earlier
       // runs are gone.
-      if (isCompact(state)
-          || (writtenBuckets.get(bucket)
-              && Collections.disjoint(
-                  listRunIds(state), listRunIds(start.getBuckets().get(bucket))))) {
+      if ((state.isFullyMerged(start.getDefinition())
+              || (writtenBuckets.get(bucket)
+                  && Collections.disjoint(
+                      listRunIds(state), listRunIds(start.getBuckets().get(bucket)))))
+          && !state.hasOutdatedSlices(start.getDefinition())) {
         remainingBuckets.clear(bucket);
       }
     }
     return remainingBuckets.isEmpty() && completion.complete(new Empty());
-  }
-
-  private static boolean isCompact(BucketState state) {
-    return state.runs().size() <= 1
-        && state.runs().stream()
-                .flatMap(run -> run.slices().stream())
-                .mapToLong(Slice::rowCount)
-                .sum()
-            == state.liveRowCount();
   }
 
   private static List<Long> listRunIds(BucketState state) {

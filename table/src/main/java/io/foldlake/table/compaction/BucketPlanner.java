@@ -5,6 +5,7 @@ import io.foldlake.table.files.SliceId;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.positions.DeletedPositions;
 import io.foldlake.table.positions.PositionStore;
 import java.util.ArrayList;
@@ -17,7 +18,11 @@ final class BucketPlanner {
   /** Above this fraction of a bucket's rows, superseded rows or tombstones are reclaimed. */
   private static final double MAX_DEAD_FRACTION = 0.25;
 
+  private final TableDefinition definition;
+
+  /** If set, no merge drops a tombstone, so they count as live rows. */
   private final boolean keepsTombstones;
+
   private final BucketState state;
   private final SizeLimits limits;
   private final MergePolicy policy;
@@ -34,14 +39,14 @@ final class BucketPlanner {
   private long tombstoneCount;
   private long sizeBytes;
 
-  /** With {@code keepsTombstones}, no merge drops a tombstone, so they count as live rows. */
   BucketPlanner(
-      boolean keepsTombstones,
+      TableDefinition definition,
       BucketState state,
       List<Compaction> pendingCompactions,
       SizeLimits limits,
       MergePolicy policy) {
-    this.keepsTombstones = keepsTombstones;
+    this.definition = definition;
+    keepsTombstones = definition.options().merge().keepsTombstones();
     this.state = state;
     this.limits = limits;
     this.policy = policy;
@@ -145,21 +150,25 @@ final class BucketPlanner {
     return deletedRowCount - (keepsTombstones ? slice.tombstoneCount() : 0);
   }
 
-  /** Merges all runs into one without deleted rows. Returns false if that has to wait. */
+  /**
+   * Merges all runs into one without deleted rows or outdated files. Returns false if that has to
+   * wait.
+   */
   boolean planFullMerge(boolean allowsLarge) {
-    if (runBytes.length <= 1
-        && rowCount == state.liveRowCount() + (keepsTombstones ? tombstoneCount : 0)) {
+    if (state.isFullyMerged(definition) && !state.hasOutdatedSlices(definition)) {
       return true;
     }
     if (hasCompaction || (!allowsLarge && sizeBytes > limits.getSmallMergeBytes())) {
       return false;
     }
     long reusableBytes = limits.getReusableSliceBytes();
+    long layoutSnapshotId = definition.history().findLayoutSnapshotId();
     addPlan(
         0,
         runBytes.length,
         (slice, deletedRowCount) ->
-            slice.decodedBytes() < reusableBytes
+            slice.schemaSnapshotId() < layoutSnapshotId
+                || slice.decodedBytes() < reusableBytes
                 || countReclaimableRows(slice, deletedRowCount) > 0,
         sizeBytes);
     return true;

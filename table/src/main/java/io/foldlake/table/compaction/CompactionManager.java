@@ -165,7 +165,7 @@ public final class CompactionManager {
       boolean allowsLarge = largeCount < MAX_PENDING_LARGE_COUNT;
       BucketPlanner planner =
           new BucketPlanner(
-              definition.options().merge().keepsTombstones(),
+              definition,
               state,
               pendingByBucket.getOrDefault(state.bucket(), List.of()),
               limits,

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SliceWriter {
   private final SliceStore store;
   private final TableSchema schema;
+  private final long schemaSnapshotId;
   private final int versionIndex;
   private final long epoch;
   private final UploadQueue uploads;
@@ -89,6 +90,7 @@ public final class SliceWriter {
       SliceStore store, TableDefinition definition, long epoch, UploadQueue uploads) {
     this.store = store;
     schema = definition.schema();
+    schemaSnapshotId = definition.getSchemaSnapshotId();
     versionIndex = definition.options().merge().findVersionIndex(schema);
     this.epoch = epoch;
     this.uploads = uploads;
@@ -170,7 +172,8 @@ public final class SliceWriter {
               tombstones.get(firstRow, firstRow + pending.rowCount).cardinality(),
               pending.decodedBytes,
               KeyBounds.formatLowerBound(bounds.getKey(2 * index)),
-              KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1))));
+              KeyBounds.formatUpperBound(bounds.getKey(2 * index + 1)),
+              schemaSnapshotId));
       pending.segment.slices.add(slices.getLast());
       pending.segment.openSlice = null;
     }

@@ -72,6 +72,7 @@ final class BucketCodec {
     output.writeVarint(slice.decodedBytes());
     output.writeKey(slice.firstKey());
     output.writeKey(slice.lastKey());
+    output.writeVarint(slice.schemaSnapshotId());
   }
 
   private static Slice readSlice(MetadataInput input) {
@@ -83,7 +84,8 @@ final class BucketCodec {
         input.readInt(),
         input.readVarint(),
         input.readKey(),
-        input.readKey());
+        input.readKey(),
+        input.readVarint());
   }
 
   static void writePositionList(MetadataOutput output, PositionList positions) {

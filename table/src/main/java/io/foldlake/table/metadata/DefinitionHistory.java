@@ -55,6 +55,21 @@ public record DefinitionHistory(
     return count == 0 ? 0 : revisions.get(count - 1).snapshotId();
   }
 
+  /**
+   * Returns the last snapshot that dropped or widened a column, or 0. Files of earlier schemas are
+   * outdated.
+   */
+  public long findLayoutSnapshotId() {
+    return revisions.reversed().stream()
+        .filter(revision ->
+            revision.before() != null
+                && (revision.after() == null
+                    || !revision.after().type().equals(revision.before().type())))
+        .mapToLong(Revision::snapshotId)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** Returns the field ids of the columns that the table was not created with. */
   public Set<Integer> collectAddedFieldIds() {
     return revisions.isEmpty()

@@ -9,6 +9,7 @@ package io.foldlake.table.metadata;
  * @param firstKey the canonical encoding of the least key in hexadecimal digits, truncated to a
  *     bound when long
  * @param lastKey likewise an upper bound of the greatest key
+ * @param schemaSnapshotId identifies the schema in which the file was written
  */
 public record Slice(
     ObjectRef file,
@@ -18,4 +19,5 @@ public record Slice(
     int tombstoneCount,
     long decodedBytes,
     String firstKey,
-    String lastKey) {}
+    String lastKey,
+    long schemaSnapshotId) {}

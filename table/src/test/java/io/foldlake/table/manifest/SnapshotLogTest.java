@@ -71,7 +71,7 @@ class SnapshotLogTest {
   @Test
   void minimumEpochCoversNewObjectsButNotKeptOnes() {
     var slice =
-        new Slice(new ObjectRef(ObjectRef.Kind.DATA, 0, 2, 7, 1), 1, 0, 1, 0, 1, "00", "01");
+        new Slice(new ObjectRef(ObjectRef.Kind.DATA, 0, 2, 7, 1), 1, 0, 1, 0, 1, "00", "01", 0);
     for (long expectedEpoch : List.of(2, 9)) {
       BucketState base = model.head.getBuckets().getFirst();
       var result =

@@ -152,7 +152,8 @@ final class TableModel {
         random.nextInt(9),
         random.nextLong(1L << 40),
         Long.toHexString(random.nextLong() >>> random.nextInt(64)),
-        random.nextBoolean() ? "" : "ffFF");
+        random.nextBoolean() ? "" : "ffFF",
+        file.epoch());
   }
 
   private void mergeRuns(List<SortedRun> runs) {
