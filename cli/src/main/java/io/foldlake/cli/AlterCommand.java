@@ -1,8 +1,8 @@
 package io.foldlake.cli;
 
-import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
+import io.foldlake.common.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class AlterCommand extends SingleTableCommand {
   @Option(
       names = "--add-column",
       paramLabel = "NAME:TYPE",
-      description = "Append a nullable column. A type is " + TypeNames.TYPES + ".")
+      description = "Append a nullable column. A type is " + TypeName.SYNTAX + ".")
   void addColumn(List<String> values) {
     appendChange(values, "--add-column", ":", TableChange::addColumn);
   }

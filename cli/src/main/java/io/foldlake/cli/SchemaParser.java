@@ -1,11 +1,14 @@
 package io.foldlake.cli;
 
-import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
@@ -28,19 +31,36 @@ final class SchemaParser {
     List<Field> fields = new ArrayList<>();
     for (String column : SEPARATOR.split(text)) {
       Matcher matcher = COLUMN.matcher(column.strip());
-      ArrowType type = matcher.matches() ? TypeNames.parseType(matcher.group(2)) : null;
+      TypeName type = matcher.matches() ? TypeName.parseType(matcher.group(2)) : null;
       if (type == null) {
         throw FoldlakeException.invalidArgument(
             "column=%s is not of the form name:type; a type is %s",
-            column.strip(), TypeNames.TYPES);
+            column.strip(), TypeName.SYNTAX);
       }
       String name = matcher.group(1).strip();
       fields.add(
           new Field(
               name,
-              new FieldType(matcher.group(3) == null && !primaryKey.contains(name), type, null),
+              new FieldType(
+                  matcher.group(3) == null && !primaryKey.contains(name), convertType(type), null),
               null));
     }
     return new Schema(fields);
+  }
+
+  private static ArrowType convertType(TypeName type) {
+    return switch (type.kind()) {
+      case "boolean" -> ArrowType.Bool.INSTANCE;
+      case "float" -> new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE);
+      case "double" -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
+      case "decimal" -> new ArrowType.Decimal(type.precision(), type.scale(), 128);
+      case "string" -> ArrowType.Utf8.INSTANCE;
+      case "binary" -> ArrowType.Binary.INSTANCE;
+      case "date" -> new ArrowType.Date(DateUnit.DAY);
+      case "timestamp" ->
+          new ArrowType.Timestamp(
+              TimeUnit.fromFlatbufID((short) (type.scale() / 3)), type.timeZone());
+      default -> new ArrowType.Int(Integer.parseInt(type.kind().substring("int".length())), true);
+    };
   }
 }

@@ -1,9 +1,9 @@
 package io.foldlake.cli;
 
-import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
+import io.foldlake.common.TypeName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -39,7 +39,7 @@ final class TableCommand {
         names = "--columns",
         required = true,
         paramLabel = "NAME:TYPE,...",
-        description = "A type is " + TypeNames.TYPES + ", and can be followed by 'not null'.")
+        description = "A type is " + TypeName.SYNTAX + ", and can be followed by 'not null'.")
     String columns = "";
 
     @Option(

@@ -2,10 +2,9 @@ package io.foldlake.gateway;
 
 import static io.foldlake.gateway.JsonRequest.buildObject;
 
-import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.changelog.arrow.ArrowTypes;
-import io.foldlake.changelog.arrow.TypeNames;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.TypeName;
 import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
@@ -13,7 +12,6 @@ import io.foldlake.table.metadata.ColumnChange;
 import io.foldlake.table.metadata.TableAlteration;
 import java.util.Arrays;
 import java.util.Locale;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /** Serves {@code alter_table}. The committer checks the changes against the latest definition. */
 final class AlterAction {
@@ -61,12 +59,20 @@ final class AlterAction {
   }
 
   private static ColumnType parseType(String columnName, String text) {
-    ArrowType type = TypeNames.parseType(text);
+    TypeName type = TypeName.parseType(text);
     if (type == null) {
       throw FoldlakeException.invalidArgument(
-          "type=%.200s of column=%s is not one of %s", text, columnName, TypeNames.TYPES);
+          "type=%.200s of column=%s is not one of %s", text, columnName, TypeName.SYNTAX);
     }
-    return ArrowTypes.toColumnType(new ArrowField(columnName, type, true, null, 0));
+    ColumnType.Kind kind = ColumnType.Kind.valueOf(type.kind().toUpperCase(Locale.ROOT));
+    if (kind == ColumnType.Kind.DECIMAL
+        && (type.precision() < Math.max(1, type.scale())
+            || type.precision() > ArrowTypes.MAX_DECIMAL_PRECISION)) {
+      throw FoldlakeException.invalidArgument(
+          "type=%s of column=%s needs a precision from 1 to %d that is at least its scale",
+          text, columnName, ArrowTypes.MAX_DECIMAL_PRECISION);
+    }
+    return new ColumnType(kind, type.precision(), type.scale(), type.timeZone());
   }
 
   private static String getString(JsonRequest change, String field) {

@@ -9,7 +9,7 @@ import static io.foldlake.client.TableChange.widenColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.foldlake.changelog.arrow.TypeNames;
+import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ChangelogBatch;
 import io.foldlake.client.ChangelogReader;
@@ -22,6 +22,8 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableWriter;
+import io.foldlake.common.TypeName;
+import io.foldlake.format.ColumnType;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -31,6 +33,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -50,10 +53,17 @@ class SchemaChangeTest extends RunningClusterTest {
     List<Field> fields = new ArrayList<>();
     for (String column : columns.split("; ")) {
       String[] parts = column.split(":");
+      TypeName type = TypeName.parseType(parts[1]);
+      ColumnType columnType =
+          new ColumnType(
+              ColumnType.Kind.valueOf(type.kind().toUpperCase(Locale.ROOT)),
+              type.precision(),
+              type.scale(),
+              null);
       fields.add(
           new Field(
               parts[0],
-              new FieldType(parts.length == 2, TypeNames.parseType(parts[1]), null),
+              new FieldType(parts.length == 2, ArrowTypes.toArrowType(columnType), null),
               null));
     }
     return client.createTable(name, new Schema(fields), List.of("id"), 2, Map.of());
@@ -299,6 +309,8 @@ class SchemaChangeTest extends RunningClusterTest {
                 "column=_kind is reserved", addColumn("_kind", "string"),
                 "type=varchar of column=s is not one of", addColumn("s", "varchar"),
                 "unknown option=bucket_count", setOption("bucket_count", "4")));
+
+    changesByError.put("needs a precision from 1 to 38", addColumn("s", "decimal(39,0)"));
 
     changesByError.forEach((error, change) ->
         assertThatThrownBy(() -> table.alterTable(List.of(addColumn("valid", "bool"), change)))

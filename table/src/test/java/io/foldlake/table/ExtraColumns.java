@@ -73,8 +73,8 @@ final class ExtraColumns {
   private static ColumnType widenType(ColumnType type, boolean isKey) {
     return switch (type.kind()) {
       case INT8 -> ColumnType.of(Kind.INT16);
-case INT16, INT32 -> ColumnType.of(Kind.INT64);
-case FLOAT -> ColumnType.of(Kind.DOUBLE);
+      case INT16, INT32 -> ColumnType.of(Kind.INT64);
+      case FLOAT -> ColumnType.of(Kind.DOUBLE);
       case DECIMAL ->
           new ColumnType(
               Kind.DECIMAL,

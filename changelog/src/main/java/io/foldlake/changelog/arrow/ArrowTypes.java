@@ -21,7 +21,7 @@ public final class ArrowTypes {
   /** The field metadata key of a field id, which Arrow's Parquet readers and writers use too. */
   public static final String FIELD_ID_KEY = "PARQUET:field_id";
 
-  private static final int MAX_DECIMAL_PRECISION = 38;
+  public static final int MAX_DECIMAL_PRECISION = 38;
   private static final List<TimeUnit> TIME_UNITS =
       List.of(TimeUnit.SECOND, TimeUnit.MILLISECOND, TimeUnit.MICROSECOND, TimeUnit.NANOSECOND);
   private static final List<String> TIME_UNIT_NAMES = List.of("s", "ms", "us", "ns");
