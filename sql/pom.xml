@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>foldlake-sql</artifactId>
-  <description>SQL queries on tables, executed by embedded DuckDB</description>
+  <description>SQL queries on tables, executed by DuckDB in a child process</description>
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>

@@ -193,7 +193,7 @@ final class SqlMetadata {
         }
       }
       batch.setRowCount(rows.size());
-      var _ = sender.sendBatch(batch);
+      sender.sendRows(batch);
     }
   }
 
@@ -233,7 +233,7 @@ final class SqlMetadata {
 
     @Override
     public void putNext() {
-      var _ = sender.sendBatch(requireNonNull(batch));
+      sender.sendRows(requireNonNull(batch));
     }
 
     @Override

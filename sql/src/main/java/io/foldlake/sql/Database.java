@@ -9,7 +9,7 @@ import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 
 /** The DuckDB instance that the queries of a node share. It stores nothing and opens no files. */
-final class Database implements AutoCloseable {
+final class Database {
   /** In order, since each of the last two prevents some of the others. */
   private static final List<String> SETTINGS =
       List.of(
@@ -28,12 +28,13 @@ final class Database implements AutoCloseable {
   private final Handle instance;
   private final BufferAllocator allocator = new RootAllocator();
 
-  Database(SqlLimits limits) {
+  Database(long memoryBytes, int threadCount) {
     try (Arena arena = Arena.ofConfined()) {
-      String[] names = {"threads", "memory_limit", "pin_threads", "disable_database_invalidation"};
-      String[] values = {
-        Integer.toString(limits.threadCount()), limits.memoryBytes() + "B", "off", "true"
+      // By default, four threads for each core wait to read files.
+      String[] names = {
+        "threads", "async_threads", "memory_limit", "pin_threads", "disable_database_invalidation"
       };
+      String[] values = {Integer.toString(threadCount), "0", memoryBytes + "B", "off", "true"};
       instance =
           createHandle(
               "instance",
@@ -47,7 +48,6 @@ final class Database implements AutoCloseable {
     }
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
-      BoundedFunctions.createStatements().forEach(session::executeCommand);
       SETTINGS.forEach(setting -> session.executeCommand("SET GLOBAL " + setting));
     }
   }
@@ -55,12 +55,5 @@ final class Database implements AutoCloseable {
   Session openSession() {
     return new Session(
         createHandle("connection", "connection_create", instance.address()), allocator);
-  }
-
-  @Override
-  public void close() {
-    instance.close();
-    environment.close();
-    allocator.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import static io.foldlake.sql.NativeBuffer.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * {@code duckdb_v2_}, and handles, pointers and integers are all passed as {@code long}.
  */
 final class DuckDb {
-  /** The address space, for buffers that DuckDB owns. */
-  static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
   /** The size of a string view: a pointer and a length. */
   private static final int VIEW_BYTES = 16;
 
@@ -112,13 +110,9 @@ final class DuckDb {
   private static FoldlakeException createError(int code, String message) {
     if (code == OUT_OF_MEMORY_ERROR) {
       // The later lines suggest settings that queries cannot change.
-      return FoldlakeException.limitExceeded(
-          "the SQL memory of this gateway is exhausted: %s",
-          message.lines().findFirst().orElse(""));
+      return SqlLimits.createMemoryError(message.lines().findFirst().orElse(""));
     }
-    return message.startsWith("Invalid Input Error: " + BoundedFunctions.ERROR_PREFIX)
-        ? FoldlakeException.limitExceeded("%s", message.substring(message.indexOf(':') + 2))
-        : FoldlakeException.invalidArgument("%s", message);
+    return FoldlakeException.invalidArgument("%s", message);
   }
 
   /** Calls a function with one output of at most 8 bytes, and returns that zero-extended. */

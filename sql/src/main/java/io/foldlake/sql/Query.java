@@ -3,53 +3,57 @@ package io.foldlake.sql;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
-import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** One statement from its arrival to its outcome. */
+/** One statement in the node, from its arrival to its outcome. It serves the statement's tables. */
 final class Query {
-  private static final ScopedValue<Query> CURRENT_QUERY = ScopedValue.newInstance();
+  /** One function call cannot be interrupted, and can take hours. */
+  private static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** DuckDB forgets an interrupt when it starts a statement, so an interrupt is repeated. */
-  private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(50);
+  private static final AtomicLong LAST_ID = new AtomicLong();
 
-  private final Scheduler scheduler;
+  private final long queryId = LAST_ID.incrementAndGet();
   private final QueryCatalog catalog;
   private final String sql;
   private final @Nullable List<QueryParameter> parameters;
   private final @Nullable ResultSink sink;
   private final CompletableFuture<QueryDescription> outcome = new CompletableFuture<>();
-  private volatile @Nullable Session session;
+  private final List<RowSource> sources = Collections.synchronizedList(new ArrayList<>());
+  private final Map<Long, TableScan> scans = new ConcurrentHashMap<>();
+  private final AtomicInteger openRequestCount = new AtomicInteger();
+  private final AtomicLong interruptedMillis = new AtomicLong();
+  private Schema resultSchema = new Schema(List.of());
 
   /**
    * @param parameters null to describe a statement whose values are not known yet
    * @param sink null to describe the statement without reading rows
    */
   Query(
-      Scheduler scheduler,
       QueryCatalog catalog,
       String sql,
       @Nullable List<QueryParameter> parameters,
       @Nullable ResultSink sink) {
-    this.scheduler = scheduler;
     this.catalog = catalog;
     this.sql = sql;
     this.parameters = parameters;
     this.sink = sink;
-    var _ = outcome.whenComplete((_, _) -> interruptSession());
   }
 
-  /** Returns the query that the calling thread plans. */
-  static Query getCurrentQuery() {
-    return CURRENT_QUERY.get();
+  long getQueryId() {
+    return queryId;
   }
 
   /** Completing this future from outside stops the query. */
@@ -61,79 +65,115 @@ final class Query {
     return catalog;
   }
 
-  boolean isSchemaOnly() {
-    return sink == null;
-  }
-
   void checkNotFailed() {
     if (outcome.isCompletedExceptionally()) {
       throw new CancellationException("the query has failed or was cancelled");
     }
   }
 
-  /** Runs a part of a callback, and keeps its exception, of which DuckDB would pass only text. */
-  void runStep(Runnable step) {
-    try {
-      step.run();
-    } catch (RuntimeException e) {
-      outcome.completeExceptionally(e);
-      throw e;
-    }
+  /** Returns whether DuckDB has ignored interrupts for too long without waiting for the node. */
+  boolean recordInterrupt(Duration interval) {
+    return openRequestCount.get() == 0
+        && interruptedMillis.addAndGet(interval.toMillis()) > INTERRUPT_TIMEOUT.toMillis();
   }
 
-  /** Runs the statement on the calling thread. */
-  void runStatement(Database database) {
-    QueryDescription description;
-    try (catalog;
-        Session opened = database.openSession()) {
-      session = opened;
-      checkNotFailed();
-      description = ScopedValue.where(CURRENT_QUERY, this).call(() -> executeStatement(opened));
-    } finally {
-      session = null;
-    }
-    outcome.complete(description);
-  }
-
-  private QueryDescription executeStatement(Session opened) {
-    String statement = StatementGuard.admitStatement(opened, sql);
-    List<ColumnType> types = parameters == null ? opened.inferParameterTypes(statement) : List.of();
-    List<QueryParameter> values =
-        parameters == null
-            ? types.stream().map(type -> QueryParameter.createParameter(type, null)).toList()
-            : parameters;
-    try (Session.Result result = opened.executeQuery(statement, values)) {
-      if (sink != null) {
-        sink.sendSchema(result.getSchema());
-        for (VectorSchemaRoot batch = result.readBatch();
-            batch != null;
-            batch = result.readBatch()) {
-          CompletableFuture<?> readiness = sink.sendBatch(batch);
-          if (!readiness.isDone()) {
-            CompletableFuture.anyOf(readiness, outcome).join();
-          }
+  /** Starts the query and passes on its result. Returns its last message, also after a failure. */
+  ProcessMessage exchangeMessages(ProcessConnection connection, long maxResidentBytes) {
+    connection.sendMessage(
+        new ProcessMessage.Execute(queryId, sql, parameters, sink == null, maxResidentBytes));
+    try (var body = new NativeBuffer()) {
+      while (true) {
+        ProcessMessage message = connection.receiveMessage(body);
+        if (message instanceof ProcessMessage.Completion
+            || message instanceof ProcessMessage.Failure) {
+          return message;
+        }
+        try {
           checkNotFailed();
+          forwardResult(message, body);
+        } catch (RuntimeException e) {
+          outcome.completeExceptionally(e);
         }
       }
-      return new QueryDescription(result.getSchema(), createParameterSchema(types));
     }
   }
 
-  private static Schema createParameterSchema(List<ColumnType> types) {
-    return ArrowTypes.toArrowSchema(
+  private void forwardResult(ProcessMessage message, NativeBuffer body) {
+    if (message instanceof ProcessMessage.ResultSchema(ProcessMessage.Bytes schema)) {
+      resultSchema = Schema.deserializeMessage(schema.viewBytes());
+      if (sink != null) {
+        sink.sendSchema(resultSchema);
+      }
+    } else if (message instanceof ProcessMessage.ResultBatch(ProcessMessage.Bytes header)
+        && sink != null) {
+      CompletableFuture<?> readiness = sink.sendBatch(header.viewBytes(), body.viewBytes());
+      if (!readiness.isDone()) {
+        CompletableFuture.anyOf(readiness, outcome).join();
+      }
+    }
+  }
+
+  QueryDescription convertOutcome(ProcessMessage lastMessage) {
+    if (lastMessage instanceof ProcessMessage.Failure failure) {
+      throw failure.createException();
+    }
+    List<ColumnType> types = ((ProcessMessage.Completion) lastMessage).parameterTypes();
+    List<ColumnDefinition> columns =
         IntStream.range(0, types.size())
             .mapToObj(
                 index -> new ColumnDefinition(index + 1, "$" + (index + 1), types.get(index), true))
-            .toList(),
-        false,
-        Map.of());
+            .toList();
+    return new QueryDescription(resultSchema, ArrowTypes.toArrowSchema(columns, false, Map.of()));
   }
 
-  private void interruptSession() {
-    Session running = session;
-    if (running != null) {
-      running.interruptStatement();
-      scheduler.schedule(INTERRUPT_INTERVAL, this::interruptSession);
+  /** Returns the answer, if the request has one, and writes its body. Thread-safe. */
+  @Nullable ProcessMessage answerRequest(ProcessMessage.TableRequest request, NativeBuffer body) {
+    openRequestCount.incrementAndGet();
+    try {
+      return switch (request) {
+        case ProcessMessage.Bind bind -> bindCall(bind);
+        case ProcessMessage.OpenScan open -> openScan(open);
+        case ProcessMessage.ReadRows read ->
+            new ProcessMessage.Rows(
+                !Objects.requireNonNull(scans.get(read.scanId()))
+                    .encodeRows(read.cursorIndex(), body));
+        case ProcessMessage.CloseScan close -> {
+          scans.remove(close.scanId());
+          yield null;
+        }
+      };
+    } catch (RuntimeException | Error e) {
+      outcome.completeExceptionally(e);
+      return ProcessMessage.Failure.describeError(e);
+    } finally {
+      openRequestCount.decrementAndGet();
     }
+  }
+
+  private ProcessMessage bindCall(ProcessMessage.Bind bind) {
+    List<@Nullable Object> arguments = new ArrayList<>();
+    for (ColumnType type : bind.function().getParameterTypes()) {
+      String text = bind.arguments().get(arguments.size());
+      arguments.add(text == null || type.equals(SqlTypes.STRING) ? text : Long.valueOf(text));
+    }
+    // Planning is sequential, so no other source is added meanwhile.
+    RowSource source = catalog.createSource(bind.function(), arguments, sink == null);
+    sources.add(source);
+    return new ProcessMessage.Source(
+        sources.size() - 1, source.getColumns(), source.estimateRowCount(), source.isOrdered());
+  }
+
+  private ProcessMessage openScan(ProcessMessage.OpenScan open) {
+    RowSource source = sources.get(open.sourceIndex());
+    List<ColumnDefinition> columns = source.getColumns();
+    List<RowSource.Split> splits =
+        source.createSplits(
+            open.columnIndexes(),
+            open.filters().stream().map(ProcessMessage.Filter::decodeFilter).toList());
+    List<ColumnType> types =
+        open.columnIndexes().stream().map(index -> columns.get(index).type()).toList();
+    long scanId = LAST_ID.incrementAndGet();
+    scans.put(scanId, new TableScan(this, types, splits));
+    return new ProcessMessage.Scan(scanId, splits.size());
   }
 }

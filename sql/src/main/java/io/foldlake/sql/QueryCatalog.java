@@ -31,6 +31,7 @@ final class QueryCatalog implements AutoCloseable {
   private final SqlCounters counters;
   private final Map<String, BoundTable> tables = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
+  private boolean isClosed;
 
   QueryCatalog(TableCatalog service, ChangelogAccess changelogs, SqlCounters counters) {
     this.service = service;
@@ -80,6 +81,9 @@ final class QueryCatalog implements AutoCloseable {
 
   /** Returns a reader that keeps its snapshot from expiring until the query ends. */
   synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
+    if (isClosed) {
+      throw new IllegalStateException("the query has ended, so nothing would release the snapshot");
+    }
     return readers.computeIfAbsent(
         new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
   }
@@ -212,6 +216,7 @@ final class QueryCatalog implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     readers.values().forEach(SnapshotReader::close);
   }
 }

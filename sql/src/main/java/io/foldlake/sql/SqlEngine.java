@@ -4,9 +4,12 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableCatalog;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -15,25 +18,23 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the SQL of docs/sql.md on one node. DuckDB is loaded by the first query. Thread-safe. */
+/**
+ * Runs the SQL of docs/sql.md on one node. The first query starts a {@link SqlProcess}.
+ * Thread-safe.
+ */
 public final class SqlEngine implements AutoCloseable {
-  /** DuckDB plans recursively, and a stack overflow in native code would end the process. */
-  private static final long THREAD_STACK_BYTES = 64 << 20;
-
   private final ChangelogAccess changelogs;
   private final Scheduler scheduler;
   private final SqlLimits limits;
-  private final MemoryWatchdog watchdog;
   private final SqlCounters counters = new SqlCounters();
   private final Set<Query> unfinishedQueries = ConcurrentHashMap.newKeySet();
   private final ThreadPoolExecutor threads;
-  private @Nullable Database database;
+  private volatile @Nullable SqlProcess process;
 
   public SqlEngine(ChangelogAccess changelogs, Scheduler scheduler, SqlLimits limits) {
     this.changelogs = changelogs;
     this.scheduler = scheduler;
     this.limits = limits;
-    this.watchdog = new MemoryWatchdog(scheduler, limits);
     this.threads =
         new ThreadPoolExecutor(
             limits.maxRunningCount(),
@@ -41,11 +42,7 @@ public final class SqlEngine implements AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(limits.maxQueuedCount()),
-            Thread.ofPlatform()
-                .name("foldlake-sql-", 0)
-                .daemon()
-                .stackSize(THREAD_STACK_BYTES)
-                .factory());
+            Thread.ofPlatform().name("foldlake-sql-", 0).daemon().factory());
     threads.allowCoreThreadTimeOut(true);
   }
 
@@ -65,7 +62,13 @@ public final class SqlEngine implements AutoCloseable {
   }
 
   public Map<String, Long> getCounters() {
-    return counters.getValues();
+    Map<String, Long> values = new HashMap<>(counters.getValues());
+    SqlProcess current = process;
+    if (current != null && current.isAlive()) {
+      values.put("sql_process_used_bytes", current.getResidentBytes());
+      values.put("sql_process_cpu_ms", current.getCpuMillis());
+    }
+    return values;
   }
 
   private CompletableFuture<QueryDescription> startQuery(
@@ -78,8 +81,7 @@ public final class SqlEngine implements AutoCloseable {
           "the statement has length=%d; limit=%d",
           sql.length(), StatementGuard.MAX_STATEMENT_LENGTH);
     }
-    Query query =
-        new Query(scheduler, new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
+    Query query = new Query(new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
     CompletableFuture<QueryDescription> outcome = query.getOutcome();
     Runnable task = () -> runQuery(query);
     try {
@@ -114,41 +116,44 @@ public final class SqlEngine implements AutoCloseable {
   private void runQuery(Query query) {
     counters.startedQueries.increment();
     try {
-      Database loaded = getDatabase();
-      watchdog.watchQuery(query.getOutcome());
-      query.runStatement(loaded);
-    } catch (RuntimeException | Error e) {
+      QueryDescription description;
+      try (var _ = query.getCatalog()) {
+        description = getProcess().runQuery(query);
+      }
+      query.getOutcome().complete(description);
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
       query.getOutcome().completeExceptionally(e);
     } finally {
       counters.finishedQueries.increment();
     }
   }
 
-  private synchronized Database getDatabase() {
-    if (database == null) {
-      database = new Database(limits);
+  private synchronized SqlProcess getProcess() throws IOException {
+    if (threads.isShutdown()) {
+      throw new CancellationException("the node is stopping");
     }
-    return database;
+    SqlProcess current = process;
+    if (current == null || !current.isAlive()) {
+      if (current != null) {
+        current.awaitExit();
+      }
+      current = new SqlProcess(scheduler, limits);
+      process = current;
+    }
+    return current;
   }
 
-  /** Cancels all queries, and frees DuckDB's memory if they stop promptly. */
+  /** Cancels all queries and ends the SQL process. */
   @Override
   public void close() {
     threads.shutdown();
     unfinishedQueries.forEach(query -> query.getOutcome().cancel(false));
-    try {
-      if (threads.awaitTermination(2, TimeUnit.SECONDS)) {
-        closeDatabase();
+    synchronized (this) {
+      SqlProcess current = process;
+      if (current != null) {
+        current.stopProcess("the node is stopping");
+        current.awaitExit();
       }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private synchronized void closeDatabase() {
-    if (database != null) {
-      database.close();
-      database = null;
     }
   }
 }

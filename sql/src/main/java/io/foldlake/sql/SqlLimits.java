@@ -1,5 +1,6 @@
 package io.foldlake.sql;
 
+import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 
 /**
@@ -18,6 +19,11 @@ public record SqlLimits(
     ProcessMemory processMemory) {
   /** About what one thread needs for the partial hash tables of an aggregate. */
   private static final long THREAD_BYTES = 24 << 20;
+
+  static FoldlakeException createMemoryError(String cause) {
+    return FoldlakeException.limitExceeded(
+        "the SQL memory of this gateway is exhausted: %s", cause);
+  }
 
   public static SqlLimits deriveLimits(
       long memoryBytes, int coreCount, ProcessMemory processMemory) {

@@ -106,13 +106,6 @@ final class StatementGuard {
             "table function=%s is not available; functions=%s", name, ALLOWED_FUNCTIONS);
       }
     }
-    String functionName = node.path("function_name").asText().toLowerCase(Locale.ROOT);
-    if (BoundedFunctions.isBounded(functionName)
-        && Stream.of("catalog", "schema")
-            .anyMatch(part -> node.path(part).asText().equalsIgnoreCase("system"))) {
-      throw FoldlakeException.invalidArgument(
-          "function=%s cannot be qualified with catalog=system", functionName);
-    }
     node.forEach(StatementGuard::checkFunctions);
   }
 }

@@ -10,14 +10,17 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.sql.DuckDb.Handle;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +38,9 @@ final class TableCallbacks {
   /** The Java objects that DuckDB owns, by the id that it holds in place of a pointer. */
   private static final Map<Long, Object> OBJECTS = new ConcurrentHashMap<>();
 
+  private static final ProcessMessage.Scan NO_SCAN = new ProcessMessage.Scan(0, 0);
   private static final AtomicLong LAST_OBJECT_ID = new AtomicLong();
-  private static final long RELEASE_OBJECT =
-      createCallback(1, arguments -> OBJECTS.remove(arguments[0]));
+  private static final long RELEASE_OBJECT = createCallback(1, TableCallbacks::releaseObject);
   private static final long RESOLVE_NAME = createGuardedCallback(3, TableCallbacks::resolveName);
   private static final Map<String, Long> FUNCTION_CALLBACKS =
       Map.of(
@@ -48,7 +51,12 @@ final class TableCallbacks {
           "exec", createGuardedCallback(3, TableCallbacks::writeChunk));
 
   /** A reference to a table function in a plan. */
-  private record BoundCall(Query query, RowSource source, List<ColumnFilter> filters) {}
+  private record BoundCall(
+      Execution execution, ProcessMessage.Source source, List<ColumnFilter> filters) {}
+
+  /** One execution of a {@link BoundCall}. */
+  private record ScanState(
+      Execution execution, long scanId, int columnCount, AtomicInteger cursorCount) {}
 
   private TableCallbacks() {}
 
@@ -148,24 +156,29 @@ final class TableCallbacks {
     long tableInfo = arguments[1];
     TableFunction function =
         getObject(TableFunction.class, "function_bind_get_user_data", callInfo);
-    List<@Nullable Object> values = new ArrayList<>();
+    List<@Nullable String> values = new ArrayList<>();
     for (ColumnType type : function.getParameterTypes()) {
       try (Handle value =
           createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
-        values.add(SqlTypes.readValue(type, value.address()));
+        values.add(Objects.toString(SqlTypes.readValue(type, value.address()), null));
       }
     }
-    Query query = Query.getCurrentQuery();
-    query.runStep(() -> {
-      RowSource source = query.getCatalog().createSource(function, values, query.isSchemaOnly());
-      declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), source.getColumns());
-      callFunction("table_function_bind_set_cardinality", tableInfo, source.estimateRowCount(), 0);
+    Execution execution = Execution.getCurrentExecution();
+    execution.runStep(() -> {
+      ProcessMessage.Source source =
+          execution.callNode(
+              new ProcessMessage.Bind(execution.getQueryId(), function, values),
+              ProcessMessage.Source.class);
+      declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), source.columns());
+      callFunction("table_function_bind_set_cardinality", tableInfo, source.estimatedRowCount(), 0);
       callFunction(
           "table_function_bind_set_order_preservation",
           tableInfo,
           source.isOrdered() ? INSERTION_ORDER : NO_ORDER);
       transferObject(
-          "function_bind_set_bind_data", callInfo, new BoundCall(query, source, new ArrayList<>()));
+          "function_bind_set_bind_data",
+          callInfo,
+          new BoundCall(execution, source, new ArrayList<>()));
     });
   }
 
@@ -198,8 +211,7 @@ final class TableCallbacks {
     BoundCall call =
         getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
     call.filters()
-        .addAll(
-            new FilterTranslator(arguments[0], call.source().getColumns()).translatePredicates());
+        .addAll(new FilterTranslator(arguments[0], call.source().columns()).translatePredicates());
   }
 
   private static void startScan(long[] arguments) {
@@ -211,37 +223,58 @@ final class TableCallbacks {
                 Math.toIntExact(
                     getLong("table_function_init_global_get_column_index", info, index)))
             .toList();
-    List<ColumnDefinition> columns = call.source().getColumns();
-    call.query()
-        .runStep(() -> {
-          List<RowSource.Split> splits =
-              call.query().isSchemaOnly()
-                  ? List.of()
-                  : call.source().createSplits(columnIndexes, call.filters());
-          callFunction(
-              "table_function_init_global_set_max_threads", info, Math.max(1, splits.size()));
-          transferObject(
-              "table_function_init_global_set_global_state",
-              info,
-              new TableScan(
-                  call.query(),
-                  columnIndexes.stream().map(index -> columns.get(index).type()).toList(),
-                  splits));
-        });
+    Execution execution = call.execution();
+    var request =
+        new ProcessMessage.OpenScan(
+            execution.getQueryId(),
+            call.source().sourceIndex(),
+            columnIndexes,
+            call.filters().stream().map(ProcessMessage.Filter::encodeFilter).toList());
+    execution.runStep(() -> {
+      ProcessMessage.Scan scan =
+          execution.isSchemaOnly()
+              ? NO_SCAN
+              : execution.callNode(request, ProcessMessage.Scan.class);
+      callFunction(
+          "table_function_init_global_set_max_threads", info, Math.max(1, scan.splitCount()));
+      transferObject(
+          "table_function_init_global_set_global_state",
+          info,
+          new ScanState(execution, scan.scanId(), columnIndexes.size(), new AtomicInteger()));
+    });
   }
 
   private static void createCursor(long[] arguments) {
-    TableScan scan =
-        getObject(TableScan.class, "table_function_init_local_get_global_state", arguments[0]);
-    transferObject("table_function_init_local_set_local_state", arguments[0], scan.createCursor());
+    ScanState scan =
+        getObject(ScanState.class, "table_function_init_local_get_global_state", arguments[0]);
+    var request =
+        new ProcessMessage.ReadRows(
+            scan.execution().getQueryId(), scan.scanId(), scan.cursorCount().getAndIncrement());
+    transferObject(
+        "table_function_init_local_set_local_state",
+        arguments[0],
+        new ChunkReader(scan.execution(), request, scan.columnCount()));
   }
 
   private static void writeChunk(long[] arguments) {
-    TableScan.Cursor cursor =
-        getObject(TableScan.Cursor.class, "table_function_exec_get_local_state", arguments[0]);
-    cursor
-        .getQuery()
+    ChunkReader reader =
+        getObject(ChunkReader.class, "table_function_exec_get_local_state", arguments[0]);
+    reader
+        .getExecution()
         .runStep(
-            () -> cursor.writeChunk(getLong("table_function_exec_get_output_chunk", arguments[0])));
+            () -> reader.writeChunk(getLong("table_function_exec_get_output_chunk", arguments[0])));
+  }
+
+  private static void releaseObject(long[] arguments) {
+    try {
+      Object object = OBJECTS.remove(arguments[0]);
+      if (object instanceof ChunkReader reader) {
+        reader.close();
+      } else if (object instanceof ScanState scan && !scan.execution().isSchemaOnly()) {
+        scan.execution().closeScan(scan.scanId());
+      }
+    } catch (UncheckedIOException _) {
+      // The node has ended, so this process is about to.
+    }
   }
 }

@@ -5,14 +5,23 @@ import io.foldlake.format.RowBatch;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** One execution of a {@link RowSource}, whose splits DuckDB's threads claim one at a time. */
+/** One execution of a {@link RowSource} in the node, whose splits cursors claim one at a time. */
 final class TableScan {
+  /** Amortizes the round trip, and fits the processor's cache and a socket's buffer. */
+  static final int MESSAGE_BYTES = 192 << 10;
+
+  /** Bounds the time for which a selective filter delays the rows that it has found. */
+  private static final int MAX_MESSAGE_BATCH_COUNT = 16;
+
   private final Query query;
   private final List<ColumnType> types;
   private final Queue<RowSource.Split> splits;
+  private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
   TableScan(Query query, List<ColumnType> types, List<RowSource.Split> splits) {
     this.query = query;
@@ -20,49 +29,38 @@ final class TableScan {
     this.splits = new ConcurrentLinkedQueue<>(splits);
   }
 
-  Cursor createCursor() {
-    return new Cursor();
+  /** Appends the next chunks of a cursor to {@code output}, and returns whether more can follow. */
+  boolean encodeRows(int cursorIndex, NativeBuffer output) {
+    return cursors.computeIfAbsent(cursorIndex, _ -> new Cursor()).encodeRows(output);
   }
 
-  /** The position of one thread. */
-  final class Cursor {
+  /** The position of one of DuckDB's tasks. */
+  private final class Cursor {
     private Iterator<RowBatch> batches = Collections.emptyIterator();
     private RowBatch batch = new RowBatch(0, List.of());
     private int nextRow;
 
-    Query getQuery() {
-      return query;
-    }
-
-    /** Fills a data chunk, or leaves it empty at the end of the scan. */
-    void writeChunk(long chunk) {
-      while (nextRow == batch.rowCount()) {
+    synchronized boolean encodeRows(NativeBuffer output) {
+      for (int batchCount = 0; output.getSizeBytes() < MESSAGE_BYTES; ) {
         query.checkNotFailed();
-        if (batches.hasNext()) {
+        if (nextRow < batch.rowCount()) {
+          nextRow += ChunkEncoder.encodeChunk(types, batch, nextRow, output);
+        } else if (batchCount == MAX_MESSAGE_BATCH_COUNT) {
+          break;
+        } else if (batches.hasNext()) {
           batch = batches.next();
+          batchCount++;
           nextRow = 0;
           query.getCatalog().getCounters().inputRows.add(batch.rowCount());
         } else {
           RowSource.Split split = splits.poll();
           if (split == null) {
-            return;
+            return false;
           }
           batches = split.openSplit();
         }
       }
-      int rowCount =
-          (int)
-              Math.min(
-                  batch.rowCount() - nextRow, DuckDb.getLong("data_chunk_get_capacity", chunk));
-      for (int index = 0; index < types.size(); index++) {
-        VectorWriter.writeRows(
-            types.get(index),
-            batch.columns().get(index),
-            nextRow,
-            rowCount,
-            DuckDb.getLong("data_chunk_get_vector", chunk, index));
-      }
-      nextRow += rowCount;
+      return true;
     }
   }
 }

@@ -1,28 +1,38 @@
 package io.foldlake.sql;
 
-import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The guards and limits, on statements that read no table. */
@@ -46,9 +56,20 @@ class SqlEngineTest {
     }
 
     @Override
-    public CompletableFuture<?> sendBatch(VectorSchemaRoot batch) {
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        values.add(String.valueOf(batch.getVector(0).getObject(row)));
+    public CompletableFuture<?> sendBatch(ByteBuffer header, ByteBuffer body) {
+      try (var allocator = new RootAllocator();
+          VectorSchemaRoot batch = VectorSchemaRoot.create(schema.join(), allocator)) {
+        ArrowBuf buffers = allocator.buffer(body.remaining());
+        buffers.setBytes(0, body);
+        try (ArrowRecordBatch message =
+            MessageSerializer.deserializeRecordBatch(Message.getRootAsMessage(header), buffers)) {
+          new VectorLoader(batch).load(message);
+        }
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          values.add(String.valueOf(batch.getVector(0).getObject(row)));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
       return readiness;
     }
@@ -149,83 +170,60 @@ class SqlEngineTest {
     }
   }
 
+  private SqlEngine createEngine(ProcessMemory memory) {
+    return new SqlEngine(null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, memory));
+  }
+
+  private static Set<ProcessHandle> listChildProcesses() {
+    return ProcessHandle.current().children().collect(Collectors.toSet());
+  }
+
   @Test
-  void refusesFunctionCallsWithOversizedResults() {
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      for (String call :
+  @EnabledOnOs(OS.LINUX)
+  void refusesOversizedExpressionsWithinTheMemoryOfTheNode() {
+    long freeBytes = 400 << 20;
+    try (SqlEngine engine = createEngine(new ProcessMemory(() -> 0, freeBytes))) {
+      for (String expression :
           List.of(
-              "repeat('x', 600000000)",
-              "REPEAT([1], 100000 + range)",
-              "('x').repeat(100000)",
-              "main.repeat('x', 100000)",
-              "lpad('x', 100000, 'y')",
-              "rpad('x', 100000, 'y')",
-              "bitstring('1', 100000)",
-              "list_resize([1], 100000)",
-              "array_resize([1], 100000, 1)",
-              "range(100000)",
-              "generate_series(-100000, range)",
-              "range(100000, 0, -1)",
-              "range(DATE '2027-01-01', DATE '2027-01-03', INTERVAL 1 SECOND)",
-              "printf('%100000d', 1)",
-              "printf('%*d', 100000, 1)",
-              "format('{:>100000}', 1)",
-              "format('{:>{}}', 1, 100000)")) {
-        assertThatThrownBy(() -> runQuery(engine, "SELECT " + call + " FROM range(2)"), call)
-            .hasMessageStartingWith("LIMIT_EXCEEDED: the result is too large");
-      }
-      for (String qualifier : List.of("system", "SYSTEM.main")) {
-        assertThatThrownBy(() -> runQuery(engine, "SELECT " + qualifier + ".repeat('x', 100000)"))
-            .hasMessageContaining("catalog=system");
+              "repeat('x', 600000000 + range)",
+              "repeat('x', 900000) || range",
+              "range(100000000 + range)",
+              "printf('%900000d', range)",
+              "replace(repeat('x', 30000), 'x', repeat('y', 30000 + range))")) {
+        assertThat(runQuery(engine, "SELECT strlen(repeat('x', 10000000))"))
+            .containsExactly("10000000");
+        assertThatThrownBy(
+                () -> runQuery(engine, "SELECT max(hash(" + expression + ")) FROM range(2048)"),
+                expression)
+            .hasMessageStartingWith("LIMIT_EXCEEDED");
+        assertThat(listChildProcesses())
+            .allSatisfy(child ->
+                assertThat(ProcessMemory.readStatusBytes(child.pid(), "VmHWM"))
+                    .isLessThan(freeBytes));
       }
     }
   }
 
   @Test
-  void runsBoundedFunctionsWithinTheirLimits() {
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
-      Map.ofEntries(
-              entry("strlen(repeat('xy', 8192))", "16384"),
-              entry("repeat([1], 2)", "[1, 1]"),
-              entry("repeat(NULL::VARCHAR, 2) IS NULL", "true"),
-              entry("lpad('7', 3, '0') || rpad('7', '2', '0')", "00770"),
-              entry("bitstring('1', 3)", "001"),
-              entry("list_resize([1], 2, 0)", "[1, 0]"),
-              entry("[x * 2 FOR x IN range(3)]", "[0, 2, 4]"),
-              entry("generate_series(1000000, 3000000, 2000000)", "[1000000, 3000000]"),
-              entry("len(range(DATE '2027-01-01', DATE '2037-01-01', INTERVAL 1 DAY))", "3653"),
-              entry("len(range(now(), now() + INTERVAL 1 YEAR, '1 month'))", "12"),
-              entry("printf('%s %05.1f 123456', 'a', 1.5)", "a 001.5 123456"),
-              entry("format('{} {:,} 123456', 'a', 1234)", "a 1,234 123456"),
-              entry("(SELECT count(*) FROM generate_series(1, 100000))", "100000"))
-          .forEach((call, expected) ->
-              assertThat(runQuery(engine, "SELECT (" + call + ")::VARCHAR"))
-                  .as(call)
-                  .containsExactly(expected));
-      assertThat(runQuery(engine, "SELECT repeat('x', ?)", new QueryParameter("BIGINT", "2")))
-          .containsExactly("xx");
-      assertThat(runQuery(engine, "SELECT lpad('x', ?, 'y')", new QueryParameter("DOUBLE", "2")))
-          .containsExactly("yx");
-    }
-  }
-
-  @Test
-  void failsOnlyQueriesDuringWhichTheProcessGrewToItsLimit() {
+  void startsAnotherProcessAfterTheNodeGrewOrTheProcessWasKilled() {
     long limitBytes = 1 << 30;
-    var residentBytes = new AtomicLong(limitBytes / 2);
-    var process = new ProcessMemory(residentBytes::get, limitBytes);
-    try (var engine =
-        new SqlEngine(null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, process))) {
-      var sink = new CollectingSink();
-      var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), sink);
-      sink.schema.join();
-      residentBytes.set(limitBytes);
-      assertThatThrownBy(() -> Futures.join(running))
-          .hasMessageStartingWith("LIMIT_EXCEEDED")
-          .hasMessageContaining("resident_bytes=" + limitBytes);
-      assertThat(runQuery(engine, "SELECT count(hash(range)) FROM range(30000000)"))
-          .containsExactly("30000000");
+    var nodeBytes = new AtomicLong();
+    try (SqlEngine engine = createEngine(new ProcessMemory(nodeBytes::get, limitBytes))) {
+      for (Runnable fault :
+          List.<Runnable>of(
+              () -> nodeBytes.set(limitBytes + 1),
+              () -> listChildProcesses().forEach(ProcessHandle::destroyForcibly))) {
+        var sink = new CollectingSink();
+        var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), sink);
+        CompletableFuture.anyOf(sink.schema, running).join();
+        fault.run();
+        assertThatThrownBy(() -> Futures.join(running))
+            .hasMessageStartingWith("LIMIT_EXCEEDED: the SQL process");
+        nodeBytes.set(0);
+        assertThat(runQuery(engine, "SELECT 1")).containsExactly("1");
+      }
     }
+    assertThat(listChildProcesses()).isEmpty();
   }
 
   @Test
@@ -233,7 +231,7 @@ class SqlEngineTest {
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
       var runningSink = new CollectingSink();
       var running = engine.executeQuery(null, ENDLESS_QUERY, List.of(), runningSink);
-      runningSink.schema.join();
+      CompletableFuture.anyOf(runningSink.schema, running).join();
       var queuedSink = new CollectingSink();
       var queued = engine.executeQuery(null, "SELECT 2", List.of(), queuedSink);
       assertThatThrownBy(() -> runQuery(engine, "SELECT 3")).hasMessageStartingWith("BACKPRESSURE");

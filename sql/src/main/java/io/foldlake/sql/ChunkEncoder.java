@@ -1,6 +1,6 @@
 package io.foldlake.sql;
 
-import static io.foldlake.sql.DuckDb.MEMORY;
+import static io.foldlake.sql.NativeBuffer.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -12,45 +12,82 @@ import io.foldlake.format.Column;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.List;
 
-/** Copies rows of a column into the buffers of a DuckDB vector. */
-final class VectorWriter {
+/**
+ * Encodes rows in the memory layout of DuckDB's vectors, so that {@link ChunkReader} only copies.
+ *
+ * <p>A chunk is its row count and its columns. A column is the sizes of its values, validity bits
+ * and string content, and then those three. Counts and sizes take 8 bytes. A string that is not
+ * inline has an offset into the content in place of its pointer.
+ */
+final class ChunkEncoder {
   /** A string takes 16 bytes: its length, then 12 bytes of content or a prefix and a pointer. */
-  private static final int STRING_BYTES = 16;
+  static final int STRING_BYTES = 16;
 
-  private static final int MAX_INLINE_BYTES = 12;
+  static final int MAX_INLINE_BYTES = 12;
+  static final int COLUMN_HEADER_BYTES = 3 * Long.BYTES;
+
+  /** The capacity of DuckDB's vectors, and a multiple of the 64 rows of a validity word. */
+  static final int MAX_ROW_COUNT = 2048;
+
   private static final VarHandle LITTLE_ENDIAN =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle BIG_ENDIAN =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private VectorWriter() {}
+  private ChunkEncoder() {}
 
-  /**
-   * Fills {@code vector} with {@code rowCount} rows, starting at {@code from}, a multiple of 64.
-   */
-  static void writeRows(ColumnType type, Column column, int from, int rowCount, long vector) {
-    DuckDb.callFunction("vector_set_size", vector, rowCount);
-    long target = DuckDb.getLong("vector_get_data_mutable", vector);
+  /** Appends one chunk that starts at row {@code from}, and returns its row count. */
+  static int encodeChunk(List<ColumnType> types, RowBatch batch, int from, NativeBuffer output) {
+    int rowCount = Math.min(batch.rowCount() - from, MAX_ROW_COUNT);
+    MEMORY.set(JAVA_LONG_UNALIGNED, output.appendBytes(Long.BYTES), rowCount);
+    for (int index = 0; index < types.size(); index++) {
+      encodeColumn(types.get(index), batch.columns().get(index), from, rowCount, output);
+    }
+    return rowCount;
+  }
+
+  private static void encodeColumn(
+      ColumnType type, Column column, int from, int rowCount, NativeBuffer output) {
+    long[] validity = column.validity();
+    int wordCount = validity == null ? 0 : Math.ceilDiv(rowCount, Long.SIZE);
+    long validityBytes = (long) wordCount * Long.BYTES;
+    long valuesBytes =
+        (long) rowCount * (column instanceof LongColumn ? getValueBytes(type) : STRING_BYTES);
+    int contentBytes =
+        column instanceof BytesColumn bytes && type.kind() != ColumnType.Kind.DECIMAL
+            ? measureContent(bytes.offsets(), from, rowCount)
+            : 0;
+    long header =
+        output.appendBytes(COLUMN_HEADER_BYTES + valuesBytes + validityBytes + contentBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header, valuesBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header + Long.BYTES, validityBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header + 2 * Long.BYTES, contentBytes);
+    long target = header + COLUMN_HEADER_BYTES;
     switch (column) {
       case LongColumn longs -> writeLongs(type, longs.values(), from, rowCount, target);
       case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL ->
           writeWideDecimals(bytes, from, rowCount, target);
-      case BytesColumn bytes -> writeStrings(bytes, from, rowCount, vector, target);
+      case BytesColumn bytes -> {
+        writeStrings(bytes, from, rowCount, target);
+        MemorySegment.copy(
+            bytes.data(),
+            bytes.offsets()[from],
+            MEMORY,
+            JAVA_BYTE,
+            target + valuesBytes + validityBytes,
+            contentBytes);
+      }
     }
-    long[] validity = column.validity();
     if (validity != null) {
       MemorySegment.copy(
-          validity,
-          from / Long.SIZE,
-          MEMORY,
-          JAVA_LONG_UNALIGNED,
-          DuckDb.getLong("vector_flat_get_validity_mutable", vector),
-          Math.ceilDiv(rowCount, Long.SIZE));
+          validity, from / Long.SIZE, MEMORY, JAVA_LONG_UNALIGNED, target + valuesBytes, wordCount);
     }
   }
 
@@ -115,30 +152,26 @@ final class VectorWriter {
     }
   }
 
-  private static void writeStrings(
-      BytesColumn column, int from, int rowCount, long vector, long target) {
-    int[] offsets = column.offsets();
-    byte[] data = column.data();
-    int firstOffset = offsets[from];
+  /** Returns the size of the strings, or 0 if all are inline. */
+  private static int measureContent(int[] offsets, int from, int rowCount) {
     int lengthBits = 0;
     for (int row = from; row < from + rowCount; row++) {
       lengthBits |= MAX_INLINE_BYTES - (offsets[row + 1] - offsets[row]);
     }
-    long content = 0;
-    if (lengthBits < 0) {
-      int contentBytes = offsets[from + rowCount] - firstOffset;
-      content =
-          DuckDb.getLong(
-              "arena_allocate", DuckDb.getLong("vector_get_arena", vector), contentBytes);
-      MemorySegment.copy(data, firstOffset, MEMORY, JAVA_BYTE, content, contentBytes);
-    }
+    return lengthBits < 0 ? offsets[from + rowCount] - offsets[from] : 0;
+  }
+
+  private static void writeStrings(BytesColumn column, int from, int rowCount, long target) {
+    int[] offsets = column.offsets();
+    byte[] data = column.data();
+    int firstOffset = offsets[from];
     for (int row = 0; row < rowCount; row++) {
       int offset = offsets[from + row];
       int length = offsets[from + row + 1] - offset;
       long prefix = readPaddedBytes(data, offset, Math.min(length, Integer.BYTES));
       long suffix =
           length > MAX_INLINE_BYTES
-              ? content + offset - firstOffset
+              ? offset - firstOffset
               : readPaddedBytes(data, offset + Integer.BYTES, Math.max(0, length - Integer.BYTES));
       long address = target + (long) row * STRING_BYTES;
       MEMORY.set(JAVA_LONG_UNALIGNED, address, (prefix << Integer.SIZE) | length);

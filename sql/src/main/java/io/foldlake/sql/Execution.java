@@ -1,0 +1,114 @@
+package io.foldlake.sql;
+
+import io.foldlake.format.ColumnType;
+import java.util.List;
+import java.util.Objects;
+import org.apache.arrow.memory.OutOfMemoryException;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Query} that runs in the SQL process. */
+final class Execution {
+  private static final ScopedValue<Execution> CURRENT_EXECUTION = ScopedValue.newInstance();
+
+  private final ProcessMessage.Execute request;
+  private final NodeClient node;
+  private volatile @Nullable Session session;
+  private volatile @Nullable Throwable stepFailure;
+  private volatile boolean isInterrupted;
+
+  Execution(ProcessMessage.Execute request, NodeClient node) {
+    this.request = request;
+    this.node = node;
+  }
+
+  /** Returns the execution that the calling thread plans. */
+  static Execution getCurrentExecution() {
+    return CURRENT_EXECUTION.get();
+  }
+
+  long getQueryId() {
+    return request.queryId();
+  }
+
+  boolean isSchemaOnly() {
+    return request.isSchemaOnly();
+  }
+
+  <T extends ProcessMessage> T callNode(ProcessMessage.TableRequest call, Class<T> answerType) {
+    try (var body = new NativeBuffer()) {
+      return callNode(call, answerType, body);
+    }
+  }
+
+  <T extends ProcessMessage> T callNode(
+      ProcessMessage.TableRequest call, Class<T> answerType, NativeBuffer body) {
+    ProcessMessage answer = node.callNode(call, body);
+    if (answer instanceof ProcessMessage.Failure failure) {
+      throw failure.createException();
+    }
+    return answerType.cast(answer);
+  }
+
+  void closeScan(long scanId) {
+    node.closeScan(new ProcessMessage.CloseScan(getQueryId(), scanId));
+  }
+
+  /** Runs a part of a callback, and keeps its exception, of which DuckDB would pass only text. */
+  void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      stepFailure = e;
+      throw e;
+    }
+  }
+
+  /** Runs the statement on the calling thread, and returns the message that ends the query. */
+  ProcessMessage runStatement(Database database, ProcessConnection output) {
+    try (Session opened = database.openSession()) {
+      session = opened;
+      return ScopedValue.where(CURRENT_EXECUTION, this)
+          .call(() -> executeStatement(opened, output));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      Throwable cause = Objects.requireNonNullElse(stepFailure, e);
+      return ProcessMessage.Failure.describeError(
+          cause instanceof OutOfMemoryError || cause instanceof OutOfMemoryException
+              ? SqlLimits.createMemoryError(cause.toString())
+              : cause);
+    }
+  }
+
+  private ProcessMessage executeStatement(Session opened, ProcessConnection output) {
+    String statement = StatementGuard.admitStatement(opened, request.sql());
+    List<QueryParameter> parameters = request.parameters();
+    List<ColumnType> types = parameters == null ? opened.inferParameterTypes(statement) : List.of();
+    List<QueryParameter> values =
+        parameters == null
+            ? types.stream().map(type -> QueryParameter.createParameter(type, null)).toList()
+            : parameters;
+    try (Session.Result result = opened.executeQuery(statement, values)) {
+      output.sendMessage(
+          new ProcessMessage.ResultSchema(
+              new ProcessMessage.Bytes(result.getSchema().serializeAsMessage())));
+      for (VectorSchemaRoot batch;
+          !isSchemaOnly() && !isInterrupted && (batch = result.readBatch()) != null; ) {
+        ResultEncoder.encodeRows(
+            batch,
+            (header, body) ->
+                output.sendMessage(
+                    new ProcessMessage.ResultBatch(ProcessMessage.Bytes.copyBytes(header)), body));
+      }
+      return new ProcessMessage.Completion(types);
+    }
+  }
+
+  /** Stops a query that the node has already failed. */
+  void interruptStatement() {
+    isInterrupted = true;
+    Session running = session;
+    if (running != null) {
+      running.interruptStatement();
+    }
+  }
+}

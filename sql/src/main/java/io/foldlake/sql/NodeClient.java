@@ -1,0 +1,41 @@
+package io.foldlake.sql;
+
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/** Sends the table requests of the SQL process to its node. Thread-safe. */
+final class NodeClient {
+  private final Path socket;
+  private final Deque<ProcessConnection> idleConnections = new ConcurrentLinkedDeque<>();
+
+  NodeClient(Path socket) {
+    this.socket = socket;
+  }
+
+  /** Returns the answer to a request, and puts its body in {@code body}. */
+  ProcessMessage callNode(ProcessMessage.TableRequest request, NativeBuffer body) {
+    ProcessConnection connection = takeConnection();
+    try {
+      connection.sendMessage(request);
+      ProcessMessage answer = connection.receiveMessage(body);
+      idleConnections.push(connection);
+      return answer;
+    } catch (RuntimeException | Error e) {
+      // It may be in the middle of a frame.
+      connection.close();
+      throw e;
+    }
+  }
+
+  void closeScan(ProcessMessage.CloseScan request) {
+    ProcessConnection connection = takeConnection();
+    connection.sendMessage(request);
+    idleConnections.push(connection);
+  }
+
+  private ProcessConnection takeConnection() {
+    ProcessConnection connection = idleConnections.poll();
+    return connection == null ? ProcessConnection.openConnection(socket) : connection;
+  }
+}

@@ -1,0 +1,283 @@
+package io.foldlake.sql;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Scheduler;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's handle of one {@link SqlProcessMain}. DuckDB runs there because its own memory limit
+ * does not count the values inside expressions, and only the kernel can refuse those. Thread-safe.
+ */
+final class SqlProcess {
+  static final String SOCKET_NAME = "socket";
+
+  private static final Logger LOG = LoggerFactory.getLogger(SqlProcess.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "--add-opens=java.base/java.nio=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "--enable-native-access=ALL-UNNAMED",
+          "-XX:+UseSerialGC",
+          "-Xms24m",
+          "-Xmx512m",
+          "-XX:MaxDirectMemorySize=4g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:CICompilerCount=2",
+          "-XX:-UsePerfData",
+          "-XX:+DisplayVMOutputToStderr",
+          // An allocation of the JVM itself can fail at the limit, which must leave no files.
+          "-XX:+SuppressFatalErrorMessage",
+          "-XX:-CreateCoredumpOnCrash",
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+          "-Dio.netty.allocator.numDirectArenas=1");
+
+  /** Both allocators unmap what they free, since the limit counts mappings. */
+  private static final Map<String, String> ENVIRONMENT =
+      Map.of(
+          "DUCKDB_JE_MALLOC_CONF",
+          "retain:false",
+          "MALLOC_ARENA_MAX",
+          "2",
+          "MALLOC_MMAP_THRESHOLD_",
+          Integer.toString(1 << 20),
+          "MALLOC_TRIM_THRESHOLD_",
+          Integer.toString(8 << 20));
+
+  private final Scheduler scheduler;
+  private final ProcessMemory nodeMemory;
+  private final Path directory = Files.createTempDirectory("foldlake-sql-");
+  private final ServerSocketChannel listener =
+      ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+  private final Process process;
+  private final CompletableFuture<?> cleanup;
+  private final DataOutputStream interrupts;
+  private final BlockingDeque<ProcessConnection> idleConnections = new LinkedBlockingDeque<>();
+  private final Map<Long, Query> queries = new ConcurrentHashMap<>();
+  private final CompletableFuture<FoldlakeException> exitError = new CompletableFuture<>();
+
+  SqlProcess(Scheduler scheduler, SqlLimits limits) throws IOException {
+    this.scheduler = scheduler;
+    this.nodeMemory = limits.processMemory();
+    try {
+      listener.bind(UnixDomainSocketAddress.of(directory.resolve(SOCKET_NAME)), 1024);
+      process = createLauncher(limits).start();
+    } catch (IOException e) {
+      releaseResources();
+      throw e;
+    }
+    interrupts = new DataOutputStream(process.getOutputStream());
+    startThread(this::acceptConnections);
+    cleanup = process.onExit().thenRun(this::handleExit);
+    watchMemory();
+  }
+
+  private ProcessBuilder createLauncher(SqlLimits limits) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    command.addAll(JVM_OPTIONS);
+    command.add("-Djava.io.tmpdir=" + directory);
+    Stream.of(
+            SqlProcessMain.class.getName(),
+            directory,
+            limits.memoryBytes(),
+            limits.threadCount(),
+            limits.maxRunningCount())
+        .forEach(argument -> command.add(argument.toString()));
+    var launcher =
+        new ProcessBuilder(command)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .redirectError(ProcessBuilder.Redirect.INHERIT);
+    // The node's variables can hold credentials and JVM options.
+    launcher.environment().keySet().retainAll(Set.of("LD_LIBRARY_PATH", "LC_ALL", "LANG"));
+    launcher.environment().putAll(ENVIRONMENT);
+    launcher.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return launcher;
+  }
+
+  private static void startThread(Runnable task) {
+    Thread.ofPlatform().name("foldlake-sql-scan").daemon().start(task);
+  }
+
+  boolean isAlive() {
+    return !exitError.isDone();
+  }
+
+  long getResidentBytes() {
+    return ProcessMemory.readStatusBytes(process.pid(), "VmRSS");
+  }
+
+  long getCpuMillis() {
+    return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+
+  /** Runs a query on the calling thread, until the process has finished with it. */
+  QueryDescription runQuery(Query query) throws InterruptedException {
+    ProcessConnection connection;
+    while ((connection = idleConnections.poll(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
+        == null) {
+      query.checkNotFailed();
+      if (!isAlive()) {
+        throw exitError.join();
+      }
+    }
+    queries.put(query.getQueryId(), query);
+    var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(query));
+    try {
+      ProcessMessage outcome =
+          query.exchangeMessages(connection, nodeMemory.getSqlAllowanceBytes());
+      idleConnections.push(connection);
+      connection = null;
+      return query.convertOutcome(outcome);
+    } catch (UncheckedIOException _) {
+      process.destroyForcibly();
+      throw exitError.join();
+    } finally {
+      queries.remove(query.getQueryId());
+      if (connection != null) {
+        connection.close();
+        stopProcess("a connection to it failed");
+      }
+    }
+  }
+
+  /** DuckDB forgets an interrupt when it starts a statement, so an interrupt is repeated. */
+  private void interruptQuery(Query query) {
+    if (!queries.containsKey(query.getQueryId())) {
+      return;
+    }
+    if (query.recordInterrupt(POLL_INTERVAL)) {
+      stopProcess("a cancelled query did not stop");
+      return;
+    }
+    try {
+      synchronized (interrupts) {
+        interrupts.writeLong(query.getQueryId());
+        interrupts.flush();
+      }
+      scheduler.schedule(POLL_INTERVAL, () -> interruptQuery(query));
+    } catch (IOException e) {
+      LOG.debug("the SQL process ended before query_id={} was interrupted", query.getQueryId(), e);
+    }
+  }
+
+  /**
+   * The kernel's limit is the memory that the node left free; this covers the node's own growth.
+   */
+  private void watchMemory() {
+    long nodeBytes = nodeMemory.residentBytes().getAsLong();
+    long sqlBytes = getResidentBytes();
+    if (nodeBytes + sqlBytes > nodeMemory.limitBytes()) {
+      stopProcess(
+          "its resident_bytes=%d and node_resident_bytes=%d exceeded limit_bytes=%d"
+              .formatted(sqlBytes, nodeBytes, nodeMemory.limitBytes()));
+    } else if (isAlive()) {
+      scheduler.schedule(POLL_INTERVAL, this::watchMemory);
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        var connection = new ProcessConnection(listener.accept());
+        startThread(() -> serveConnection(connection));
+      }
+    } catch (IOException e) {
+      stopProcess("the node cannot accept its connections: " + e);
+    }
+  }
+
+  private void serveConnection(ProcessConnection connection) {
+    try (var body = new NativeBuffer()) {
+      while (connection.receiveMessage(body) instanceof ProcessMessage.TableRequest request) {
+        ProcessMessage answer = answerRequest(request, body);
+        if (answer != null) {
+          connection.sendMessage(answer, body.viewBytes());
+        }
+      }
+      idleConnections.add(connection);
+    } catch (RuntimeException e) {
+      LOG.debug("a connection of the SQL process ended", e);
+      connection.close();
+    }
+  }
+
+  private @Nullable ProcessMessage answerRequest(
+      ProcessMessage.TableRequest request, NativeBuffer body) {
+    Query query = queries.get(request.queryId());
+    if (query != null) {
+      return query.answerRequest(request, body);
+    }
+    return request instanceof ProcessMessage.CloseScan
+        ? null
+        : new ProcessMessage.Failure(null, "query_id=" + request.queryId() + " has ended");
+  }
+
+  /** Kills the process, which fails its running queries. */
+  void stopProcess(String reason) {
+    exitError.complete(
+        FoldlakeException.limitExceeded(
+            "the SQL process of this gateway was stopped, because %s", reason));
+    process.destroyForcibly();
+  }
+
+  /** Returns when the process has ended and its memory and files are released. */
+  void awaitExit() {
+    cleanup.join();
+  }
+
+  private void handleExit() {
+    if (exitError.complete(
+        FoldlakeException.limitExceeded(
+            "the SQL process of this gateway ended with exit_code=%d, as it can when its memory is exhausted",
+            process.exitValue()))) {
+      LOG.warn(
+          "the SQL process ended with exit_code={}; the next query starts another",
+          process.exitValue());
+    }
+    releaseResources();
+  }
+
+  private void releaseResources() {
+    deleteFiles(directory, _ -> true);
+    idleConnections.forEach(ProcessConnection::close);
+    try {
+      listener.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes the selected files of a directory, and the directory if that empties it. */
+  static void deleteFiles(Path directory, Predicate<Path> isSelected) {
+    try (Stream<Path> files = Files.list(directory)) {
+      files.filter(isSelected).forEach(file -> file.toFile().delete());
+    } catch (IOException e) {
+      LOG.debug("the other process has deleted directory={}", directory, e);
+    }
+    directory.toFile().delete();
+  }
+}

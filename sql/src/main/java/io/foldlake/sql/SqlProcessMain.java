@@ -1,0 +1,111 @@
+package io.foldlake.sql;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The child process of a gateway that runs DuckDB. Its standard input carries the ids of queries to
+ * interrupt, and ends when the node does, however that ends.
+ */
+public final class SqlProcessMain {
+  /** DuckDB plans recursively, and a stack overflow in native code would end the process. */
+  private static final long THREAD_STACK_BYTES = 64 << 20;
+
+  private final Path directory;
+  private final Path socket;
+  private final NodeClient node;
+  private final Map<Long, Execution> executions = new ConcurrentHashMap<>();
+  private final CompletableFuture<Database> database = new CompletableFuture<>();
+  private volatile @Nullable DataLimit dataLimit;
+
+  private SqlProcessMain(Path directory) {
+    this.directory = directory;
+    this.socket = directory.resolve(SqlProcess.SOCKET_NAME);
+    this.node = new NodeClient(socket);
+  }
+
+  /**
+   * Takes the directory of the node's socket, DuckDB's memory and thread count, and the number of
+   * query threads.
+   */
+  public static void main(String[] arguments) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
+      try {
+        LoggerFactory.getLogger(SqlProcessMain.class)
+            .error("thread={} of the SQL process failed", thread.getName(), error);
+      } finally {
+        Runtime.getRuntime().halt(1);
+      }
+    });
+    var process = new SqlProcessMain(Path.of(arguments[0]));
+    Thread.ofPlatform().name("interrupts").start(process::readInterrupts);
+    for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
+      Thread.ofPlatform()
+          .name("query-" + index)
+          .stackSize(THREAD_STACK_BYTES)
+          .start(process::serveQueries);
+    }
+    process.openDatabase(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
+  }
+
+  private void openDatabase(long memoryBytes, int threadCount) throws IOException {
+    var opened = new Database(memoryBytes, threadCount);
+    // The driver has unpacked its library there, and would delete it only at an orderly exit.
+    SqlProcess.deleteFiles(directory, file -> !file.equals(socket));
+    if (ProcessMemory.IS_LINUX) {
+      // When a container runs out of memory, the kernel then kills this process and not the node.
+      Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
+      dataLimit = new DataLimit();
+    }
+    database.complete(opened);
+  }
+
+  private void readInterrupts() {
+    var input = new DataInputStream(System.in);
+    try {
+      while (true) {
+        Execution execution = executions.get(input.readLong());
+        if (execution != null) {
+          execution.interruptStatement();
+        }
+      }
+    } catch (IOException _) {
+      exitProcess();
+    }
+  }
+
+  private void serveQueries() {
+    Database opened = database.join();
+    try (ProcessConnection connection = ProcessConnection.openConnection(socket);
+        var body = new NativeBuffer()) {
+      connection.sendMessage(new ProcessMessage.Ready());
+      while (true) {
+        var request = (ProcessMessage.Execute) connection.receiveMessage(body);
+        DataLimit limit = dataLimit;
+        if (limit != null) {
+          limit.setLimit(request.maxResidentBytes());
+        }
+        var execution = new Execution(request, node);
+        executions.put(request.queryId(), execution);
+        ProcessMessage outcome = execution.runStatement(opened, connection);
+        executions.remove(request.queryId());
+        connection.sendMessage(outcome);
+      }
+    } catch (UncheckedIOException _) {
+      exitProcess();
+    }
+  }
+
+  private synchronized void exitProcess() {
+    SqlProcess.deleteFiles(directory, _ -> true);
+    Runtime.getRuntime().halt(0);
+  }
+}
