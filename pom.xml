@@ -44,6 +44,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <arrow.jvm.options>--add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED</arrow.jvm.options>
+    <flink.version>2.3.0</flink.version>
     <iceberg.version>1.12.0</iceberg.version>
     <test.jvm.options>-Xmx2g</test.jvm.options>
     <test.fork.count>1</test.fork.count>
@@ -249,6 +250,15 @@
       <id>engines</id>
       <modules>
         <module>engine-tests</module>
+      </modules>
+    </profile>
+    <profile>
+      <!-- The Flink connector and its example, which download 140 MB of Flink. -->
+      <id>flink</id>
+      <modules>
+        <module>connectors/flink</module>
+        <module>connectors/flink-tests</module>
+        <module>examples/billing</module>
       </modules>
     </profile>
   </profiles>

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 public final class LookupSession implements AutoCloseable {
   private final Table table;
   private final @Nullable Long snapshotId;
+  private final @Nullable List<String> columns;
   private final BatchDecoder decoder;
   private final RequestPipeline<LookupResult> pipeline;
 
-  LookupSession(Table table, @Nullable Long snapshotId) {
+  LookupSession(Table table, @Nullable Long snapshotId, @Nullable List<String> columns) {
     this.table = table.copyHandle();
     this.snapshotId = snapshotId;
+    this.columns = columns;
     this.decoder = new BatchDecoder(table.getAllocator());
     this.pipeline =
         new RequestPipeline<>(table.getPool(), FlightMethod.DO_EXCHANGE, new LookupProtocol(), 0);
@@ -92,6 +94,8 @@ public final class LookupSession implements AutoCloseable {
           "lookup",
           "snapshot_id",
           snapshotId,
+          "columns",
+          columns,
           "schema_snapshot_id",
           table.getSchemaSnapshotId());
     }

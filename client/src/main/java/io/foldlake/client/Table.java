@@ -226,11 +226,18 @@ public final class Table {
 
   /** Opens a session whose lookups read the latest snapshot. */
   public LookupSession openLookupSession() {
-    return new LookupSession(this, null);
+    return new LookupSession(this, null, null);
   }
 
   public LookupSession openLookupSession(long snapshotId) {
-    return new LookupSession(this, snapshotId);
+    return new LookupSession(this, snapshotId, null);
+  }
+
+  /**
+   * Opens a session that returns only {@code columns}, of the latest snapshot if its id is null.
+   */
+  public LookupSession openLookupSession(@Nullable Long snapshotId, List<String> columns) {
+    return new LookupSession(this, snapshotId, List.copyOf(columns));
   }
 
   /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
@@ -256,6 +263,18 @@ public final class Table {
 
   public void deleteConsumer(String consumer) {
     updateConsumer("delete_consumer", consumer, null);
+  }
+
+  /**
+   * Keeps a retained snapshot, the later ones and their changelog for one hour from now. Repeating
+   * the call renews the pin.
+   */
+  public void pinSnapshot(String pin, long snapshotId) {
+    runAction("pin_snapshot", "pin", pin, "snapshot_id", snapshotId);
+  }
+
+  public void unpinSnapshot(String pin) {
+    runAction("unpin_snapshot", "pin", pin);
   }
 
   /** Keeps a retained snapshot readable until the tag is deleted. A tag cannot be moved. */

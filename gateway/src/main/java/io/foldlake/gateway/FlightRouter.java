@@ -55,6 +55,7 @@ final class FlightRouter {
         (call, message) ->
             sql.sendFlightInfo(call, parseProtobuf(Flight.FlightDescriptor.parser(), message)));
     new TableActions(context).registerActions(actions);
+    new PinActions(context).registerActions(actions);
     new TagActions(context).registerActions(actions);
     actions.put("alter_table", request -> AlterAction.alterTable(context, request));
     new ClusterActions(context).registerActions(actions);

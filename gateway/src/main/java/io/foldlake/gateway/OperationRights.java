@@ -47,6 +47,8 @@ final class OperationRights {
           entry("describe_writer", TABLE_READ),
           entry("set_consumer", TABLE_READ),
           entry("delete_consumer", TABLE_READ),
+          entry("pin_snapshot", TABLE_READ),
+          entry("unpin_snapshot", TABLE_READ),
           entry("commit", TABLE_WRITE),
           entry("commit_stream", TABLE_WRITE),
           entry("create_tag", TABLE_WRITE),

@@ -1,0 +1,167 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.Table;
+import io.foldlake.client.TableChange;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.types.Row;
+import org.apache.flink.util.CloseableIterator;
+import org.apache.flink.util.CollectionUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Streaming reads and lookup joins, without failures. */
+@ExtendWith(FlinkTestCluster.Resolver.class)
+@Timeout(300)
+class FlinkStreamingTest {
+  private final FlinkTestCluster cluster;
+  private final TableEnvironment tables;
+
+  FlinkStreamingTest(FlinkTestCluster cluster) {
+    this.cluster = cluster;
+    tables = cluster.createEnvironment("streaming", Map.of());
+  }
+
+  /** One bucket gives the changes one order, and leaves the second subtask without a split. */
+  private Table createTable(String name) {
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, status STRING, weight INT) WITH ('bucket_count' = '1')"
+            .formatted(name));
+    return cluster.client.openTable(name);
+  }
+
+  private static List<String> readChanges(CloseableIterator<Row> changes, int changeCount) {
+    return Stream.generate(changes::next).limit(changeCount).map(Row::toString).toList();
+  }
+
+  @Test
+  void readsSnapshotThenChangesThatEnterAndLeaveFilter() throws Exception {
+    createTable("filtered");
+    cluster.commitRows("filtered", List.of(1, "lost", 1), List.of(2, "sent", 2));
+    try (var changes =
+        tables.executeSql("SELECT id, weight FROM filtered WHERE status = 'lost'").collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[1, 1]");
+      cluster.commitRows("filtered", List.of(1, "lost", 3));
+      cluster.commitRows("filtered", List.of(2, "lost", 4));
+      cluster.commitRows("filtered", List.of(1, "sent", 5));
+      assertThat(readChanges(changes, 4))
+          .containsExactly("-U[1, 1]", "+U[1, 3]", "+I[2, 4]", "-D[1, 3]");
+    }
+  }
+
+  @Test
+  void startsFromConsumerAndAdvancesItToStopSnapshot() throws Exception {
+    Table table = createTable("consumed");
+    table.setConsumer("job", cluster.commitRows("consumed", List.of(1, "before", 1)));
+    long stopSnapshotId = cluster.commitRows("consumed", List.of(2, "inside", 2));
+    cluster.commitRows("consumed", List.of(3, "after", 3));
+    tables.getConfig().set("execution.checkpointing.interval", "100 ms");
+    try (var changes =
+        tables
+            .executeSql(
+                """
+                SELECT status FROM consumed /*+ OPTIONS(
+                  'scan.mode' = 'consumer', 'scan.consumer' = 'job', 'scan.stop-snapshot-id' = '%d') */
+                """
+                    .formatted(stopSnapshotId))
+            .collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[inside]");
+      ProcessCluster.waitUntil(
+          () -> table.findConsumer("job").orElseThrow().snapshotId() == stopSnapshotId);
+    }
+  }
+
+  @Test
+  void followsRenamesAndFailsWhenSelectedColumnIsWidened() throws Exception {
+    Table table = createTable("evolving");
+    cluster.commitRows("evolving", List.of(1, "a", 1));
+    try (var changes = tables.executeSql("SELECT id, weight FROM evolving").collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[1, 1]");
+      table.alterTable(
+          List.of(
+              TableChange.dropColumn("status"),
+              TableChange.renameColumn("weight", "mass"),
+              TableChange.addColumn("weight", "string")));
+      cluster.commitRows("evolving", List.of(2, 2, "another column"));
+      assertThat(readChanges(changes, 1)).containsExactly("+I[2, 2]");
+      table.alterTable(List.of(TableChange.widenColumn("mass", "int64")));
+      cluster.commitRows("evolving", List.of(3, 1L << 40, ""));
+      assertThatThrownBy(changes::next)
+          .hasStackTraceContaining(
+              "column=mass now has type=BIGINT, but the job was planned with type=INT");
+    }
+  }
+
+  @Test
+  void failsWhenSelectedColumnIsDropped() throws Exception {
+    Table table = createTable("shrinking");
+    cluster.commitRows("shrinking", List.of(1, "a", 1));
+    try (var changes = tables.executeSql("SELECT status FROM shrinking").collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[a]");
+      table.alterTable(List.of(TableChange.dropColumn("status")));
+      assertThatThrownBy(changes::next).hasStackTraceContaining("SCHEMA_CHANGED");
+    }
+  }
+
+  @Test
+  void joinsByPrimaryKeyAndFurtherConditions() {
+    createTable("dimension");
+    cluster.commitRows("dimension", List.of(1, "a", 10), List.of(2, "b", 20), List.of(4, "d", 40));
+    tables.executeSql(
+        """
+        CREATE TEMPORARY VIEW probes AS SELECT *, PROCTIME() AS arrival
+        FROM (VALUES (1, 'a'), (2, 'x'), (3, 'c'), (4, 'd'), (CAST(NULL AS INT), 'e')) AS t(id, status)
+        """);
+    String join =
+        "SELECT p.status, d.weight FROM probes p LEFT JOIN dimension FOR SYSTEM_TIME AS OF p.arrival d ON ";
+    assertThat(
+            CollectionUtil.iteratorToList(
+                tables
+                    .executeSql(join + "p.status = d.status AND p.id = d.id AND d.weight < 40")
+                    .collect()))
+        .map(Row::toString)
+        .containsExactlyInAnyOrder(
+            "+I[a, 10]", "+I[x, null]", "+I[c, null]", "+I[d, null]", "+I[e, null]");
+    assertThatThrownBy(() -> tables.executeSql(join + "p.status = d.status"))
+        .hasStackTraceContaining("must compare all of primary_key=[id]");
+  }
+
+  @Test
+  void writesBoundedInputWithAndWithoutCheckpoints() throws Exception {
+    createTable("bounded");
+    tables.executeSql("INSERT INTO bounded VALUES (1, 'a', 1)").await();
+    tables.getConfig().set("execution.checkpointing.interval", "1 h");
+    tables.executeSql("INSERT INTO bounded VALUES (2, 'b', 2)").await();
+    assertThat(cluster.scanRows("bounded"))
+        .containsExactlyInAnyOrder(List.of(1, "a", 1), List.of(2, "b", 2));
+  }
+
+  @Test
+  void refusesPlansThatWouldNotBeExact() {
+    createTable("origin");
+    tables.executeSql(
+        """
+        CREATE TABLE sums (id INT PRIMARY KEY NOT ENFORCED, weight INT)
+        WITH ('merge_rule' = 'aggregation', 'aggregate.weight' = 'sum')
+        """);
+    String copy = "INSERT INTO origin SELECT * FROM origin";
+    assertThatThrownBy(() -> tables.executeSql(copy))
+        .hasStackTraceContaining("set execution.checkpointing.interval");
+    tables.getConfig().set("execution.checkpointing.interval", "1 s");
+    assertThatThrownBy(() -> tables.executeSql("INSERT INTO sums SELECT id, weight FROM origin"))
+        .hasStackTraceContaining("doesn't support consuming update and delete changes");
+    assertThatThrownBy(() ->
+            tables.executeSql(
+                "INSERT INTO sums /*+ OPTIONS('sink.allow-replay' = 'true') */ VALUES (1, 1)"))
+        .hasStackTraceContaining("would add rows twice");
+    tables.getConfig().set("execution.checkpointing.mode", "AT_LEAST_ONCE");
+    assertThatThrownBy(() -> tables.executeSql(copy))
+        .hasStackTraceContaining("needs execution.checkpointing.mode=EXACTLY_ONCE");
+  }
+}

@@ -1,0 +1,133 @@
+package io.foldlake.integration;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableScanner;
+import io.foldlake.client.TableWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.runtime.minicluster.MiniCluster;
+import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.EnvironmentSettings;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** Three Foldlake node processes and a Flink mini cluster, which all test classes share. */
+public final class FlinkTestCluster implements AutoCloseable {
+  static final int NODE_COUNT = 3;
+
+  /** Passes the cluster to a test's constructor. */
+  public static final class Resolver implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == FlinkTestCluster.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .computeIfAbsent(FlinkTestCluster.class);
+    }
+  }
+
+  final Path directory = Files.createTempDirectory("foldlake-flink");
+  final ProcessCluster nodes = new ProcessCluster(directory);
+  final MiniCluster flink;
+  public final FoldlakeClient client;
+
+  FlinkTestCluster() throws Exception {
+    nodes.startNodes(NODE_COUNT);
+    client = nodes.connectClient();
+    flink =
+        new MiniCluster(
+            new MiniClusterConfiguration.Builder()
+                .setConfiguration(
+                    Configuration.fromMap(
+                        Map.of(
+                            "rest.bind-port", "0",
+                            "rest.bind-address", "127.0.0.1",
+                            "taskmanager.memory.managed.size", "1g",
+                            "taskmanager.memory.network.min", "256m",
+                            "taskmanager.memory.network.max", "256m")))
+                .setCommonBindAddress("127.0.0.1")
+                .setNumTaskManagers(2)
+                .setNumSlotsPerTaskManager(3)
+                .build());
+    flink.start();
+  }
+
+  String getEndpoints() {
+    return nodes.getEndpoint(0) + "," + nodes.getEndpoint(1);
+  }
+
+  /** Returns an environment that uses the Foldlake catalog, with a parallelism of 2. */
+  StreamTableEnvironment createEnvironment(String runtimeMode, Map<String, String> overrides) {
+    Map<String, String> settings = new HashMap<>();
+    settings.put("execution.target", "remote");
+    settings.put("execution.attached", "true");
+    settings.put("rest.address", "127.0.0.1");
+    settings.put("rest.port", "" + flink.getRestAddress().join().getPort());
+    settings.put("execution.runtime-mode", runtimeMode);
+    settings.put("parallelism.default", "2");
+    settings.put("table.local-time-zone", "UTC");
+    settings.put(
+        "execution.checkpointing.dir", directory.resolve("checkpoints").toUri().toString());
+    settings.putAll(overrides);
+    Configuration configuration = Configuration.fromMap(settings);
+    StreamTableEnvironment tables =
+        StreamTableEnvironment.create(
+            new StreamExecutionEnvironment(configuration),
+            EnvironmentSettings.newInstance().withConfiguration(configuration).build());
+    tables.executeSql(
+        "CREATE CATALOG lake WITH ('type' = 'foldlake', 'endpoint' = '" + getEndpoints() + "')");
+    tables.useCatalog("lake");
+    return tables;
+  }
+
+  /** Upserts rows that have every column, and returns the snapshot id. */
+  long commitRows(String tableName, List<?>... rows) {
+    Table table = client.openTable(tableName);
+    try (TableWriter writer = table.openWriter();
+        VectorSchemaRoot batch =
+            ArrowValues.createBatch(table.getSchema(), List.of(rows), client.getAllocator())) {
+      return writer.commitRows(batch).snapshotId();
+    }
+  }
+
+  /** Reads a table through the Java client, independently of the connector. */
+  public List<List<Object>> scanRows(String tableName) {
+    List<List<Object>> rows = new ArrayList<>();
+    try (TableScanner scanner = client.openTable(tableName).openScanner(ScanRequest.ALL_ROWS)) {
+      for (VectorSchemaRoot batch; (batch = scanner.readBatch()) != null; ) {
+        for (int index = 0; index < batch.getRowCount(); index++) {
+          rows.add(new ArrayList<>(ArrowValues.readRow(batch, index).values()));
+        }
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() throws Exception {
+    try (nodes;
+        client) {
+      flink.close();
+    } finally {
+      FileUtils.deleteDirectory(directory.toFile());
+    }
+  }
+}

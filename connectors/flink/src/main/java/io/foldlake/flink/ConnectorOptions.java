@@ -1,0 +1,46 @@
+package io.foldlake.flink;
+
+import static org.apache.flink.configuration.ConfigOptions.key;
+
+import java.util.Set;
+import org.apache.flink.configuration.ConfigOption;
+
+/** The options of the catalog and of its tables. docs/flink.md describes them. */
+public final class ConnectorOptions {
+  public static final String IDENTIFIER = "foldlake";
+
+  /** What a streaming source without restored state reads. */
+  public enum ScanMode {
+    SNAPSHOT,
+    CHANGES,
+    CONSUMER
+  }
+
+  public static final ConfigOption<String> ENDPOINT = key("endpoint").stringType().noDefaultValue();
+  public static final ConfigOption<String> TOKEN_FILE =
+      key("token-file").stringType().noDefaultValue();
+  public static final ConfigOption<String> CA_FILE = key("ca-file").stringType().noDefaultValue();
+  public static final ConfigOption<Boolean> DISCOVERY =
+      key("discovery").booleanType().defaultValue(true);
+
+  /** The optional options that a catalog passes on to its tables. */
+  public static final Set<ConfigOption<?>> CONNECTION_OPTIONS =
+      Set.of(TOKEN_FILE, CA_FILE, DISCOVERY);
+
+  public static final ConfigOption<String> TABLE = key("table").stringType().noDefaultValue();
+  public static final ConfigOption<ScanMode> SCAN_MODE =
+      key("scan.mode").enumType(ScanMode.class).defaultValue(ScanMode.SNAPSHOT);
+  public static final ConfigOption<Long> SCAN_SNAPSHOT_ID =
+      key("scan.snapshot-id").longType().noDefaultValue();
+  public static final ConfigOption<Long> SCAN_STOP_SNAPSHOT_ID =
+      key("scan.stop-snapshot-id").longType().noDefaultValue();
+  public static final ConfigOption<String> SCAN_CONSUMER =
+      key("scan.consumer").stringType().noDefaultValue();
+  public static final ConfigOption<Boolean> SINK_ALLOW_REPLAY =
+      key("sink.allow-replay").booleanType().defaultValue(false);
+
+  /** The catalog's name for the bucket count, beside the table's own options. */
+  public static final String BUCKET_COUNT = "bucket_count";
+
+  private ConnectorOptions() {}
+}

@@ -1,0 +1,109 @@
+package io.foldlake.flink.lookup;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.LookupResult;
+import io.foldlake.client.LookupSession;
+import io.foldlake.client.Table;
+import io.foldlake.flink.TableReference;
+import io.foldlake.flink.rows.BatchBuilder;
+import io.foldlake.flink.rows.RowReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the keys that arrive during one round trip as the next request, from its own thread. */
+final class LookupBatcher {
+  /** With keys of 64 KiB, this is the protocol's limit. */
+  private static final int MAX_BATCH_KEY_COUNT = 1000;
+
+  private record Request(RowData key, CompletableFuture<Optional<RowData>> future) {}
+
+  /** Bounded by the capacity of Flink's asynchronous operator. */
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+
+  private final FoldlakeClient client;
+  private final LookupSession session;
+  private final BatchBuilder keys;
+  private final RowReader rowReader;
+  private final List<String> columns;
+  private final Thread thread = new Thread(this::serveRequests, "foldlake-lookup");
+
+  LookupBatcher(
+      TableReference reference,
+      List<String> primaryKey,
+      RowType keyRowType,
+      RowType rowType,
+      @Nullable Long snapshotId) {
+    client = reference.connection().connectClient();
+    columns = rowType.getFieldNames();
+    try {
+      Table table = reference.openTable(client);
+      session = table.openLookupSession(snapshotId, columns);
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+    keys =
+        new BatchBuilder(
+            keyRowType,
+            primaryKey.stream().mapToInt(keyRowType::getFieldIndex).toArray(),
+            primaryKey,
+            /* hasOperation= */ false,
+            client.getAllocator());
+    rowReader = new RowReader(rowType);
+    thread.start();
+  }
+
+  CompletableFuture<Optional<RowData>> lookUpRow(RowData key) {
+    Request request = new Request(key, new CompletableFuture<>());
+    requests.add(request);
+    return request.future();
+  }
+
+  private void serveRequests() {
+    try (client;
+        keys;
+        session) {
+      while (!Thread.currentThread().isInterrupted()) {
+        List<Request> batch = new ArrayList<>(List.of(requests.take()));
+        requests.drainTo(batch, MAX_BATCH_KEY_COUNT - 1);
+        try {
+          serveBatch(batch);
+        } catch (RuntimeException e) {
+          batch.forEach(request -> request.future().completeExceptionally(e));
+        }
+      }
+    } catch (InterruptedException | CancellationException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void serveBatch(List<Request> batch) {
+    keys.clearRows();
+    batch.forEach(request -> keys.appendRow(request.key()));
+    try (LookupResult result = session.lookUpRows(keys.getBatch())) {
+      VectorSchemaRoot found = result.rows();
+      RowData[] rows = rowReader.readRows(found);
+      IntVector requestIndexes = (IntVector) found.getVector("_request_index");
+      for (int index = 0; index < rows.length; index++) {
+        batch.get(requestIndexes.get(index)).future().complete(Optional.of(rows[index]));
+      }
+    }
+    batch.forEach(request -> request.future().complete(Optional.empty()));
+  }
+
+  void closeBatcher() {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

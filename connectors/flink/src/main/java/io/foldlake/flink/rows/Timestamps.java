@@ -1,0 +1,39 @@
+package io.foldlake.flink.rows;
+
+import org.apache.flink.table.data.TimestampData;
+
+/** Converts between Flink's timestamps and counts of Arrow's units, of precision 0, 3, 6 or 9. */
+final class Timestamps {
+  private Timestamps() {}
+
+  static TimestampData decodeTimestamp(long value, int precision) {
+    return switch (precision) {
+      case 0 -> TimestampData.fromEpochMillis(Math.multiplyExact(value, 1000));
+      case 3 -> TimestampData.fromEpochMillis(value);
+      case 6 ->
+          TimestampData.fromEpochMillis(
+              Math.floorDiv(value, 1000), 1000 * Math.floorMod(value, 1000));
+      default ->
+          TimestampData.fromEpochMillis(
+              Math.floorDiv(value, 1_000_000), Math.floorMod(value, 1_000_000));
+    };
+  }
+
+  /** Throws {@link ArithmeticException} if the count exceeds 64 bits. */
+  static long encodeTimestamp(TimestampData timestamp, int precision) {
+    long millis = timestamp.getMillisecond();
+    return switch (precision) {
+      case 0 -> Math.floorDiv(millis, 1000);
+      case 3 -> millis;
+      case 6 -> addFraction(millis, 1000, timestamp.getNanoOfMillisecond() / 1000);
+      default -> addFraction(millis, 1_000_000, timestamp.getNanoOfMillisecond());
+    };
+  }
+
+  private static long addFraction(long millis, int unitsPerMilli, int fraction) {
+    // Near the minimum, the product alone would overflow.
+    return millis < 0
+        ? Math.addExact(Math.multiplyExact(millis + 1, unitsPerMilli), fraction - unitsPerMilli)
+        : Math.addExact(Math.multiplyExact(millis, unitsPerMilli), fraction);
+  }
+}

@@ -1,0 +1,95 @@
+package io.foldlake.flink.rows;
+
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.flink.table.api.DataTypes;
+import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
+
+/** Maps column types between Arrow and Flink. */
+public final class TypeMapping {
+  private TypeMapping() {}
+
+  public static DataType toFlinkType(Field field) {
+    ArrowType type = field.getType();
+    DataType result =
+        switch (type.getTypeID()) {
+          case Bool -> DataTypes.BOOLEAN();
+          case Int ->
+              switch (((ArrowType.Int) type).getBitWidth()) {
+                case 8 -> DataTypes.TINYINT();
+                case 16 -> DataTypes.SMALLINT();
+                case 32 -> DataTypes.INT();
+                default -> DataTypes.BIGINT();
+              };
+          case FloatingPoint ->
+              ((ArrowType.FloatingPoint) type).getPrecision() == FloatingPointPrecision.SINGLE
+                  ? DataTypes.FLOAT()
+                  : DataTypes.DOUBLE();
+          case Decimal ->
+              DataTypes.DECIMAL(
+                  ((ArrowType.Decimal) type).getPrecision(), ((ArrowType.Decimal) type).getScale());
+          case Utf8 -> DataTypes.STRING();
+          case Binary -> DataTypes.BYTES();
+          case Date -> DataTypes.DATE();
+          case Timestamp -> {
+            ArrowType.Timestamp timestamp = (ArrowType.Timestamp) type;
+            int precision = getPrecision(timestamp.getUnit());
+            yield timestamp.getTimezone() == null
+                ? DataTypes.TIMESTAMP(precision)
+                : DataTypes.TIMESTAMP_LTZ(precision);
+          }
+          default ->
+              throw new ValidationException(
+                  "column=%s has type=%s, which Flink lacks".formatted(field.getName(), type));
+        };
+    return field.isNullable() ? result.nullable() : result.notNull();
+  }
+
+  public static ArrowType toArrowType(String column, LogicalType type) {
+    return switch (type.getTypeRoot()) {
+      case BOOLEAN -> ArrowType.Bool.INSTANCE;
+      case TINYINT -> new ArrowType.Int(8, true);
+      case SMALLINT -> new ArrowType.Int(16, true);
+      case INTEGER -> new ArrowType.Int(32, true);
+      case BIGINT -> new ArrowType.Int(64, true);
+      case FLOAT -> new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE);
+      case DOUBLE -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
+      case DECIMAL ->
+          new ArrowType.Decimal(
+              LogicalTypeChecks.getPrecision(type), LogicalTypeChecks.getScale(type), 128);
+      case CHAR, VARCHAR -> ArrowType.Utf8.INSTANCE;
+      case BINARY, VARBINARY -> ArrowType.Binary.INSTANCE;
+      case DATE -> new ArrowType.Date(DateUnit.DAY);
+      case TIMESTAMP_WITHOUT_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), null);
+      case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), "UTC");
+      default ->
+          throw new ValidationException(
+              "column=%s has type=%s, which Foldlake cannot store".formatted(column, type));
+    };
+  }
+
+  /** Returns the number of fractional digits of a second. */
+  static int getPrecision(TimeUnit unit) {
+    return switch (unit) {
+      case SECOND -> 0;
+      case MILLISECOND -> 3;
+      case MICROSECOND -> 6;
+      case NANOSECOND -> 9;
+    };
+  }
+
+  private static TimeUnit selectUnit(LogicalType type) {
+    return switch (LogicalTypeChecks.getPrecision(type)) {
+      case 0 -> TimeUnit.SECOND;
+      case 1, 2, 3 -> TimeUnit.MILLISECOND;
+      case 4, 5, 6 -> TimeUnit.MICROSECOND;
+      default -> TimeUnit.NANOSECOND;
+    };
+  }
+}

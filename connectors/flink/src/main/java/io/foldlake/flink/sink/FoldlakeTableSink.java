@@ -1,0 +1,173 @@
+package io.foldlake.flink.sink;
+
+import io.foldlake.client.TableDescription;
+import io.foldlake.flink.TableReference;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.core.execution.CheckpointingMode;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
+import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.ProviderContext;
+import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
+import org.apache.flink.table.connector.sink.DynamicTableSink;
+import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
+
+/** A table as the planner writes it. Refuses the plans that could not be written exactly once. */
+public final class FoldlakeTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
+  private final TableReference table;
+  private final TableDescription description;
+  private final RowType rowType;
+  private final boolean isReplayAllowed;
+  private int[] fieldIndexes;
+
+  public FoldlakeTableSink(
+      TableReference table,
+      TableDescription description,
+      RowType rowType,
+      boolean isReplayAllowed) {
+    this.table = table;
+    this.description = description;
+    this.rowType = rowType;
+    this.isReplayAllowed = isReplayAllowed;
+    fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
+    for (Map.Entry<String, String> option : description.options().entrySet()) {
+      if (isReplayAllowed
+          && option.getKey().startsWith("aggregate.")
+          && option.getValue().equals("sum")) {
+        throw new ValidationException(
+            "sink.allow-replay=true would add rows twice to table=%s, which has %s"
+                .formatted(table.name(), option));
+      }
+    }
+  }
+
+  private String getMergeRule() {
+    return description.options().getOrDefault("merge_rule", "last_write");
+  }
+
+  private boolean canOmitColumns() {
+    return List.of("partial_update", "aggregation").contains(getMergeRule());
+  }
+
+  /** An update would be added to the old value under aggregation, and lost under first_row. */
+  @Override
+  public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
+    if (requestedMode.containsOnly(RowKind.INSERT)
+        || List.of("aggregation", "first_row").contains(getMergeRule())) {
+      return ChangelogMode.insertOnly();
+    }
+    return ChangelogMode.upsert(
+        requestedMode.keyOnlyDeletes() && !description.options().containsKey("version_column"));
+  }
+
+  @Override
+  public boolean applyTargetColumns(int[][] targetColumns) {
+    if (canOmitColumns()) {
+      fieldIndexes = Arrays.stream(targetColumns).mapToInt(path -> path[0]).toArray();
+    }
+    return canOmitColumns();
+  }
+
+  @Override
+  public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
+    checkColumns();
+    return new DataStreamSinkProvider() {
+      @Override
+      public DataStreamSink<?> consumeDataStream(
+          ProviderContext provider, DataStream<RowData> input) {
+        if (!context.isBounded()) {
+          checkCheckpointing(input);
+        }
+        return addOperators(provider, input);
+      }
+    };
+  }
+
+  private void checkColumns() {
+    List<String> written =
+        Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
+    for (TableDescription.ColumnDescription column : description.columns()) {
+      boolean isRequired =
+          !canOmitColumns()
+              || !column.isNullable()
+              || column.name().equals(description.options().get("version_column"));
+      if (isRequired && !written.contains(column.name())) {
+        throw new ValidationException(
+            "A sink of table=%s with merge_rule=%s must write column=%s"
+                .formatted(table.name(), getMergeRule(), column.name()));
+      }
+    }
+  }
+
+  private void checkCheckpointing(DataStream<RowData> input) {
+    ReadableConfig configuration = input.getExecutionEnvironment().getConfiguration();
+    var checkpointing = input.getExecutionEnvironment().getCheckpointConfig();
+    if (!checkpointing.isCheckpointingEnabled()) {
+      if (input.getTransformation().getTransitivePredecessors().stream()
+          .anyMatch(step ->
+              step instanceof SourceTransformation<?, ?, ?> source
+                  && source.getBoundedness() == Boundedness.CONTINUOUS_UNBOUNDED)) {
+        throw new ValidationException(
+            "The sink of table=%s commits at checkpoints; set execution.checkpointing.interval"
+                .formatted(table.name()));
+      }
+    } else if (checkpointing.getCheckpointingConsistencyMode() != CheckpointingMode.EXACTLY_ONCE
+        || !configuration.get(CheckpointingOptions.ENABLE_CHECKPOINTS_AFTER_TASKS_FINISH)) {
+      throw new ValidationException(
+          ("The sink of table=%s needs execution.checkpointing.mode=EXACTLY_ONCE and"
+                  + " execution.checkpointing.checkpoints-after-tasks-finish=true")
+              .formatted(table.name()));
+    }
+  }
+
+  private DataStreamSink<?> addOperators(ProviderContext provider, DataStream<RowData> input) {
+    SinkSettings settings =
+        new SinkSettings(
+            table,
+            UUID.randomUUID().toString(),
+            rowType,
+            fieldIndexes,
+            description.primaryKey(),
+            rowType
+                .getFieldNames()
+                .indexOf(description.options().getOrDefault("version_column", "")),
+            isReplayAllowed);
+    SingleOutputStreamOperator<Void> writer =
+        input.transform(asSummaryString(), Types.VOID, new SinkOperator(settings));
+    DataStreamSink<Void> end = writer.sinkTo(new DiscardingSink<>()).name("end");
+    // With another parallelism, Flink would distribute the changes of a key among subtasks.
+    boolean isConfigured = input.getTransformation().isParallelismConfigured();
+    writer.getTransformation().setParallelism(input.getParallelism(), isConfigured);
+    end.getTransformation().setParallelism(input.getParallelism(), isConfigured);
+    provider.generateUid("foldlake-sink").ifPresent(writer::uid);
+    provider.generateUid("foldlake-end").ifPresent(end::uid);
+    return end;
+  }
+
+  @Override
+  public DynamicTableSink copy() {
+    FoldlakeTableSink copy = new FoldlakeTableSink(table, description, rowType, isReplayAllowed);
+    copy.fieldIndexes = fieldIndexes;
+    return copy;
+  }
+
+  @Override
+  public String asSummaryString() {
+    return "Foldlake(" + table.name() + ")";
+  }
+}

@@ -1,0 +1,255 @@
+package io.foldlake.flink.sink;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.flink.UnrecoverableException;
+import io.foldlake.flink.rows.BatchBuilder;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.state.BroadcastState;
+import org.apache.flink.api.common.state.MapStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.checkpoint.SavepointType;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.jobgraph.JobType;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.OperatorStateCheckpointOutputStream;
+import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.runtime.state.StatePartitionStreamProvider;
+import org.apache.flink.runtime.state.StateSnapshotContext;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.types.RowKind;
+import org.apache.flink.util.FileUtils;
+import org.apache.flink.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows to a local file, copies the file into each checkpoint, and commits it when the
+ * checkpoint is complete. journal/flink-connector.md explains the protocol.
+ */
+@SuppressWarnings("NullAway.Init")
+final class SinkOperator extends AbstractStreamOperator<Void>
+    implements OneInputStreamOperator<RowData, Void> {
+  private static final long serialVersionUID = 1;
+
+  private final SinkSettings settings;
+
+  private transient String runId;
+  private transient int writerIndex;
+  private transient boolean isCheckpointing;
+  private transient Path directory;
+  private transient FoldlakeClient client;
+  private transient TransactionBuffer buffer;
+  private transient TransactionCommitter committer;
+  private transient ExecutorService commitExecutor;
+  private transient Future<?> lastCommit;
+  private transient SinkHistory history;
+
+  /** Broadcast state reaches every subtask after rescaling, also when some have finished. */
+  private transient BroadcastState<String, String> historyState;
+
+  /** The transactions whose checkpoint is not known to be complete. */
+  private transient List<Transaction> pendingTransactions;
+
+  /** Whether the task can end with the next completed checkpoint. */
+  private transient boolean isEnding;
+
+  SinkOperator(SinkSettings settings) {
+    this.settings = settings;
+  }
+
+  @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    Environment environment = getContainingTask().getEnvironment();
+    runId =
+        UUID.nameUUIDFromBytes((settings.planId() + environment.getJobID()).getBytes(UTF_8))
+            .toString();
+    writerIndex = environment.getTaskInfo().getIndexOfThisSubtask();
+    isCheckpointing =
+        environment.getJobType() == JobType.STREAMING
+            && CheckpointingOptions.isCheckpointingEnabled(environment.getJobConfiguration());
+    pendingTransactions = new ArrayList<>();
+    lastCommit = CompletableFuture.completedFuture(null);
+    commitExecutor = Executors.newSingleThreadExecutor(task -> new Thread(task, "foldlake-sink"));
+    directory =
+        Files.createTempDirectory(
+            environment.getIOManager().getSpillingDirectories()[0].toPath(), "foldlake-sink");
+    client = settings.table().connection().connectClient();
+    Table table = settings.table().openTable(client);
+    restoreState(context, table);
+    committer =
+        new TransactionCommitter(table, client.getAllocator(), history.getWriterId(writerIndex));
+    buffer =
+        new TransactionBuffer(
+            new BatchBuilder(
+                settings.rowType(),
+                settings.fieldIndexes(),
+                settings.primaryKey(),
+                /* hasOperation= */ true,
+                client.getAllocator()),
+            directory);
+  }
+
+  /**
+   * Flink starts no checkpoint until every subtask has returned from here. So the restored rows of
+   * a key precede its new ones, also when rescaling has moved the key to another subtask.
+   */
+  private void restoreState(StateInitializationContext context, Table table) throws Exception {
+    historyState =
+        context
+            .getOperatorStateStore()
+            .getBroadcastState(new MapStateDescriptor<>("history", Types.STRING, Types.STRING));
+    Map<String, String> entries = new HashMap<>();
+    historyState.entries().forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
+    SinkRecovery recovery =
+        new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
+    if (entries.isEmpty()) {
+      history = new SinkHistory(runId, table.getTableId(), Map.of());
+    } else {
+      history = SinkHistory.decodeEntries(entries);
+      settings.table().checkTableId(history.tableId());
+      if (!isCheckpointing) {
+        throw new UnrecoverableException(
+            "The sink of table=" + table.getName() + " has state, so it needs checkpointing");
+      }
+      List<WriterState> states = new ArrayList<>();
+      for (StatePartitionStreamProvider partition : context.getRawOperatorStateInputs()) {
+        states.add(WriterState.readState(new DataInputStream(partition.getStream()), directory));
+      }
+      history = recovery.recoverWriters(history, states);
+    }
+    if (isCheckpointing && writerIndex == 0) {
+      recovery.registerWriters(
+          history, getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks());
+    }
+  }
+
+  @Override
+  public void processElement(StreamRecord<RowData> element) throws IOException {
+    RowData row = element.getValue();
+    if (row.getRowKind() == RowKind.UPDATE_BEFORE) {
+      return;
+    }
+    int versionIndex = settings.versionFieldIndex();
+    if (versionIndex >= 0 && row.isNullAt(versionIndex)) {
+      throw new UnrecoverableException(
+          "A row for table=%s is null in version_column=%s"
+              .formatted(
+                  settings.table().name(), settings.rowType().getFieldNames().get(versionIndex)));
+    }
+    buffer.appendRow(row);
+  }
+
+  @Override
+  public OperatorSnapshotFutures snapshotState(
+      long checkpointId, long timestamp, CheckpointOptions options, CheckpointStreamFactory factory)
+      throws Exception {
+    if (!isCheckpointing) {
+      throw new IllegalStateException(
+          "A savepoint of the sink of table=" + settings.table().name() + " needs checkpointing");
+    }
+    isEnding |= options.getCheckpointType() instanceof SavepointType type && type.isSynchronous();
+    return super.snapshotState(checkpointId, timestamp, options, factory);
+  }
+
+  @Override
+  public void snapshotState(StateSnapshotContext context) throws Exception {
+    // This wait is the sink's backpressure: at most one checkpoint's rows are being committed.
+    lastCommit.get();
+    Transaction transaction = finishTransaction(context.getCheckpointId());
+    if (transaction != null) {
+      pendingTransactions.add(transaction);
+    }
+    historyState.putAll(history.addCheckpoint(runId, context.getCheckpointId()).encodeEntries());
+    // Raw state streams from the files to checkpoint storage; managed state would be on the heap.
+    OperatorStateCheckpointOutputStream output = context.getRawOperatorStateOutput();
+    output.startNewPartition();
+    new WriterState(writerIndex, committer.getLastPosition(), pendingTransactions)
+        .writeState(new DataOutputStream(output));
+  }
+
+  private @Nullable Transaction finishTransaction(long checkpointId) throws IOException {
+    Path file = buffer.finishFile();
+    return file == null
+        ? null
+        : new Transaction(runId, checkpointId, settings.table().schemaSnapshotId(), file);
+  }
+
+  @Override
+  public void notifyCheckpointComplete(long checkpointId) throws Exception {
+    super.notifyCheckpointComplete(checkpointId);
+    lastCommit.get();
+    history = history.addCheckpoint(runId, checkpointId);
+    SinkHistory completedHistory = history;
+    List<Transaction> completed =
+        pendingTransactions.stream()
+            .filter(transaction -> transaction.checkpointId() <= checkpointId)
+            .toList();
+    pendingTransactions.removeAll(completed);
+    lastCommit =
+        commitExecutor.submit(() -> {
+          try {
+            committer.commitTransactions(completed, completedHistory);
+            return null;
+          } catch (IOException | RuntimeException | Error e) {
+            getContainingTask().handleAsyncException("Could not commit to Foldlake", e);
+            throw e;
+          }
+        });
+    if (isEnding) {
+      lastCommit.get();
+    }
+  }
+
+  @Override
+  public void finish() throws Exception {
+    isEnding = true;
+    if (!isCheckpointing) {
+      committer.commitWithoutCheckpoint(finishTransaction(0), settings.isReplayAllowed());
+    }
+  }
+
+  /** An exception from here would make Flink end the whole task manager. */
+  @Override
+  public void close() throws Exception {
+    try {
+      IOUtils.closeAll(
+          this::stopCommits,
+          buffer,
+          client,
+          directory == null ? null : () -> FileUtils.deleteDirectory(directory.toFile()));
+    } catch (Exception e) {
+      LOG.warn("Could not release the sink of table={}", settings.table().name(), e);
+    }
+    super.close();
+  }
+
+  /** Commits that are cut off here are in the last completed checkpoint. */
+  private void stopCommits() throws InterruptedException {
+    if (commitExecutor != null) {
+      commitExecutor.shutdownNow();
+      var unused = commitExecutor.awaitTermination(1, TimeUnit.MINUTES);
+    }
+  }
+}

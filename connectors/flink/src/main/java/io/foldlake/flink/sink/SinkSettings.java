@@ -1,0 +1,23 @@
+package io.foldlake.flink.sink;
+
+import io.foldlake.flink.TableReference;
+import java.io.Serializable;
+import java.util.List;
+import org.apache.flink.table.types.logical.RowType;
+
+/**
+ * What the planner decided for one sink.
+ *
+ * @param planId random, which tells apart the sinks of a job and the jobs of a fixed job id
+ * @param fieldIndexes the fields of {@code rowType} that are written
+ * @param versionFieldIndex the field that is the table's version column, or -1
+ */
+record SinkSettings(
+    TableReference table,
+    String planId,
+    RowType rowType,
+    int[] fieldIndexes,
+    List<String> primaryKey,
+    int versionFieldIndex,
+    boolean isReplayAllowed)
+    implements Serializable {}

@@ -1,0 +1,225 @@
+package io.foldlake.flink.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.flink.ConnectorOptions.ScanMode;
+import io.foldlake.flink.UnrecoverableException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.connector.source.SplitsAssignment;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Chooses the first snapshot, assigns the buckets, and keeps what the last completed checkpoint
+ * needs from expiring: the snapshot with a pin, and then the changelog with the consumer.
+ */
+final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorState> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BucketEnumerator.class);
+  private static final long PIN_RENEWAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
+  /** The splits that a reader had in a completed checkpoint. */
+  record CheckpointedSplits(List<BucketSplit> splits) implements SourceEvent {}
+
+  private final FoldlakeSource source;
+  private final SplitEnumeratorContext<BucketSplit> context;
+  private final FoldlakeClient client;
+  private final Table table;
+  private final EnumeratorState initialState;
+  private final List<BucketSplit> unassignedSplits;
+  private final Map<Integer, BucketSplit> checkpointedSplits = new HashMap<>();
+  private volatile boolean isScanning;
+  private volatile boolean isCheckpointed;
+
+  /** The oldest checkpointed position, which the worker thread stores in the consumer. */
+  private volatile long checkpointedSnapshotId = -1;
+
+  private long storedSnapshotId = -1;
+
+  BucketEnumerator(
+      FoldlakeSource source,
+      SplitEnumeratorContext<BucketSplit> context,
+      @Nullable EnumeratorState restoredState) {
+    this.source = source;
+    this.context = context;
+    client = source.table().connection().connectClient();
+    try {
+      table = source.table().openTable(client);
+      initialState = restoredState == null ? createState(source, table) : restoredState;
+      checkState(source, initialState);
+      unassignedSplits = new ArrayList<>(initialState.unassignedSplits());
+      isScanning = initialState.isScanning();
+      isCheckpointed = restoredState != null;
+      renewPin();
+    } catch (RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  private static EnumeratorState createState(FoldlakeSource source, Table table) {
+    long snapshotId = selectStartSnapshot(source.settings(), table);
+    boolean isScanning = source.settings().mode() == ScanMode.SNAPSHOT;
+    return new EnumeratorState(
+        table.getTableId(),
+        "flink-" + UUID.randomUUID(),
+        snapshotId,
+        isScanning,
+        source.hashFilters(),
+        IntStream.range(0, table.getBucketCount())
+            .mapToObj(bucket -> new BucketSplit(bucket, snapshotId, isScanning, 0))
+            .toList());
+  }
+
+  private static long selectStartSnapshot(ScanSettings settings, Table table) {
+    if (settings.mode() == ScanMode.CONSUMER) {
+      return table
+          .findConsumer(requireNonNull(settings.consumer()))
+          .orElseThrow(() ->
+              new UnrecoverableException(
+                  "table=%s has no consumer=%s".formatted(table.getName(), settings.consumer())))
+          .snapshotId();
+    }
+    if (settings.snapshotId() != null) {
+      return settings.snapshotId();
+    }
+    return Math.min(
+        table.describeTable().snapshotId(),
+        Objects.requireNonNullElse(settings.stopSnapshotId(), Long.MAX_VALUE));
+  }
+
+  private static void checkState(FoldlakeSource source, EnumeratorState state) {
+    source.table().checkTableId(state.tableId());
+    if (state.isScanning() && state.filterHash() != source.hashFilters()) {
+      throw new UnrecoverableException(
+          "The state has an unfinished scan of table=%s with other filters than filters=%s"
+              .formatted(source.table().name(), source.filters()));
+    }
+  }
+
+  @Override
+  public void start() {
+    context.callAsync(
+        () -> {
+          renewPin();
+          return true;
+        },
+        this::handleOutcome,
+        PIN_RENEWAL_MILLIS,
+        PIN_RENEWAL_MILLIS);
+  }
+
+  private void renewPin() {
+    if (!isScanning) {
+      return;
+    }
+    try {
+      table.pinSnapshot(initialState.pinName(), initialState.startSnapshotId());
+    } catch (FoldlakeException e) {
+      // A tag can keep the snapshot, or the scans are finished. Otherwise the readers fail.
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw e;
+      }
+    }
+  }
+
+  /** The next renewal or checkpoint repeats an update that the cluster was unavailable for. */
+  private void handleOutcome(@Nullable Boolean unused, @Nullable Throwable error) {
+    if (error instanceof FoldlakeException failure && failure.getCode().isRetryable()) {
+      LOGGER.warn("Could not update the pin or consumer of table={}", table.getName(), error);
+    } else if (error != null) {
+      throw new IllegalStateException(
+          "Could not update the pin or consumer of table=" + table.getName(), error);
+    }
+  }
+
+  @Override
+  public void addReader(int subtaskId) {
+    List<BucketSplit> splits =
+        unassignedSplits.stream()
+            .filter(split -> split.bucket() % context.currentParallelism() == subtaskId)
+            .toList();
+    unassignedSplits.removeAll(splits);
+    if (!splits.isEmpty()) {
+      context.assignSplits(new SplitsAssignment<>(Map.of(subtaskId, splits)));
+    }
+    context.signalNoMoreSplits(subtaskId);
+  }
+
+  @Override
+  public void handleSplitRequest(int subtaskId, @Nullable String requesterHostname) {
+    throw new IllegalStateException("Readers do not request splits: subtask_id=" + subtaskId);
+  }
+
+  @Override
+  public void addSplitsBack(List<BucketSplit> splits, int subtaskId) {
+    unassignedSplits.addAll(splits);
+  }
+
+  @Override
+  public void handleSourceEvent(int subtaskId, SourceEvent event) {
+    ((CheckpointedSplits) event)
+        .splits()
+        .forEach(split -> checkpointedSplits.put(split.bucket(), split));
+    if (checkpointedSplits.size() < source.bucketCount()
+        || checkpointedSplits.values().stream().anyMatch(BucketSplit::isScanning)) {
+      return;
+    }
+    checkpointedSnapshotId =
+        checkpointedSplits.values().stream().mapToLong(BucketSplit::snapshotId).min().orElseThrow();
+    context.callAsync(this::storePosition, this::handleOutcome);
+  }
+
+  /** Runs on the single worker thread, as the renewals do. */
+  private boolean storePosition() {
+    long snapshotId = checkpointedSnapshotId;
+    String consumer = source.settings().consumer();
+    if (consumer != null && snapshotId != storedSnapshotId) {
+      table.setConsumer(consumer, snapshotId);
+      storedSnapshotId = snapshotId;
+    }
+    if (isScanning) {
+      table.unpinSnapshot(initialState.pinName());
+      isScanning = false;
+    }
+    return true;
+  }
+
+  @Override
+  public EnumeratorState snapshotState(long checkpointId) {
+    isCheckpointed = true;
+    return new EnumeratorState(
+        initialState.tableId(),
+        initialState.pinName(),
+        initialState.startSnapshotId(),
+        isScanning,
+        initialState.filterHash(),
+        List.copyOf(unassignedSplits));
+  }
+
+  /** A pin that a checkpoint may need stays until its lease ends. */
+  @Override
+  public void close() {
+    try (client) {
+      if (isScanning && !isCheckpointed) {
+        table.unpinSnapshot(initialState.pinName());
+      }
+    } catch (FoldlakeException e) {
+      LOGGER.warn("The pin of table={} stays until its lease ends", table.getName(), e);
+    }
+  }
+}

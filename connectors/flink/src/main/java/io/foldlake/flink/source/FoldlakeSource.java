@@ -1,0 +1,69 @@
+package io.foldlake.flink.source;
+
+import io.foldlake.flink.TableReference;
+import java.util.List;
+import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.connector.source.DynamicParallelismInference;
+import org.apache.flink.api.connector.source.Source;
+import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.RowType;
+
+/** Reads a snapshot, and in streaming mode the changes after it, with one split for each bucket. */
+record FoldlakeSource(
+    TableReference table,
+    int bucketCount,
+    RowType rowType,
+    List<ColumnFilter> filters,
+    ScanSettings settings)
+    implements Source<RowData, BucketSplit, EnumeratorState>, DynamicParallelismInference {
+
+  @Override
+  public Boundedness getBoundedness() {
+    return settings.isBatch() ? Boundedness.BOUNDED : Boundedness.CONTINUOUS_UNBOUNDED;
+  }
+
+  @Override
+  public int inferParallelism(Context context) {
+    return Math.min(bucketCount, context.getParallelismInferenceUpperBound());
+  }
+
+  @Override
+  public SourceReader<RowData, BucketSplit> createReader(SourceReaderContext context) {
+    return new BucketReader(this, context);
+  }
+
+  @Override
+  public SplitEnumerator<BucketSplit, EnumeratorState> createEnumerator(
+      SplitEnumeratorContext<BucketSplit> context) {
+    return new BucketEnumerator(this, context, null);
+  }
+
+  @Override
+  public SplitEnumerator<BucketSplit, EnumeratorState> restoreEnumerator(
+      SplitEnumeratorContext<BucketSplit> context, EnumeratorState state) {
+    return new BucketEnumerator(this, context, state);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<BucketSplit> getSplitSerializer() {
+    return new StateSerializer<>(BucketSplit::writeSplit, BucketSplit::readSplit);
+  }
+
+  @Override
+  public SimpleVersionedSerializer<EnumeratorState> getEnumeratorCheckpointSerializer() {
+    return new StateSerializer<>(EnumeratorState::writeState, EnumeratorState::readState);
+  }
+
+  int hashFilters() {
+    return filters.stream()
+        .map(filter -> filter.column() + filter.operator() + filter.value())
+        .sorted()
+        .toList()
+        .hashCode();
+  }
+}

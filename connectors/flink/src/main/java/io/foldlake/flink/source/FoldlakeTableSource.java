@@ -1,0 +1,123 @@
+package io.foldlake.flink.source;
+
+import io.foldlake.client.TableDescription;
+import io.foldlake.flink.TableReference;
+import io.foldlake.flink.lookup.KeyLookupFunction;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.flink.api.common.RuntimeExecutionMode;
+import org.apache.flink.configuration.ExecutionOptions;
+import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.source.DynamicTableSource;
+import org.apache.flink.table.connector.source.LookupTableSource;
+import org.apache.flink.table.connector.source.ScanTableSource;
+import org.apache.flink.table.connector.source.SourceProvider;
+import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
+import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
+import org.apache.flink.table.connector.source.lookup.AsyncLookupFunctionProvider;
+import org.apache.flink.table.connector.source.lookup.LookupOptions;
+import org.apache.flink.table.connector.source.lookup.PartialCachingAsyncLookupProvider;
+import org.apache.flink.table.connector.source.lookup.cache.DefaultLookupCache;
+import org.apache.flink.table.expressions.ResolvedExpression;
+import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.RowType;
+
+/** A table as the planner reads it: by scans, as a changelog, or by lookups. */
+public final class FoldlakeTableSource
+    implements ScanTableSource,
+        LookupTableSource,
+        SupportsProjectionPushDown,
+        SupportsFilterPushDown {
+  /** The protocol's limit. */
+  private static final int MAX_FILTER_COUNT = 1024;
+
+  private final TableReference table;
+  private final TableDescription description;
+  private final ReadableConfig options;
+  private final ReadableConfig jobConfiguration;
+  private final ScanSettings settings;
+  private RowType rowType;
+  private List<ColumnFilter> filters = List.of();
+
+  public FoldlakeTableSource(
+      TableReference table,
+      TableDescription description,
+      RowType rowType,
+      ReadableConfig options,
+      ReadableConfig jobConfiguration) {
+    this.table = table;
+    this.description = description;
+    this.rowType = rowType;
+    this.options = options;
+    this.jobConfiguration = jobConfiguration;
+    settings =
+        ScanSettings.parseOptions(
+            options,
+            jobConfiguration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH);
+  }
+
+  @Override
+  public ChangelogMode getChangelogMode() {
+    return settings.isBatch() ? ChangelogMode.insertOnly() : ChangelogMode.all();
+  }
+
+  @Override
+  public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
+    return SourceProvider.of(
+        new FoldlakeSource(table, description.bucketCount(), rowType, filters, settings));
+  }
+
+  @Override
+  public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
+    KeyLookupFunction function =
+        new KeyLookupFunction(
+            table, description.primaryKey(), rowType, context.getKeys(), settings.snapshotId());
+    return switch (options.get(LookupOptions.CACHE_TYPE)) {
+      case NONE -> AsyncLookupFunctionProvider.of(function);
+      case PARTIAL ->
+          PartialCachingAsyncLookupProvider.of(function, DefaultLookupCache.fromConfig(options));
+      case FULL -> throw new ValidationException("lookup.cache=FULL is not supported; use PARTIAL");
+    };
+  }
+
+  @Override
+  public boolean supportsNestedProjection() {
+    return false;
+  }
+
+  @Override
+  public void applyProjection(int[][] projectedFields, DataType producedDataType) {
+    rowType = (RowType) producedDataType.getLogicalType();
+  }
+
+  /** Flink keeps every predicate, because lookups do not filter. */
+  @Override
+  public Result applyFilters(List<ResolvedExpression> predicates) {
+    List<ResolvedExpression> accepted = new ArrayList<>();
+    List<ColumnFilter> translated = new ArrayList<>();
+    for (ResolvedExpression predicate : predicates) {
+      ColumnFilter filter = ColumnFilter.translatePredicate(predicate).orElse(null);
+      if (filter != null && translated.size() < MAX_FILTER_COUNT) {
+        accepted.add(predicate);
+        translated.add(filter);
+      }
+    }
+    filters = List.copyOf(translated);
+    return Result.of(accepted, predicates);
+  }
+
+  @Override
+  public DynamicTableSource copy() {
+    FoldlakeTableSource copy =
+        new FoldlakeTableSource(table, description, rowType, options, jobConfiguration);
+    copy.filters = filters;
+    return copy;
+  }
+
+  @Override
+  public String asSummaryString() {
+    return "Foldlake(" + table.name() + ")";
+  }
+}
