@@ -29,8 +29,10 @@ import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
+import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
+import io.foldlake.table.prepare.RowMerger;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -61,7 +63,11 @@ final class ModelTable {
   static final String TABLE_ID = "table";
 
   /** An upsert, or a delete if {@code value} is null. */
-  record Write(int key, Long value) {}
+  record Write(int key, Long value, MergeModel.Input input) {
+    Write(int key, Long value) {
+      this(key, value, null);
+    }
+  }
 
   /** The definition and bucket states of a snapshot and the value of each key. */
   record Version(
@@ -73,6 +79,10 @@ final class ModelTable {
   final ObservedStore store = new ObservedStore();
   volatile TableDefinition definition;
   final List<Version> history = new CopyOnWriteArrayList<>();
+
+  /** Null for last write. Otherwise the values of versions and changes are its row ids. */
+  final MergeModel mergeModel;
+
   private final KeyShape keyShape;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final ExtraColumns extras;
@@ -87,11 +97,11 @@ final class ModelTable {
   int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
-    this(keyShape, keyCount, bucketCount, maxSortedRuns, false);
-  }
+this(keyShape, keyCount, bucketCount, maxSortedRuns, false, null);
+}
 
-  ModelTable(
-      KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn) {
+ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn, MergeModel mergeModel) {
+this.mergeModel = mergeModel;
     this.keyShape = keyShape;
     this.keyCount = keyCount;
     addColumn(ColumnType.of(Kind.INT64), false);
@@ -99,13 +109,13 @@ final class ModelTable {
     List<Integer> keyIndexes = IntStream.range(1, columns.size()).boxed().toList();
     addColumn(ColumnType.of(Kind.STRING), true);
     addColumn(new ColumnType(Kind.DECIMAL, 30, 0, null), true);
-    extras = new ExtraColumns(columns.size());
-    TableSchema core = new TableSchema(columns, keyIndexes);
-    definition =
-        new TableDefinition(
-            hasExtraColumn ? extras.prependColumn(core) : core,
-            bucketCount,
-            TableOptions.parseOptions(Map.of("max_sorted_runs", "" + maxSortedRuns)));
+extras = new ExtraColumns(columns.size());
+TableSchema core = new TableSchema(columns, keyIndexes);
+Map<String, String> options = new HashMap<>(Map.of("max_sorted_runs", "" + maxSortedRuns));
+if (mergeModel != null) {
+options.putAll(mergeModel.createOptions(columns));
+}
+definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : core, bucketCount, TableOptions.parseOptions(options));
     KeyColumn keys =
         KeyColumn.encodeKeys(
             definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
@@ -175,14 +185,28 @@ final class ModelTable {
       List<CommitRows> batches = new ArrayList<>();
       for (int from = 0; from < writes.size(); from += batchRowCount) {
         int to = Math.min(writes.size(), from + batchRowCount);
-        batches.add(
-            new CommitRows(
-                buildChanges(writes.subList(from, to)),
-                commitIndexes.subList(from, to).stream().mapToInt(Integer::intValue).toArray()));
+        batches.add(buildCommitRows(writes.subList(from, to), commitIndexes.subList(from, to)));
       }
       chunks.add(engine.prepareChunk(base, batches));
     }
     return new Attempt(history.size(), commits, engine.finishPrepare(base, chunks));
+  }
+
+  /** Under a merge rule, it reduces the rows of a single commit, as a spill file does. */
+  private CommitRows buildCommitRows(List<Write> writes, List<Integer> commitIndexes) {
+    ChangeBatch changes = buildChanges(writes);
+    int[] indexes = commitIndexes.stream().mapToInt(Integer::intValue).toArray();
+    if (mergeModel == null) {
+      return new CommitRows(changes, indexes);
+    }
+    Map<Integer, WriteMode> modes = new HashMap<>();
+    for (int row = 0; row < indexes.length; row++) {
+      modes.put(indexes[row], writes.get(row).input().mode());
+    }
+    if (modes.size() == 1 && !modes.containsValue(WriteMode.VERBATIM)) {
+      changes = RowMerger.reduceRows(definition, List.of(changes));
+    }
+    return new CommitRows(changes, Arrays.copyOf(indexes, changes.rows().rowCount()), modes);
   }
 
   /** Prepares one commit against the head, in at most {@code chunkCount} early chunks. */
@@ -231,10 +255,13 @@ final class ModelTable {
     Map<Integer, List<String>> expectedChanges = new TreeMap<>();
     for (int commitIndex = 0; commitIndex < attempt.commits().size(); commitIndex++) {
       Map<Integer, Long> netWrites = new HashMap<>();
-      attempt
-          .commits()
-          .get(commitIndex)
-          .forEach(write -> netWrites.put(write.key(), write.value()));
+      for (Write write : attempt.commits().get(commitIndex)) {
+        if (mergeModel == null) {
+          netWrites.put(write.key(), write.value());
+        } else {
+          mergeModel.applyWrite(write, makeComparable(createRow(write)), values, netWrites);
+        }
+      }
       String suffix = " @" + commitIndex;
       netWrites.forEach((key, value) -> {
         Long oldValue = value == null ? values.remove(key) : values.put(key, value);
@@ -490,16 +517,15 @@ final class ModelTable {
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       deletes.set(row, write.value() == null);
-      builder.addValues(
-          extras.expandRow(
-              definition.schema(),
-              createRow(write.key(), write.value() == null ? 0 : write.value())));
+builder.addValues(extras.expandRow(definition.schema(), createRow(write)));
     }
     return new ChangeBatch(builder.buildBatch(), deletes);
   }
 
   /** A negative value gives a text of that many characters. */
-  private List<Object> createRow(int key, long value) {
+  private List<Object> createRow(Write write) {
+    int key = write.key();
+    long value = write.value() == null ? 0 : write.value();
     List<Object> row = new ArrayList<>();
     row.add(value);
     row.addAll(keyShape.createKey(key));
@@ -508,6 +534,9 @@ final class ModelTable {
             ? "x".repeat((int) -value)
             : value % 5 == 0 ? null : "text " + value + "-".repeat((int) (value % 13)));
     row.add(value % 3 == 0 ? null : BigDecimal.valueOf(value - key));
+    if (mergeModel != null) {
+      mergeModel.applyInput(write, row);
+    }
     return row;
   }
 
@@ -519,10 +548,9 @@ final class ModelTable {
       List<Object> coreRow = extras.selectCoreRow(schema, row);
       Write write =
           new Write(
-              requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))),
-              (Long) coreRow.getFirst());
-      if (!row.equals(
-          makeComparable(extras.expandRow(schema, createRow(write.key(), write.value()))))) {
+requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))),
+mergeModel == null ? (Long) coreRow.getFirst() : mergeModel.getRowId(row));
+if (mergeModel == null && !row.equals(makeComparable(extras.expandRow(schema, createRow(write))))) {
         throw new AssertionError("row=%s differs from the written row of %s".formatted(row, write));
       }
       writes.add(write);

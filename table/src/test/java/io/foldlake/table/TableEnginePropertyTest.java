@@ -30,10 +30,14 @@ final class TableEnginePropertyTest {
     return IntStream.range(0, Integer.getInteger("seedCount", 4 * KEY_SHAPES.size()));
   }
 
-  @ParameterizedTest
+  static IntStream listMergeSeeds() {
+return IntStream.range(0, Integer.getInteger("seedCount", 6 * MergeModel.Variant.values().length));
+}
+
+@ParameterizedTest
   @MethodSource("listSeeds")
   void matchesMapAtEverySnapshot(int seed) {
-    new RandomHistory(seed, false).runSteps();
+    new RandomHistory(seed, false, null).runSteps();
   }
 
   static IntStream listAlterationSeeds() {
@@ -43,7 +47,17 @@ final class TableEnginePropertyTest {
   @ParameterizedTest
   @MethodSource("listAlterationSeeds")
   void matchesMapWhileColumnsChange(int seed) {
-    new RandomHistory(seed, true).runSteps();
+    new RandomHistory(seed, true, null).runSteps();
+    
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMergeSeeds")
+void matchesMergeModelAtEverySnapshot(int seed) {
+    MergeModel.Variant[] variants = MergeModel.Variant.values();
+    new RandomHistory(
+            seed, false, new MergeModel(variants[seed % variants.length], new SplittableRandom(-seed)))
+        .runSteps();
   }
 
   private static final class RandomHistory {
@@ -65,8 +79,8 @@ final class TableEnginePropertyTest {
     private int ownerIndex;
     private boolean isInTask;
 
-    RandomHistory(int seed, boolean altersColumns) {
-      this.altersColumns = altersColumns;
+RandomHistory(int seed, boolean altersColumns, MergeModel mergeModel) {
+this.altersColumns = altersColumns;
       random = new SplittableRandom(seed);
       scheduler = new SeededScheduler(~seed);
       limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
@@ -79,7 +93,7 @@ final class TableEnginePropertyTest {
               keyCount,
               choose(1, 2, 5),
               choose(4, 8, 12, 32),
-              altersColumns);
+altersColumns, mergeModel);
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -100,7 +114,7 @@ final class TableEnginePropertyTest {
       table.store.putListener = this::disturbPut;
       for (int step = 0; step < STEP_COUNT; step++) {
         int action = random.nextInt(100);
-        if (action < 12) {
+        if (action < 12 && table.mergeModel == null) {
           ignoreInjectedFailure(this::advanceEarlyCommit);
         } else if (action < 55) {
           commitRandomWrites();
@@ -124,16 +138,18 @@ final class TableEnginePropertyTest {
       tasks.forEach(CompactionTask::runTask);
       table.finishCompactions(engines[ownerIndex], true);
       table.checkVersion(engines[ownerIndex], table.getHead());
+      long tombstoneCount = 0;
       for (BucketState bucket : table.getHead().buckets()) {
         assertThat(bucket.runs().size()).isLessThanOrEqualTo(1);
         assertThat(bucket.hasOutdatedSlices(table.definition)).isFalse();
+        List<Slice> slices = bucket.runs().stream().flatMap(run -> run.slices().stream()).toList();
         assertThat(
-                bucket.runs().stream()
-                    .flatMap(run -> run.slices().stream())
-                    .mapToLong(Slice::rowCount)
-                    .sum())
+                slices.stream().mapToLong(slice -> slice.rowCount() - slice.tombstoneCount()).sum())
             .isEqualTo(bucket.liveRowCount());
+        tombstoneCount += slices.stream().mapToLong(Slice::tombstoneCount).sum();
       }
+      assertThat(tombstoneCount)
+          .isEqualTo(table.mergeModel == null ? 0 : table.mergeModel.getTombstoneCount());
     }
 
     /** Fails a write, or publishes snapshots in the middle of a merge. */
@@ -200,8 +216,10 @@ final class TableEnginePropertyTest {
       table.publishAttempt(attempts.get(random.nextInt(attempts.size())));
       Version head = table.getHead();
       table.checkVersion(engines[random.nextInt(2)], head);
-      table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
-      table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
+if (table.mergeModel == null) {
+table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
+table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
+}
       if (random.nextInt(5) > 0) {
         tasks.addAll(table.planCompactions(engines[ownerIndex], random.nextInt(40) == 0));
       }
@@ -222,7 +240,8 @@ final class TableEnginePropertyTest {
             writes.add(new Write(key, random.nextInt(100) < deletePercent ? null : nextValue++));
           }
         }
-        commits.add(writes);
+        commits.add(
+            table.mergeModel == null ? writes : table.mergeModel.addInputs(writes, nextValue));
       }
       return commits;
     }

@@ -23,8 +23,9 @@ final class ArrowRows {
               Field.notNullable("id", INT64),
               Field.nullable("version", INT64),
               Field.nullable("amount", INT64),
+              Field.nullable("number", INT64),
               Field.nullable("payload", ArrowType.Utf8.INSTANCE)));
-  static final List<String> PROJECTION = List.of("version", "id");
+  static final List<String> PROJECTION = List.of("version", "id", "number");
   private static final Schema COMMIT_SCHEMA =
       new Schema(
           Stream.concat(
@@ -41,11 +42,20 @@ final class ArrowRows {
   }
 
   static VectorSchemaRoot encodeCommit(Traffic.Commit commit, BufferAllocator allocator) {
-    VectorSchemaRoot batch = VectorSchemaRoot.create(COMMIT_SCHEMA, allocator);
+    VectorSchemaRoot batch =
+        VectorSchemaRoot.create(
+            new Schema(
+                COMMIT_SCHEMA.getFields().stream()
+                    .filter(field -> commit.numbers() != null || !field.getName().equals("number"))
+                    .toList()),
+            allocator);
     for (int row = 0; row < commit.keys().length; row++) {
       long version = commit.versions()[row];
       ((BigIntVector) batch.getVector("id")).setSafe(row, commit.keys()[row]);
       setText(batch, "_op", row, version == Traffic.ABSENT ? "D" : "U");
+      if (commit.numbers() != null) {
+        ((BigIntVector) batch.getVector("number")).setSafe(row, commit.numbers()[row]);
+      }
       if (version != Traffic.ABSENT) {
         ((BigIntVector) batch.getVector("version")).setSafe(row, version);
         ((BigIntVector) batch.getVector("amount")).setSafe(row, Traffic.getAmount(version));
@@ -72,14 +82,17 @@ final class ArrowRows {
     }
   }
 
-  /** Returns a row's version, negated if its other columns are not those of that version. */
+  /** Returns {@link Traffic#identifyRow}, negated if other columns are not those of the version. */
   long getVersion(int row) {
     long version = getLong("version", row);
     boolean isIntact =
         isProjected
             || (getLong("amount", row) == Traffic.getAmount(version)
                 && Objects.equals(getText("payload", row), Traffic.getPayload(version)));
-    return isIntact ? version : -version;
+    long rowId =
+        Traffic.identifyRow(
+            version, batch.getVector("number").isNull(row) ? 0 : getLong("number", row));
+    return isIntact ? rowId : -rowId;
   }
 
   long getLong(String column, int row) {

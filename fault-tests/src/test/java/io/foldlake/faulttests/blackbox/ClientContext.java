@@ -37,7 +37,7 @@ final class ClientContext {
 
   ClientContext(WorkloadOptions options, History history, Table table) {
     this.options = options;
-    this.traffic = new Traffic(options.seed, options.keyCount);
+    this.traffic = options.createTraffic();
     this.history = history;
     this.table = table;
     this.startMicros = history.getTimeMicros();

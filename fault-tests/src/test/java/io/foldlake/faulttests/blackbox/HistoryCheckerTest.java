@@ -3,6 +3,7 @@ package io.foldlake.faulttests.blackbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.faulttests.blackbox.Violation.Kind;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Records the history of a small in-memory store with one planted defect, and checks it. */
 class HistoryCheckerTest {
-  private static final Traffic TRAFFIC = new Traffic(1, 500);
+  private static final Traffic TRAFFIC = new Traffic(1, 500, Rule.LAST_WRITE);
   private static final int SNAPSHOT_COUNT = 6;
   private static final int DEFECTIVE_SNAPSHOT_ID = 4;
   private static final int RAW_WRITER_INDEX = Traffic.FIRST_RAW_WRITER_INDEX;
@@ -87,7 +88,7 @@ class HistoryCheckerTest {
     try (var allocator = new RootAllocator();
         var batch =
             ArrowRows.encodeCommit(
-                new Traffic.Commit(new int[] {1, 2}, new long[] {7, 8}), allocator)) {
+                new Traffic.Commit(new int[] {1, 2}, new long[] {7, 8}, new long[2]), allocator)) {
       ArrowRows.setText(batch, "payload", 1, "other");
       ArrowRows rows = new ArrowRows(batch, false);
       assertThat(List.of(rows.getVersion(0), rows.getVersion(1))).containsExactly(7L, -8L);

@@ -3,19 +3,23 @@ package io.foldlake.faulttests.blackbox;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.NodeStatistics;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -110,6 +114,44 @@ class ProcessFaultTest {
     }
     assertThat(checkHistory())
         .containsKeys("Scanned", "LookedUp", "Unanswered", "Changes lagging", "Changes split");
+  }
+
+  /** It takes a minute, so only CI and -DslowTests=true run it. */
+@Test
+@EnabledIfSystemProperty(named = "slowTests", matches = "true")
+void keepsEveryMergeRuleWhileNodeIsKilled() throws Exception {
+    Map<Path, Workload> workloads = new TreeMap<>();
+    try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT)) {
+      try {
+        for (Rule rule : EnumSet.complementOf(EnumSet.of(Rule.LAST_WRITE))) {
+          WorkloadOptions options = createOptions(nodes);
+          options.mergeRule = rule;
+          options.consumerLagSeconds = 1;
+          Path historyFile = directory.resolve(rule + ".jsonl");
+          workloads.put(historyFile, new Workload(options, historyFile));
+        }
+        Workload first = workloads.values().iterator().next();
+        awaitCommits(first);
+        int committer = findCommitter(first);
+        nodes.killNode(committer);
+        restartAfterCommits(nodes, first, committer);
+        for (Workload workload : workloads.values()) {
+          awaitCommits(workload);
+          workload.finishWorkload();
+        }
+      } finally {
+        for (Workload workload : workloads.values()) {
+          workload.close();
+        }
+      }
+    }
+    for (Path historyFile : workloads.keySet()) {
+      assertThat(
+              HistoryChecker.findViolations(History.readEvents(historyFile), true).stream()
+                  .limit(10))
+          .as("violations of %s", historyFile)
+          .isEmpty();
+    }
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.foldlake.faulttests.blackbox;
 
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.table.metadata.MergeOptions.Rule;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -9,9 +13,14 @@ final class TableModel {
   private final Traffic traffic;
   private final long[] versionByKey;
 
+  /** Of a row, with null as 0; under the version rule also of the last delete. */
+  private final long[] numberByKey;
+
   TableModel(Traffic traffic) {
     this.traffic = traffic;
     this.versionByKey = new long[traffic.keyCount()];
+    this.numberByKey = new long[traffic.keyCount()];
+    Arrays.fill(numberByKey, -1);
   }
 
   /** Applies the commits of a snapshot, keyed by commit index, and returns their changes. */
@@ -19,13 +28,15 @@ final class TableModel {
     ChangeDigester changes = new ChangeDigester();
     commitIds.forEach((commitIndex, commitId) -> {
       Traffic.Commit commit = traffic.generateCommit(commitId);
-      Map<Integer, Long> lastVersions = new HashMap<>();
+      Map<Integer, Long> oldRowIds = new HashMap<>();
       for (int row = 0; row < commit.keys().length; row++) {
-        lastVersions.put(commit.keys()[row], commit.versions()[row]);
+        if (!isIgnored(commit, row)) {
+          oldRowIds.putIfAbsent(commit.keys()[row], getRowId(commit.keys()[row]));
+          applyRow(commit, row);
+        }
       }
-      lastVersions.forEach((key, after) -> {
-        long before = versionByKey[key];
-        versionByKey[key] = after;
+      oldRowIds.forEach((key, before) -> {
+        long after = getRowId(key);
         if (before != Traffic.ABSENT) {
           changes.addChange(
               after == Traffic.ABSENT ? "-D" : "-U", key, before, snapshotId, commitIndex);
@@ -39,12 +50,38 @@ final class TableModel {
     return changes.getDigest();
   }
 
+  private boolean isIgnored(Traffic.Commit commit, int row) {
+    int key = commit.keys()[row];
+    boolean isLive = versionByKey[key] != Traffic.ABSENT;
+    return switch (traffic.rule()) {
+      case VERSION -> requireNonNull(commit.numbers())[row] < numberByKey[key] + (isLive ? 0 : 1);
+      case FIRST_ROW -> isLive && commit.versions()[row] != Traffic.ABSENT;
+      default -> false;
+    };
+  }
+
+  private void applyRow(Traffic.Commit commit, int row) {
+    int key = commit.keys()[row];
+    long oldNumber = versionByKey[key] == Traffic.ABSENT ? 0 : numberByKey[key];
+    numberByKey[key] =
+        commit.numbers() == null
+            ? oldNumber
+            : commit.numbers()[row] + (traffic.rule() == Rule.AGGREGATION ? oldNumber : 0);
+    versionByKey[key] = commit.versions()[row];
+  }
+
+  private long getRowId(int key) {
+    return versionByKey[key] == Traffic.ABSENT
+        ? Traffic.ABSENT
+        : Traffic.identifyRow(versionByKey[key], numberByKey[key]);
+  }
+
   Digest scanRows(int amountBound) {
     Digest digest = Digest.EMPTY;
     for (int key = 0; key < versionByKey.length; key++) {
       if (versionByKey[key] != Traffic.ABSENT
           && Traffic.getAmount(versionByKey[key]) < amountBound) {
-        digest = digest.addRow(key, versionByKey[key]);
+        digest = digest.addRow(key, getRowId(key));
       }
     }
     return digest;
@@ -55,7 +92,7 @@ final class TableModel {
     Digest digest = Digest.EMPTY;
     for (int index = 0; index < keys.length; index++) {
       if (versionByKey[keys[index]] != Traffic.ABSENT) {
-        digest = digest.addRow(index, keys[index], versionByKey[keys[index]]);
+        digest = digest.addRow(index, keys[index], getRowId(keys[index]));
       }
     }
     return digest;

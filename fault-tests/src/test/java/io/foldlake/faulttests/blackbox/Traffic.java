@@ -1,5 +1,9 @@
 package io.foldlake.faulttests.blackbox;
 
+import io.foldlake.table.metadata.MergeOptions.Rule;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every upsert has a unique version, which names its commit and determines its other columns.
  * Each commit also upserts the marker key of its writer, and so appears in the changelog.
+ *
+ * <p>The column {@code number} is what {@code rule} orders by, sums or lets odd writers omit. It is
+ * 0 for markers and under last write.
  */
-record Traffic(long seed, int keyCount) {
+record Traffic(long seed, int keyCount, Rule rule) {
   /** The version of a delete, and of a key without a row. */
   static final long ABSENT = 0;
 
@@ -29,8 +36,25 @@ record Traffic(long seed, int keyCount) {
   private static final int HOT_KEY_COUNT = 16;
   private static final int ROW_INDEX_BITS = 16;
 
-  /** The rows of a commit, in order. */
-  record Commit(int[] keys, long[] versions) {}
+  /** Set in the versions whose payload is never null, since an aggregation would skip it. */
+  private static final long PAYLOAD_FLAG = 1L << (ROW_INDEX_BITS - 1);
+
+  /** The rows of a commit, in order. {@code numbers} is null if it omits that column. */
+  record Commit(int[] keys, long[] versions, long @Nullable [] numbers) {}
+
+  Map<String, String> createMergeOptions() {
+    String name = rule.name().toLowerCase(Locale.ROOT);
+    return switch (rule) {
+      case VERSION -> Map.of("merge_rule", name, "version_column", "number");
+      case AGGREGATION -> Map.of("merge_rule", name, "aggregate.number", "sum");
+      default -> Map.of("merge_rule", name);
+    };
+  }
+
+  /** Returns what identifies a stored row, which is its version if its number is 0. */
+  static long identifyRow(long version, long number) {
+    return version + number * 0x9E3779B97F4A7C15L;
+  }
 
   static long createCommitId(int writerIndex, long sequence) {
     return (long) writerIndex << 32 | sequence;
@@ -59,7 +83,9 @@ record Traffic(long seed, int keyCount) {
   /** Returns 0 to 48 characters, or null for a tenth of the versions. */
   static @Nullable String getPayload(long version) {
     long bits = mixBits(~version);
-    return Math.floorMod(bits, 10) == 0 ? null : Long.toHexString(bits).repeat((int) (bits >>> 62));
+    return Math.floorMod(bits, 10) == 0 && (version & PAYLOAD_FLAG) == 0
+        ? null
+        : Long.toHexString(bits).repeat((int) (bits >>> 62));
   }
 
   static long mixBits(long value) {
@@ -80,16 +106,22 @@ record Traffic(long seed, int keyCount) {
         isPreload
             ? Math.min(PRELOAD_ROW_COUNT, keyCount - firstKey)
             : random.nextInt(random.nextInt(200) == 0 ? 10_000 : 400);
-    int[] keys = new int[changeCount + 1];
-    long[] versions = new long[changeCount + 1];
+    // Under first row, a delete of the marker key precedes its upsert.
+    int rowCount = changeCount + (rule == Rule.FIRST_ROW ? 2 : 1);
+    int[] keys = new int[rowCount];
+    long[] versions = new long[rowCount];
+    long[] numbers = new long[rowCount];
+    long firstVersion = commitId << ROW_INDEX_BITS | (rule == Rule.AGGREGATION ? PAYLOAD_FLAG : 0);
     for (int row = 0; row < changeCount; row++) {
       keys[row] = isPreload ? firstKey + row : drawKey(random);
       boolean isDelete = !isPreload && random.nextInt(100) < 15;
-      versions[row] = isDelete ? ABSENT : commitId << ROW_INDEX_BITS | row;
+      versions[row] = isDelete ? ABSENT : firstVersion | row;
+      numbers[row] = rule == Rule.LAST_WRITE ? 0 : getSequence(commitId) / 8 + random.nextLong(6);
     }
-    keys[changeCount] = getWriterIndex(commitId);
-    versions[changeCount] = commitId << ROW_INDEX_BITS | changeCount;
-    return new Commit(keys, versions);
+    Arrays.fill(keys, changeCount, rowCount, getWriterIndex(commitId));
+    versions[rowCount - 1] = firstVersion | changeCount;
+    boolean omitsNumbers = rule == Rule.PARTIAL_UPDATE && getWriterIndex(commitId) % 2 == 1;
+    return new Commit(keys, versions, omitsNumbers ? null : numbers);
   }
 
   /** Returns the keys of a lookup, which can repeat. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,19 +38,17 @@ final class Workload implements AutoCloseable {
     history = new History(historyFile);
     client = FoldlakeClient.connectTo(ClientOptions.forEndpoints(options.endpoints));
     String retention = options.retentionSeconds + "s";
+    Map<String, String> tableOptions = new HashMap<>(options.createTraffic().createMergeOptions());
+    tableOptions.put("snapshot_retention", retention);
+    tableOptions.put("changelog_retention", retention);
+    tableOptions.put("max_sorted_runs", "" + options.maxSortedRuns);
     Table table =
         client.createTable(
             "fault_test_" + System.currentTimeMillis(),
             ArrowRows.TABLE_SCHEMA,
             List.of("id"),
             16,
-            Map.of(
-                "snapshot_retention",
-                retention,
-                "changelog_retention",
-                retention,
-                "max_sorted_runs",
-                "" + options.maxSortedRuns));
+            tableOptions);
     context = new ClientContext(options, history, table);
     history.recordEvent(
         new Event.Started(history.getTimeMicros(), context.traffic, options.maxSortedRuns));

@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.blackbox;
 
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -14,6 +15,9 @@ final class WorkloadOptions {
 
   @Option(names = "--seed")
   long seed = 1;
+
+  @Option(names = "--merge-rule", description = "One of ${COMPLETION-CANDIDATES}")
+  Rule mergeRule = Rule.LAST_WRITE;
 
   @Option(names = "--key-count")
   int keyCount = 100_000;
@@ -43,4 +47,8 @@ final class WorkloadOptions {
       fallbackValue = "true",
       description = "Whether a client requests full compactions and expiry")
   boolean hasMaintenance = true;
+
+  Traffic createTraffic() {
+    return new Traffic(seed, keyCount, mergeRule);
+  }
 }

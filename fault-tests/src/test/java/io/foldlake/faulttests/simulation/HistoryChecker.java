@@ -18,10 +18,12 @@ import java.util.stream.Collectors;
  */
 final class HistoryChecker {
   private final History history;
+  private final MergeModel mergeModel;
   private final List<Map<Long, String>> states = new ArrayList<>(List.of(Map.of()));
   private final Set<String> appliedNames = new HashSet<>();
 
-  HistoryChecker(History history) {
+  HistoryChecker(History history, MergeModel mergeModel) {
+    this.mergeModel = mergeModel;
     this.history = history;
   }
 
@@ -65,7 +67,8 @@ final class HistoryChecker {
     Map<Long, String> state = new TreeMap<>(states.getLast());
     List<History.Change> expected = new ArrayList<>();
     for (int commitIndex = 0; commitIndex < markers.size(); commitIndex++) {
-      History.Commit commit = history.commits.get(markers.get(commitIndex).value());
+      History.Commit commit =
+          history.commits.get(MergeModel.parseValue(markers.get(commitIndex).value()));
       assertThat(appliedNames.add(commit.name))
           .as("commit=%s is applied once", commit.name)
           .isTrue();
@@ -95,13 +98,12 @@ final class HistoryChecker {
     states.add(state);
   }
 
-  private static void applyCommit(
+  private void applyCommit(
       History.Commit commit,
       int commitIndex,
       Map<Long, String> state,
       List<History.Change> changes) {
-    Map<Long, String> netValues = new TreeMap<>();
-    commit.operations.forEach(operation -> netValues.put(operation.key(), operation.value()));
+    Map<Long, String> netValues = mergeModel.applyOperations(commit.operations, state);
     netValues.forEach((key, value) -> {
       String oldValue = value == null ? state.remove(key) : state.put(key, value);
       if (oldValue != null) {

@@ -19,6 +19,7 @@ import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,11 +50,13 @@ final class Scenario {
   private static final List<String> KIND_NAMES = createKindNames();
 
   final SimulatedCluster cluster;
+  final SimulatedTable simulatedTable;
   private final List<Map<Long, String>> states = new ArrayList<>(List.of(Map.of()));
   private final List<String> changes = new ArrayList<>();
   private final NavigableSet<Long> changedKeys = new TreeSet<>(List.of(-1L));
 
-  private Scenario(SimulatedCluster cluster) {
+  private Scenario(SimulatedCluster cluster, SimulatedTable table) {
+    simulatedTable = table;
     this.cluster = cluster;
   }
 
@@ -72,6 +75,19 @@ final class Scenario {
 
   static void runScenario(
       Map<String, String> options, Duration compactionDelay, Consumer<Scenario> steps) {
+    runScenario(TABLE, options, compactionDelay, steps);
+  }
+
+  static void runScenario(Rule rule, Consumer<Scenario> steps) {
+    runScenario(
+        new SimulatedTable(SimulatedTable.KeyShape.INTEGER, rule), Map.of(), Duration.ZERO, steps);
+  }
+
+  private static void runScenario(
+      SimulatedTable table,
+      Map<String, String> options,
+      Duration compactionDelay,
+      Consumer<Scenario> steps) {
     EventLoop loop = new EventLoop(1);
     ServerSettings settings =
         new ServerSettings(
@@ -86,14 +102,14 @@ final class Scenario {
             SizeLimits.DEFAULT,
             Duration.ofHours(1),
             compactionDelay);
-    Scenario scenario = new Scenario(new SimulatedCluster(loop, MACHINE_COUNT, settings));
+    Scenario scenario = new Scenario(new SimulatedCluster(loop, MACHINE_COUNT, settings), table);
     loop.runUntil(
         scenario.cluster.startTask(() -> {
           scenario.cluster.awaitStart();
           scenario.cluster.callGateway(
               scenario.cluster.chooseNode(),
               service ->
-                  service.createTable(SimulatedTable.NAME, TABLE.createDefinition(2, options)));
+                  service.createTable(SimulatedTable.NAME, table.createDefinition(2, options)));
           scenario.cluster.waitUntil(
               "the table has a committer", () -> scenario.readState().committerNodeId() != null);
           steps.accept(scenario);
@@ -199,7 +215,9 @@ final class Scenario {
       SimulatedNode node, String writerId, long sequence, History.Operation... operations) {
     return callTable(
         node,
-        table -> Futures.join(TABLE.submitCommit(table, writerId, sequence, List.of(operations))));
+        table ->
+            Futures.join(
+                simulatedTable.submitCommit(table, writerId, sequence, List.of(operations))));
   }
 
   /** Commits without a writer id, and folds the new changes. */
@@ -211,8 +229,8 @@ final class Scenario {
 
   /** Commits as {@link #WRITER_ID}, retrying as a client does. */
   CommitResult commitSequence(long sequence, History.Operation... operations) {
-    return queryTable(
-        table -> Futures.join(TABLE.submitCommit(table, WRITER_ID, sequence, List.of(operations))));
+    return queryTable(table ->
+        Futures.join(simulatedTable.submitCommit(table, WRITER_ID, sequence, List.of(operations))));
   }
 
   /**
@@ -244,14 +262,14 @@ final class Scenario {
   List<History.Change> readSnapshotChanges(long snapshotId) {
     return queryTable(table -> {
       table.readHead();
-      return TABLE.readChanges(table, snapshotId);
+      return simulatedTable.readChanges(table, snapshotId);
     });
   }
 
   Map<Long, String> scanRows(Long snapshotId) {
     return queryTable(table -> {
       try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
-        return TABLE.scanRows(reader);
+        return simulatedTable.scanRows(reader);
       }
     });
   }
@@ -309,7 +327,8 @@ final class Scenario {
           .as("a scan of snapshotId=%d", snapshotId)
           .isEqualTo(expected);
       assertThat(
-              queryTable(table -> TABLE.lookUpRows(table, snapshotId, 0, List.copyOf(changedKeys)))
+              queryTable(table ->
+                      simulatedTable.lookUpRows(table, snapshotId, 0, List.copyOf(changedKeys)))
                   .rows())
           .as("lookups at snapshotId=%d", snapshotId)
           .isEqualTo(expected);

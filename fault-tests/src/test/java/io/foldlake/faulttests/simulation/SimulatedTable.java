@@ -19,8 +19,10 @@ import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
+import io.foldlake.table.metadata.WriteMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,6 +42,8 @@ final class SimulatedTable {
   private static final String KEY_PREFIX = "shipment/".repeat(9);
 
   private final KeyShape keyShape;
+  private final Rule rule;
+  private final int keyColumnCount;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final Map<Long, Integer> skippedRowCounts = new TreeMap<>();
 
@@ -51,6 +55,11 @@ final class SimulatedTable {
   }
 
   SimulatedTable(KeyShape keyShape) {
+    this(keyShape, Rule.LAST_WRITE);
+  }
+
+  SimulatedTable(KeyShape keyShape, Rule rule) {
+    this.rule = rule;
     this.keyShape = keyShape;
     if (keyShape != KeyShape.INTEGER) {
       addColumn("name", ColumnType.Kind.STRING, false);
@@ -58,7 +67,19 @@ final class SimulatedTable {
     if (keyShape != KeyShape.STRING) {
       addColumn("id", ColumnType.Kind.INT64, false);
     }
+    keyColumnCount = columns.size();
+    if (rule != Rule.LAST_WRITE) {
+      addColumn(MergeModel.NUMBER_COLUMN, ColumnType.Kind.INT64, true);
+    }
     addColumn("value", ColumnType.Kind.STRING, true);
+  }
+
+  SimulatedTable withoutMergeRule() {
+return new SimulatedTable(keyShape);
+}
+
+Rule getRule() {
+    return rule;
   }
 
   private void addColumn(String name, ColumnType.Kind kind, boolean isNullable) {
@@ -66,10 +87,12 @@ final class SimulatedTable {
   }
 
   TableDefinition createDefinition(int bucketCount, Map<String, String> options) {
+    Map<String, String> allOptions = new TreeMap<>(options);
+    allOptions.putAll(MergeModel.createOptions(rule));
     return new TableDefinition(
-        new TableSchema(columns, IntStream.range(0, columns.size() - 1).boxed().toList()),
+        new TableSchema(columns, IntStream.range(0, keyColumnCount).boxed().toList()),
         bucketCount,
-        TableOptions.parseOptions(options));
+        TableOptions.parseOptions(allOptions));
   }
 
   private List<Object> encodeKey(long key) {
@@ -90,9 +113,16 @@ final class SimulatedTable {
     };
   }
 
+  private String decodeValue(List<Object> row) {
+    String value = (String) row.getLast();
+    return rule == Rule.LAST_WRITE
+        ? value
+        : MergeModel.formatRow(value, (Long) row.get(keyColumnCount));
+  }
+
   History.SnapshotRead lookUpRows(
       TableHandle table, Long snapshotId, long minimumSnapshotId, List<Long> keys) {
-    RowBatchBuilder keyRows = new RowBatchBuilder(columns.subList(0, columns.size() - 1));
+    RowBatchBuilder keyRows = new RowBatchBuilder(columns.subList(0, keyColumnCount));
     keys.forEach(key -> keyRows.addRow(encodeKey(key).toArray()));
     TableHandle.LookupResponse response =
         Futures.join(table.lookUpRows(snapshotId, keyRows.buildBatch()));
@@ -115,11 +145,24 @@ final class SimulatedTable {
 
   void appendOperations(
       CommitBuilder builder, List<History.Operation> operations, int batchRowCount) {
+    if (rule == Rule.PARTIAL_UPDATE
+        && operations.stream().allMatch(operation -> operation.number() == null)) {
+      builder.setWriteMode(
+          new WriteMode(
+              false,
+              columns.stream()
+                  .filter(column -> !column.name().equals(MergeModel.NUMBER_COLUMN))
+                  .map(ColumnDefinition::fieldId)
+                  .toList()));
+    }
     for (int from = 0; from < operations.size(); from += batchRowCount) {
       RowBatchBuilder rows = new RowBatchBuilder(columns);
       BitSet deletes = new BitSet();
       for (int index = from; index < Math.min(operations.size(), from + batchRowCount); index++) {
         List<Object> row = new ArrayList<>(encodeKey(operations.get(index).key()));
+        if (rule != Rule.LAST_WRITE) {
+          row.add(operations.get(index).number());
+        }
         row.add(Objects.requireNonNullElse(operations.get(index).value(), ""));
         rows.addRow(row.toArray());
         deletes.set(index - from, operations.get(index).value() == null);
@@ -141,7 +184,7 @@ final class SimulatedTable {
                   kinds[row],
                   commitIndexes[row],
                   decodeKey(rows.get(row)),
-                  (String) rows.get(row).getLast()));
+                  decodeValue(rows.get(row))));
         }
       }
     }
@@ -164,7 +207,7 @@ final class SimulatedTable {
 
   private void addRows(Map<Long, String> rows, RowBatch batch) {
     for (List<Object> row : ColumnValues.getRows(columns, batch)) {
-      assertThat(rows.put(decodeKey(row), (String) row.getLast()))
+      assertThat(rows.put(decodeKey(row), decodeValue(row)))
           .as("another row of key=%s", decodeKey(row))
           .isNull();
     }

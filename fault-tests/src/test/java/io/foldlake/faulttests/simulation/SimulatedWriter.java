@@ -8,6 +8,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,6 +68,11 @@ final class SimulatedWriter {
           && random.nextInt(6) == 0) {
         sendStaleSequence();
       }
+      if (simulatedTable.getRule() == Rule.AGGREGATION
+          && unansweredCommits.isEmpty()
+          && random.nextInt(4) == 0) {
+        sendOverflow();
+      }
       cluster.getClient().sleep(Duration.ofMillis(random.nextInt(400)));
     }
   }
@@ -102,6 +108,15 @@ final class SimulatedWriter {
               callGateway(List.of(generateStaleCommit()), commitCount + 1000).getFirst(),
               ErrorCode.SEQUENCE_GAP);
     }
+  }
+
+  /** Sends the next sequence with a sum that overflows whatever the table holds. */
+  private void sendOverflow() {
+    History.Commit commit = generateStaleCommit();
+    commit.operations.addAll(Collections.nCopies(
+            2, new History.Operation(random.nextInt(4), commit.name, Long.MAX_VALUE)));
+    checkRefusal(
+        callGateway(List.of(commit), commitCount + 1).getFirst(), ErrorCode.INVALID_ARGUMENT);
   }
 
   private History.Commit generateStaleCommit() {
@@ -145,11 +160,27 @@ final class SimulatedWriter {
               random.nextInt(random.nextBoolean() ? 4 : keyCount),
               random.nextInt(4) == 0 ? null : name + "/" + count));
     }
-    operations.add(new History.Operation(-1 - writerIndex, name));
+    if (simulatedTable.getRule() == Rule.LAST_WRITE) {
+      operations.add(new History.Operation(-1 - writerIndex, name));
+    } else {
+      // No rule ignores the first write of a key.
+      operations.add(new History.Operation(-1 - history.commits.size(), name));
+      addNumbers(operations);
+    }
     History.Commit commit =
         new History.Commit(name, operations, history.latestAcknowledgedSnapshotId);
     history.commits.put(name, commit);
     return commit;
+  }
+
+  /** Adds numbers that grow slowly, with many ties, or none where the rule allows that. */
+  private void addNumbers(List<History.Operation> operations) {
+    Rule rule = simulatedTable.getRule();
+    if ((rule != Rule.PARTIAL_UPDATE && rule != Rule.AGGREGATION) || random.nextBoolean()) {
+      operations.replaceAll(operation ->
+          new History.Operation(
+              operation.key(), operation.value(), history.commits.size() / 8 + random.nextLong(6)));
+    }
   }
 
   private void sendCommits() {

@@ -58,7 +58,9 @@ final class Simulation {
     cluster = new SimulatedCluster(loop, random.nextInt(3, 6), generateSettings());
     client = cluster.getClient();
     faults = new FaultInjector(cluster);
-    simulatedTable = new SimulatedTable(chooseValue(SimulatedTable.KeyShape.values()));
+    simulatedTable =
+        new SimulatedTable(
+            chooseValue(SimulatedTable.KeyShape.values()), MergeModel.chooseRule(seed));
   }
 
   private ServerSettings generateSettings() {
@@ -90,7 +92,7 @@ final class Simulation {
             return null;
           }),
           TIME_LIMIT);
-      new HistoryChecker(history).checkHistory();
+      new HistoryChecker(history, new MergeModel(simulatedTable.getRule())).checkHistory();
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed=%d failed: %s; faults=%s".formatted(seed, e.getMessage(), faults.getLog()), e);
@@ -106,7 +108,11 @@ final class Simulation {
   private Map<String, Long> countRarePaths() {
     Map<String, Long> counts = new TreeMap<>();
     for (String name :
-        List.of("large_commit_attempts", "row_file_build_count", "row_file_hit_count")) {
+        List.of(
+            "large_commit_attempts",
+            "refused_attempts",
+            "row_file_build_count",
+            "row_file_hit_count")) {
       counts.put(name, cluster.sumCounter(name));
     }
     counts.put("coordinator_losses", history.recoveredSnapshotId > 0 ? 1L : 0L);
@@ -118,7 +124,7 @@ final class Simulation {
     createTable();
     int keyCount = chooseValue(8, 60, 600);
     SimulatedReaders readers = new SimulatedReaders(cluster, simulatedTable, history, keyCount);
-    TableRecreator recreator = new TableRecreator(cluster, simulatedTable);
+    TableRecreator recreator = new TableRecreator(cluster, simulatedTable.withoutMergeRule());
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     for (int index = 0; index < WRITER_COUNT; index++) {
       SimulatedWriter writer =
