@@ -59,7 +59,8 @@ final class CommitReceiver implements CallListener {
     this.call = call;
     this.isStream = isStream;
     TableDefinition definition =
-        ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null);
+        TableHandle.readCommitDefinition(
+            () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
     this.decoder =
         new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
     decoder.allowMissingColumns(definition.history().collectAddedFieldIds());

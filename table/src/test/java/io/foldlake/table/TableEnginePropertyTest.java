@@ -31,10 +31,11 @@ final class TableEnginePropertyTest {
   }
 
   static IntStream listMergeSeeds() {
-return IntStream.range(0, Integer.getInteger("seedCount", 6 * MergeModel.Variant.values().length));
-}
+    return IntStream.range(
+        0, Integer.getInteger("seedCount", 6 * MergeModel.Variant.values().length));
+  }
 
-@ParameterizedTest
+  @ParameterizedTest
   @MethodSource("listSeeds")
   void matchesMapAtEverySnapshot(int seed) {
     new RandomHistory(seed, false, null).runSteps();
@@ -53,7 +54,7 @@ return IntStream.range(0, Integer.getInteger("seedCount", 6 * MergeModel.Variant
 
   @ParameterizedTest
   @MethodSource("listMergeSeeds")
-void matchesMergeModelAtEverySnapshot(int seed) {
+  void matchesMergeModelAtEverySnapshot(int seed) {
     MergeModel.Variant[] variants = MergeModel.Variant.values();
     new RandomHistory(
             seed, false, new MergeModel(variants[seed % variants.length], new SplittableRandom(-seed)))

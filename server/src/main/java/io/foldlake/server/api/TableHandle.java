@@ -1,5 +1,7 @@
 package io.foldlake.server.api;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
@@ -12,6 +14,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,18 @@ public interface TableHandle {
 
   /** Begins a commit of rows in the latest schema. */
   default CommitBuilder beginCommit(@Nullable String writerId, long sequence) {
-    return beginCommit(getDefinition(), writerId, sequence);
+    return beginCommit(readCommitDefinition(this::getDefinition), writerId, sequence);
+  }
+
+  /** Refuses a commit as retryable while the manifest that holds its definition is unreachable. */
+  static TableDefinition readCommitDefinition(Supplier<TableDefinition> read) {
+    try {
+      return read.get();
+    } catch (FoldlakeException e) {
+      throw e.getCode() == ErrorCode.DATA_UNAVAILABLE
+          ? new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e)
+          : e;
+    }
   }
 
   /**
