@@ -8,10 +8,11 @@
   </parent>
   <artifactId>foldlake-engine-tests</artifactId>
   <packaging>pom</packaging>
-  <description>Query engines as child processes of python/tests/test_iceberg.py</description>
+  <description>Query engines and Debezium as child processes of tests</description>
   <modules>
     <module>spark</module>
     <module>trino</module>
+    <module>debezium</module>
   </modules>
   <build>
     <plugins>

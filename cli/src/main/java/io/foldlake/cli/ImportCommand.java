@@ -1,6 +1,8 @@
 package io.foldlake.cli;
 
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.DebeziumOptions;
 import io.foldlake.transfer.FileFormat;
 import io.foldlake.transfer.FileImport;
 import io.foldlake.transfer.ImportOptions;
@@ -9,20 +11,38 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Stack;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterPreprocessor;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code foldlake import}. */
-@Command(name = "import", description = "Upsert the rows of a CSV, JSON Lines or Parquet file.")
+@Command(
+    name = "import",
+    description = {
+      "Upsert the rows of a CSV, JSON Lines or Parquet file.",
+      "With --format debezium-json, apply the change events of a file or pipe."
+    },
+    preprocessor = ImportCommand.DebeziumFormat.class)
 final class ImportCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name of the table.")
   String tableName = "";
 
-  @Parameters(index = "1", paramLabel = "FILE", description = "The file to read.")
-  Path file = Path.of("");
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "FILE",
+      description =
+          "The file to read. Change events come from standard input without it, or with -.")
+  Path file = ImportOptions.STANDARD_INPUT;
 
   @Option(
       names = "--primary-key",
@@ -30,6 +50,12 @@ final class ImportCommand extends ClientCommand {
       paramLabel = "COLUMN",
       description = "Create the table from the file, with this key, if it does not exist.")
   List<String> primaryKey = new ArrayList<>();
+
+  @Option(
+      names = "--option",
+      paramLabel = "NAME=VALUE",
+      description = "An option of the created table, such as merge_rule=first_row. Repeatable.")
+  Map<String, String> tableOptions = new LinkedHashMap<>();
 
   @Option(
       names = "--file-format",
@@ -55,16 +81,63 @@ final class ImportCommand extends ClientCommand {
       description = "dot or comma, for numbers such as 1,234.")
   ImportOptions.@Nullable DecimalMark decimalMark;
 
+  @Option(
+      names = "--source-table",
+      split = ",",
+      paramLabel = "TABLE",
+      description = "Apply only the change events of these tables, such as public.parcels.")
+  List<String> sourceTables = new ArrayList<>();
+
+  @Option(
+      names = "--decimal-mode",
+      paramLabel = "MODE",
+      description = "precise or string, for decimals in change events without a schema.")
+  DebeziumOptions.@Nullable DecimalMode decimalMode;
+
+  private boolean isDebezium;
+
+  /** Takes the input format out of {@code --format}, which otherwise selects the output format. */
+  static final class DebeziumFormat implements IParameterPreprocessor {
+    private static final String NAME = "debezium-json";
+
+    @Override
+    @SuppressWarnings("JdkObsolete") // The interface prescribes Stack.
+    public boolean preprocess(
+        Stack<String> arguments, CommandSpec command, ArgSpec argument, Map<String, Object> info) {
+      for (String option : List.of("--format", "--file-format")) {
+        // The next argument is on top, so a value precedes its option.
+        int index = Collections.indexOfSubList(arguments, List.of(NAME, option));
+        if (index >= 0) {
+          arguments.subList(index, index + 2).clear();
+        }
+        ((ImportCommand) command.userObject()).isDebezium |=
+            index >= 0 || arguments.remove(option + "=" + NAME);
+      }
+      return false;
+    }
+  }
+
   @Override
   int runCommand(FoldlakeClient client) throws IOException {
+    if (!isDebezium
+        && (file.equals(ImportOptions.STANDARD_INPUT)
+            || !sourceTables.isEmpty()
+            || decimalMode != null)) {
+      throw FoldlakeException.invalidArgument(
+          "standard input, --source-table and --decimal-mode need --format debezium-json; for other formats give a FILE");
+    }
     ImportOptions options =
         new ImportOptions(
             file,
-            fileFormat != null ? fileFormat : FileFormat.findFormat(file),
+            isDebezium
+                ? FileFormat.JSONL
+                : fileFormat != null ? fileFormat : FileFormat.findFormat(file),
             charset,
             primaryKey,
             dateOrder,
-            decimalMark);
+            decimalMark,
+            tableOptions,
+            isDebezium ? new DebeziumOptions(sourceTables, decimalMode) : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);
     // A hook also reports after an interruption, and after the error of a failed import is printed.

@@ -25,10 +25,14 @@ abstract class RunningClusterTest {
   ProcessCluster cluster;
   FoldlakeClient client;
 
+  int getNodeCount() {
+    return 3;
+  }
+
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException {
     cluster = new ProcessCluster(directory);
-    cluster.startNodes(3);
+    cluster.startNodes(getNodeCount());
     client = cluster.connectClient();
   }
 

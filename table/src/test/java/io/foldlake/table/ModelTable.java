@@ -97,11 +97,17 @@ final class ModelTable {
   int omittedBucket = -1;
 
   ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns) {
-this(keyShape, keyCount, bucketCount, maxSortedRuns, false, null);
-}
+    this(keyShape, keyCount, bucketCount, maxSortedRuns, false, null);
+  }
 
-ModelTable(KeyShape keyShape, int keyCount, int bucketCount, int maxSortedRuns, boolean hasExtraColumn, MergeModel mergeModel) {
-this.mergeModel = mergeModel;
+  ModelTable(
+      KeyShape keyShape,
+      int keyCount,
+      int bucketCount,
+      int maxSortedRuns,
+      boolean hasExtraColumn,
+      MergeModel mergeModel) {
+    this.mergeModel = mergeModel;
     this.keyShape = keyShape;
     this.keyCount = keyCount;
     addColumn(ColumnType.of(Kind.INT64), false);
@@ -109,13 +115,17 @@ this.mergeModel = mergeModel;
     List<Integer> keyIndexes = IntStream.range(1, columns.size()).boxed().toList();
     addColumn(ColumnType.of(Kind.STRING), true);
     addColumn(new ColumnType(Kind.DECIMAL, 30, 0, null), true);
-extras = new ExtraColumns(columns.size());
-TableSchema core = new TableSchema(columns, keyIndexes);
-Map<String, String> options = new HashMap<>(Map.of("max_sorted_runs", "" + maxSortedRuns));
-if (mergeModel != null) {
-options.putAll(mergeModel.createOptions(columns));
-}
-definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : core, bucketCount, TableOptions.parseOptions(options));
+    extras = new ExtraColumns(columns.size());
+    TableSchema core = new TableSchema(columns, keyIndexes);
+    Map<String, String> options = new HashMap<>(Map.of("max_sorted_runs", "" + maxSortedRuns));
+    if (mergeModel != null) {
+      options.putAll(mergeModel.createOptions(columns));
+    }
+    definition =
+        new TableDefinition(
+            hasExtraColumn ? extras.prependColumn(core) : core,
+            bucketCount,
+            TableOptions.parseOptions(options));
     KeyColumn keys =
         KeyColumn.encodeKeys(
             definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
@@ -517,7 +527,7 @@ definition = new TableDefinition(hasExtraColumn ? extras.prependColumn(core) : c
     for (int row = 0; row < writes.size(); row++) {
       Write write = writes.get(row);
       deletes.set(row, write.value() == null);
-builder.addValues(extras.expandRow(definition.schema(), createRow(write)));
+      builder.addValues(extras.expandRow(definition.schema(), createRow(write)));
     }
     return new ChangeBatch(builder.buildBatch(), deletes);
   }
@@ -548,9 +558,10 @@ builder.addValues(extras.expandRow(definition.schema(), createRow(write)));
       List<Object> coreRow = extras.selectCoreRow(schema, row);
       Write write =
           new Write(
-requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))),
-mergeModel == null ? (Long) coreRow.getFirst() : mergeModel.getRowId(row));
-if (mergeModel == null && !row.equals(makeComparable(extras.expandRow(schema, createRow(write))))) {
+              requireNonNull(keyNumbers.get(coreRow.subList(1, coreRow.size() - 2))),
+              mergeModel == null ? (Long) coreRow.getFirst() : mergeModel.getRowId(row));
+      if (mergeModel == null
+          && !row.equals(makeComparable(extras.expandRow(schema, createRow(write))))) {
         throw new AssertionError("row=%s differs from the written row of %s".formatted(row, write));
       }
       writes.add(write);

@@ -49,7 +49,6 @@ final class TableEnginePropertyTest {
   @MethodSource("listAlterationSeeds")
   void matchesMapWhileColumnsChange(int seed) {
     new RandomHistory(seed, true, null).runSteps();
-    
   }
 
   @ParameterizedTest
@@ -57,7 +56,9 @@ final class TableEnginePropertyTest {
   void matchesMergeModelAtEverySnapshot(int seed) {
     MergeModel.Variant[] variants = MergeModel.Variant.values();
     new RandomHistory(
-            seed, false, new MergeModel(variants[seed % variants.length], new SplittableRandom(-seed)))
+            seed,
+            false,
+            new MergeModel(variants[seed % variants.length], new SplittableRandom(-seed)))
         .runSteps();
   }
 
@@ -80,8 +81,8 @@ final class TableEnginePropertyTest {
     private int ownerIndex;
     private boolean isInTask;
 
-RandomHistory(int seed, boolean altersColumns, MergeModel mergeModel) {
-this.altersColumns = altersColumns;
+    RandomHistory(int seed, boolean altersColumns, MergeModel mergeModel) {
+      this.altersColumns = altersColumns;
       random = new SplittableRandom(seed);
       scheduler = new SeededScheduler(~seed);
       limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
@@ -94,7 +95,8 @@ this.altersColumns = altersColumns;
               keyCount,
               choose(1, 2, 5),
               choose(4, 8, 12, 32),
-altersColumns, mergeModel);
+              altersColumns,
+              mergeModel);
       Arrays.setAll(engines, index -> createEngine());
     }
 
@@ -217,10 +219,10 @@ altersColumns, mergeModel);
       table.publishAttempt(attempts.get(random.nextInt(attempts.size())));
       Version head = table.getHead();
       table.checkVersion(engines[random.nextInt(2)], head);
-if (table.mergeModel == null) {
-table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
-table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
-}
+      if (table.mergeModel == null) {
+        table.checkFilteredScan(engines[ownerIndex], head, random.nextLong(nextValue));
+        table.checkExtraFilters(engines[ownerIndex], nextValue / 2);
+      }
       if (random.nextInt(5) > 0) {
         tasks.addAll(table.planCompactions(engines[ownerIndex], random.nextInt(40) == 0));
       }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -16,9 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +46,10 @@ public final class FileImport {
   public record Result(String table, boolean created, long rowCount, long snapshotId) {}
 
   private record Conversion(
-      CompletableFuture<VectorSchemaRoot> batch, long lastLineNumber, double fraction) {}
+      CompletableFuture<VectorSchemaRoot> batch,
+      long lastLineNumber,
+      double fraction,
+      @Nullable Function<VectorSchemaRoot, List<BitSet>> findNamedColumns) {}
 
   public FileImport(
       FoldlakeClient client, String tableName, ImportOptions options, ProgressListener progress) {
@@ -54,22 +61,58 @@ public final class FileImport {
 
   /** Imports the file. After an exception, {@link #describeOutcome} says what was committed. */
   public Result runImport() throws IOException {
+    DebeziumOptions debezium = options.debezium();
+    if (debezium != null) {
+      return importEvents(debezium);
+    }
     if (!Files.isRegularFile(options.file())) {
       throw FoldlakeException.invalidArgument(
           "file=%s does not exist or is not a regular file", options.file());
     }
-    Table table = openTable();
+    Table table = openTable(this::readFileSchema);
+    Map<String, String> tableOptions = table.describeTable().options();
+    return runCommits(
+        table,
+        tableOptions.containsValue("sum")
+            ? "The table sums its rows, so import only the remaining ones."
+            : "Importing the whole file again gives the same rows as importing it once.",
+        target -> {
+          if (options.format() == FileFormat.PARQUET) {
+            ParquetFiles.importRows(
+                options.file(), table.getSchema(), client.getAllocator(), target, progress);
+          } else {
+            importText(table, tableOptions, target);
+          }
+        });
+  }
+
+  private Result importEvents(DebeziumOptions debezium) throws IOException {
+    if (!options.file().equals(ImportOptions.STANDARD_INPUT)
+        && (!Files.exists(options.file()) || Files.isDirectory(options.file()))) {
+      throw FoldlakeException.invalidArgument(
+          "file=%s does not exist or is a directory", options.file());
+    }
+    DebeziumImport.checkMergeRule(tableName, options.tableOptions());
+    try (DebeziumReader reader = new DebeziumReader(options, debezium)) {
+      Table table = openTable(reader::readSchema);
+      DebeziumImport.checkMergeRule(tableName, table.describeTable().options());
+      return runCommits(
+          table,
+          "Continue with the first event that is not committed, or with an earlier one.",
+          target ->
+              new DebeziumImport(table, options, debezium, client.getAllocator(), target)
+                  .importEvents(reader, progress));
+    }
+  }
+
+  private Result runCommits(Table table, String advice, IOConsumer<ImportCommits> importRows)
+      throws IOException {
     ImportCommits started =
         new ImportCommits(
-            table.openWriter(), options.format() == FileFormat.PARQUET ? "row" : "line");
+            table.openWriter(), options.format() == FileFormat.PARQUET ? "row" : "line", advice);
     commits = started;
     try {
-      if (options.format() == FileFormat.PARQUET) {
-        ParquetFiles.importRows(
-            options.file(), table.getSchema(), client.getAllocator(), started, progress);
-      } else {
-        importText(table, started);
-      }
+      importRows.accept(started);
     } finally {
       // The error of a commit concerns earlier rows than an error in the file, so it takes
       // precedence.
@@ -89,7 +132,7 @@ public final class FileImport {
         + (current == null ? "No row was committed." : current.describeOutcome());
   }
 
-  private Table openTable() throws IOException {
+  private Table openTable(IOSupplier<Schema> readSchema) throws IOException {
     Table table;
     try {
       table = client.openTable(tableName);
@@ -101,7 +144,7 @@ public final class FileImport {
         throw new FoldlakeException(
             e.getCode(), e.getDetail() + "; give --primary-key to create it from the file", e);
       }
-      return createTable();
+      return createTable(readSchema.get());
     }
     if (!options.primaryKey().isEmpty()
         && !options.primaryKey().stream()
@@ -112,15 +155,24 @@ public final class FileImport {
           "table=%s has primary_key=%s, not %s",
           tableName, table.getPrimaryKey(), options.primaryKey());
     }
+    if (!options.tableOptions().isEmpty()) {
+      Map<String, String> actual = table.describeTable().options();
+      if (!actual.entrySet().containsAll(options.tableOptions().entrySet())) {
+        throw FoldlakeException.invalidArgument(
+            "table=%s has options=%s, not %s", tableName, actual, options.tableOptions());
+      }
+    }
     return table;
   }
 
-  private Table createTable() throws IOException {
+  private Schema readFileSchema() throws IOException {
+    return options.format() == FileFormat.PARQUET
+        ? ParquetFiles.readSchema(options.file(), client.getAllocator())
+        : getSurvey(options.primaryKey()).inferSchema(options.primaryKey());
+  }
+
+  private Table createTable(Schema schema) {
     List<String> primaryKey = options.primaryKey();
-    Schema schema =
-        options.format() == FileFormat.PARQUET
-            ? ParquetFiles.readSchema(options.file(), client.getAllocator())
-            : getSurvey(primaryKey).inferSchema(primaryKey);
     List<String> names = schema.getFields().stream().map(Field::getName).toList();
     Map<String, String> keysByColumn = new HashMap<>();
     primaryKey.forEach(
@@ -132,7 +184,8 @@ public final class FileImport {
                 Field.nullable(
                     keysByColumn.getOrDefault(field.getName(), field.getName()), field.getType()))
             .toList();
-    Table table = client.createTable(tableName, new Schema(fields), primaryKey);
+    Table table =
+        client.createTable(tableName, new Schema(fields), primaryKey, null, options.tableOptions());
     isTableCreated = true;
     return table;
   }
@@ -155,13 +208,18 @@ public final class FileImport {
   }
 
   /** Parses on this thread, converts on others, and commits in order. */
-  private void importText(Table table, ImportCommits target) throws IOException {
+  private void importText(Table table, Map<String, String> tableOptions, ImportCommits target)
+      throws IOException {
+    boolean isPartial =
+        options.format() == FileFormat.JSONL
+            && "partial_update".equals(tableOptions.get("merge_rule"));
     Deque<Conversion> conversions = new ArrayDeque<>();
     try (TextSource source = openSource(table.getPrimaryKey());
         ExecutorService converters = Executors.newFixedThreadPool(CONVERTER_COUNT)) {
       TextConverter converter =
           new TextConverter(
               table,
+              tableOptions,
               options,
               source.canGroupDigitsByDot(),
               () -> getSurvey(table.getPrimaryKey()),
@@ -176,13 +234,16 @@ public final class FileImport {
                 CompletableFuture.supplyAsync(
                     () -> converter.convertRecords(columnNames, batchRecords), converters),
                 records.getLast().getLineNumber(),
-                source.getFraction()));
+                source.getFraction(),
+                isPartial
+                    ? batch -> converter.findNamedColumns(columnNames, batchRecords, batch)
+                    : null));
         while (conversions.size() > CONVERTER_COUNT) {
-          commitConversion(conversions.remove(), target);
+          commitConversion(table, conversions.remove(), target);
         }
       }
       while (!conversions.isEmpty()) {
-        commitConversion(conversions.remove(), target);
+        commitConversion(table, conversions.remove(), target);
       }
     } finally {
       conversions.stream()
@@ -191,9 +252,20 @@ public final class FileImport {
     }
   }
 
-  private void commitConversion(Conversion conversion, ImportCommits target) {
+  private void commitConversion(Table table, Conversion conversion, ImportCommits target) {
     try (VectorSchemaRoot batch = conversion.batch().join()) {
-      target.commitBatch(batch, conversion.lastLineNumber());
+      if (conversion.findNamedColumns() == null) {
+        target.commitBatch(batch, conversion.lastLineNumber());
+      } else {
+        target.beginStep(conversion.lastLineNumber());
+        PartialBatches.divideBatch(
+            batch,
+            conversion.findNamedColumns().apply(batch),
+            table.getPrimaryKey(),
+            client.getAllocator(),
+            target::commitPart);
+        target.finishStep();
+      }
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -17,16 +17,26 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 final class ImportCommits {
   private final TableWriter writer;
   private final String unit;
+  private final String advice;
   private final Queue<Commit> commits = new ConcurrentLinkedQueue<>();
   private volatile long rowCount;
   private volatile long committedEnd;
   private volatile long snapshotId;
 
+  /** The end of the last step of several commits, which is not atomic. */
+  private volatile long stepEnd;
+
+  private long submittedEnd;
+
   /** A batch that ends at line or row {@code end} of the file. */
   private record Commit(int rowCount, long end, CompletableFuture<CommitResult> result) {}
 
-  /** {@code unit} names the positions in the file: line or row. */
-  ImportCommits(TableWriter writer, String unit) {
+  /**
+   * {@code unit} names the positions in the file: line or row. {@code advice} says how to continue
+   * after a failure.
+   */
+  ImportCommits(TableWriter writer, String unit, String advice) {
+    this.advice = advice;
     this.writer = writer;
     this.unit = unit;
   }
@@ -34,6 +44,33 @@ final class ImportCommits {
   /** Starts a commit. Throws the error of an earlier one. */
   void commitBatch(VectorSchemaRoot batch, long end) {
     commits.add(new Commit(batch.getRowCount(), end, writer.commitRowsAsync(batch)));
+    submittedEnd = end;
+    checkCommits();
+  }
+
+  /** Begins to apply the file up to {@code end} with several calls of {@link #commitPart}. */
+  void beginStep(long end) {
+    stepEnd = end;
+  }
+
+  void commitPart(VectorSchemaRoot batch) {
+    commitBatch(batch, submittedEnd);
+  }
+
+  /** Waits for the commits of the step. */
+  void finishStep() {
+    awaitCommits();
+    submittedEnd = stepEnd;
+    committedEnd = stepEnd;
+  }
+
+  void awaitCommits() {
+    writer.awaitCommits();
+    countCommits();
+  }
+
+  /** Throws the error of a commit that has failed. */
+  void checkCommits() {
     countCommits();
     Commit first = commits.peek();
     if (first != null && first.result().isCompletedExceptionally()) {
@@ -84,6 +121,10 @@ final class ImportCommits {
             .mapToLong(Commit::end)
             .max()
             .orElse(0);
+    if (stepEnd > committedEnd) {
+      return "The file is applied through %s %d, and partly through %s %d. Nothing later is. %s"
+          .formatted(unit, committedEnd, unit, stepEnd, advice);
+    }
     if (rowCount == 0 && unknownEnd == 0) {
       return "No row was committed.";
     }
@@ -95,6 +136,7 @@ final class ImportCommits {
             ? ""
             : "The rows after %s %d through %s %d may or may not be committed. "
                 .formatted(unit, committedEnd, unit, unknownEnd))
-        + "No later row is. Importing the whole file again gives the same rows as importing it once.";
+        + "No later row is. "
+        + advice;
   }
 }

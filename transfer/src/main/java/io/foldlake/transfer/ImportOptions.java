@@ -3,6 +3,7 @@ package io.foldlake.transfer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     key
  * @param dateOrder how to read {@code 01/02/2027}; null to take it from other values of the column
  * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
+ * @param tableOptions of the table to create; else a subset of the table's
+ * @param debezium set if the lines of a JSON Lines file or pipe are change events
  */
 public record ImportOptions(
     Path file,
@@ -19,7 +22,11 @@ public record ImportOptions(
     Charset charset,
     List<String> primaryKey,
     @Nullable DateOrder dateOrder,
-    @Nullable DecimalMark decimalMark) {
+    @Nullable DecimalMark decimalMark,
+    Map<String, String> tableOptions,
+    @Nullable DebeziumOptions debezium) {
+  public static final Path STANDARD_INPUT = Path.of("-");
+
   /** The order of the fields of a date whose year comes last. */
   public enum DateOrder {
     DMY,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonLinesSource implements TextSource {
   private static final int MAX_COLUMN_COUNT = 1025;
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder()
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -78,6 +78,7 @@ final class JsonLinesSource implements TextSource {
   private TextRecord readObject() throws IOException {
     long lineNumber = parser.currentTokenLocation().getLineNr();
     @Nullable String[] values = new String[columnNames.size()];
+    BitSet namedColumns = new BitSet();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       int index = indexesByField.computeIfAbsent(name, this::addColumn);
       if (index >= MAX_COLUMN_COUNT) {
@@ -85,6 +86,7 @@ final class JsonLinesSource implements TextSource {
             "line=%d brings the file to more than %d columns", lineNumber, MAX_COLUMN_COUNT);
       }
       values = index < values.length ? values : Arrays.copyOf(values, index + 1);
+      namedColumns.set(index);
       JsonToken token = parser.nextToken();
       values[index] =
           token.isStructStart()
@@ -101,7 +103,7 @@ final class JsonLinesSource implements TextSource {
     for (String value : values) {
       builder.addValue(value);
     }
-    return builder.buildRecord(lineNumber);
+    return builder.buildRecord(lineNumber, namedColumns);
   }
 
   private int addColumn(String name) {

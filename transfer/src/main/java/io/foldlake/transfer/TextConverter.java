@@ -6,7 +6,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,6 +28,8 @@ final class TextConverter {
   private static final Set<String> UPSERT_OPERATIONS = Set.of("U", "+I", "+U");
 
   private final Table table;
+  private final @Nullable String versionColumn;
+  private final boolean allowsOmittedColumns;
   private final ImportOptions options;
   private final boolean canGroupDigitsByDot;
   private final Supplier<FileSurvey> survey;
@@ -33,11 +37,16 @@ final class TextConverter {
 
   TextConverter(
       Table table,
+      Map<String, String> tableOptions,
       ImportOptions options,
       boolean canGroupDigitsByDot,
       Supplier<FileSurvey> survey,
       BufferAllocator allocator) {
     this.table = table;
+    versionColumn = tableOptions.get("version_column");
+    allowsOmittedColumns =
+        Set.of("partial_update", "aggregation")
+            .contains(tableOptions.getOrDefault("merge_rule", ""));
     this.options = options;
     this.canGroupDigitsByDot = canGroupDigitsByDot;
     this.survey = survey;
@@ -80,7 +89,11 @@ final class TextConverter {
             operationIndex >= 0
                 && writeOperation((VarCharVector) vectors[valueCount], row, record, operationIndex);
         for (int column = 0; column < valueCount; column++) {
-          if (!isDelete || table.getPrimaryKey().contains(vectors[column].getName())) {
+          boolean isOmitted =
+              isDelete || (allowsOmittedColumns && !record.namesColumn(sourceIndexes[column]));
+          if (!isOmitted
+              || table.getPrimaryKey().contains(vectors[column].getName())
+              || vectors[column].getName().equals(versionColumn)) {
             writeValue(
                 parsers[column],
                 vectors[column],
@@ -98,7 +111,30 @@ final class TextConverter {
     }
   }
 
-  /** Returns whether only the key of the row is read. */
+  /** Returns for each record the columns of its converted {@code batch} that it names. */
+  List<BitSet> findNamedColumns(
+      List<String> fileColumnNames, List<TextRecord> records, VectorSchemaRoot batch) {
+    List<String> names =
+        ColumnNames.matchNames(
+            fileColumnNames, table.getSchema().getFields().stream().map(Field::getName).toList());
+    List<Field> fields = batch.getSchema().getFields();
+    int[] sourceIndexes =
+        fields.stream().mapToInt(field -> names.indexOf(field.getName())).toArray();
+    List<BitSet> rowColumns = new ArrayList<>();
+    for (TextRecord record : records) {
+      BitSet columns = new BitSet();
+      for (int index = 0; index < sourceIndexes.length; index++) {
+        columns.set(
+            index,
+            record.namesColumn(sourceIndexes[index])
+                || fields.get(index).getName().equals(ColumnNames.OPERATION_COLUMN));
+      }
+      rowColumns.add(columns);
+    }
+    return rowColumns;
+  }
+
+  /** Returns whether only the key and the version of the row are read. */
   private static boolean writeOperation(
       VarCharVector operations, int row, TextRecord record, int operationIndex) {
     String operation = Objects.requireNonNullElse(record.getValue(operationIndex), "U").strip();

@@ -2,6 +2,7 @@ package io.foldlake.transfer;
 
 import io.foldlake.common.FoldlakeException;
 import java.io.BufferedReader;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
@@ -11,7 +12,8 @@ import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 
 /**
- * An open text file. A byte-order mark overrides the given charset, and invalid bytes are an error.
+ * An open text file or pipe. A byte-order mark overrides the given charset, and invalid bytes are
+ * an error.
  */
 final class TextFile {
   private final BoundedInputStream countedInput;
@@ -20,8 +22,13 @@ final class TextFile {
   private final BufferedReader reader;
 
   TextFile(ImportOptions options) throws IOException {
-    sizeBytes = Files.size(options.file());
-    countedInput = BoundedInputStream.builder().setPath(options.file()).get();
+    boolean isStandardInput = options.file().equals(ImportOptions.STANDARD_INPUT);
+    sizeBytes = isStandardInput ? 0 : Files.size(options.file());
+    countedInput =
+        BoundedInputStream.builder()
+            .setInputStream(
+                isStandardInput ? System.in : new FileInputStream(options.file().toFile()))
+            .get();
     BOMInputStream input =
         BOMInputStream.builder()
             .setInputStream(countedInput)
@@ -36,7 +43,7 @@ final class TextFile {
   }
 
   double getFraction() {
-    return (double) countedInput.getCount() / Math.max(1, sizeBytes);
+    return sizeBytes == 0 ? 0 : (double) countedInput.getCount() / sizeBytes;
   }
 
   FoldlakeException createEncodingError(long lineNumber) {

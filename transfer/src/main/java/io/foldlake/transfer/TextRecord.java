@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ final class TextRecord {
 
   /** The end of each value in {@code text}; its bitwise complement for a null. */
   private final int[] ends;
+
+  /** The columns that a JSON object has a field for; null if the row names all. */
+  private final @Nullable BitSet namedColumns;
 
   /** Collects the values of one row after another. */
   static final class Builder {
@@ -48,18 +52,24 @@ final class TextRecord {
 
     /** Returns the collected row, and starts the next. */
     TextRecord buildRecord(long lineNumber) {
+      return buildRecord(lineNumber, null);
+    }
+
+    TextRecord buildRecord(long lineNumber, @Nullable BitSet namedColumns) {
       TextRecord record =
           new TextRecord(
               lineNumber,
               new String(characters, 0, characterCount),
-              Arrays.copyOf(ends, valueCount));
+              Arrays.copyOf(ends, valueCount),
+              namedColumns);
       characterCount = 0;
       valueCount = 0;
       return record;
     }
   }
 
-  private TextRecord(long lineNumber, String text, int[] ends) {
+  private TextRecord(long lineNumber, String text, int[] ends, @Nullable BitSet namedColumns) {
+    this.namedColumns = namedColumns;
     this.lineNumber = lineNumber;
     this.text = text;
     this.ends = ends;
@@ -67,6 +77,10 @@ final class TextRecord {
 
   long getLineNumber() {
     return lineNumber;
+  }
+
+  boolean namesColumn(int columnIndex) {
+    return columnIndex >= 0 && (namedColumns == null || namedColumns.get(columnIndex));
   }
 
   int getValueCount() {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -29,6 +30,8 @@ class TextParsingTest {
         StandardCharsets.UTF_8,
         List.of("id"),
         null,
+        null,
+        Map.of(),
         null);
   }
 

@@ -3,7 +3,6 @@ package io.foldlake.faulttests.blackbox;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.NodeStatistics;
@@ -26,6 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,9 +117,9 @@ class ProcessFaultTest {
   }
 
   /** It takes a minute, so only CI and -DslowTests=true run it. */
-@Test
-@EnabledIfSystemProperty(named = "slowTests", matches = "true")
-void keepsEveryMergeRuleWhileNodeIsKilled() throws Exception {
+  @Test
+  @EnabledIfSystemProperty(named = "slowTests", matches = "true")
+  void keepsEveryMergeRuleWhileNodeIsKilled() throws Exception {
     Map<Path, Workload> workloads = new TreeMap<>();
     try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT)) {
       try {

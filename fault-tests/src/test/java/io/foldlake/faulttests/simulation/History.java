@@ -17,7 +17,6 @@ final class History {
   /** The head after all coordinators were lost, which can hold commits that were refused. */
   long recoveredSnapshotId;
 
-  
   /** An upsert, or a delete if {@code value} is null. See {@link MergeModel} for the number. */
   record Operation(long key, String value, Long number) {
     Operation(long key, String value) {

@@ -23,8 +23,13 @@ final class MergeModel {
 
   /** Returns last write for half of all seeds, and each other rule for an eighth. */
   static Rule chooseRule(long seed) {
-    int index = Math.floorMod(seed, 8);
-    return index % 2 == 1 ? Rule.LAST_WRITE : Rule.values()[1 + index / 2];
+    return switch (Math.floorMod(seed, 8)) {
+      case 0 -> Rule.VERSION;
+      case 2 -> Rule.PARTIAL_UPDATE;
+      case 4 -> Rule.FIRST_ROW;
+      case 6 -> Rule.AGGREGATION;
+      default -> Rule.LAST_WRITE;
+    };
   }
 
   static Map<String, String> createOptions(Rule rule) {

@@ -75,10 +75,10 @@ final class SimulatedTable {
   }
 
   SimulatedTable withoutMergeRule() {
-return new SimulatedTable(keyShape);
-}
+    return new SimulatedTable(keyShape);
+  }
 
-Rule getRule() {
+  Rule getRule() {
     return rule;
   }
 

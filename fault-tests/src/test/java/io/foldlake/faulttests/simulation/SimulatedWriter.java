@@ -113,7 +113,8 @@ final class SimulatedWriter {
   /** Sends the next sequence with a sum that overflows whatever the table holds. */
   private void sendOverflow() {
     History.Commit commit = generateStaleCommit();
-    commit.operations.addAll(Collections.nCopies(
+    commit.operations.addAll(
+        Collections.nCopies(
             2, new History.Operation(random.nextInt(4), commit.name, Long.MAX_VALUE)));
     checkRefusal(
         callGateway(List.of(commit), commitCount + 1).getFirst(), ErrorCode.INVALID_ARGUMENT);

@@ -1,0 +1,222 @@
+package io.foldlake.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableScanner;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.jspecify.annotations.Nullable;
+
+/** Applies Debezium's change events to a table in order, one batch of events a commit. */
+final class DebeziumImport {
+  private static final int MAX_QUOTED_LENGTH = 60;
+
+  private final Table table;
+  private final ImportCommits commits;
+  private final BufferAllocator allocator;
+  private final TextConverter converter;
+  private final List<String> columnNames;
+  private final List<String> recordNames;
+  private final int[] keyIndexes;
+  private final List<DebeziumValues> decoders;
+  private final Map<String, Integer> indexesByField = new HashMap<>();
+  private final UnavailableValues unavailableValues;
+  private final List<DebeziumChange> changes = new ArrayList<>();
+  private @Nullable DebeziumEvent previousEvent;
+
+  DebeziumImport(
+      Table table,
+      ImportOptions options,
+      DebeziumOptions debezium,
+      BufferAllocator allocator,
+      ImportCommits commits) {
+    this.table = table;
+    this.commits = commits;
+    this.allocator = allocator;
+    converter =
+        new TextConverter(
+            table,
+            Map.of(),
+            options,
+            false,
+            () -> {
+              throw new IllegalArgumentException("it is ambiguous");
+            },
+            allocator);
+    List<Field> fields = table.getSchema().getFields();
+    columnNames = fields.stream().map(Field::getName).toList();
+    recordNames =
+        Stream.concat(columnNames.stream(), Stream.of(ColumnNames.OPERATION_COLUMN)).toList();
+    keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
+    decoders =
+        fields.stream()
+            .map(field -> new DebeziumValues(field.getType(), debezium.decimalMode()))
+            .toList();
+    unavailableValues = new UnavailableValues(columnNames, keyIndexes, this::lookUpRows);
+  }
+
+  /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
+  static void checkMergeRule(String tableName, Map<String, String> options) {
+    String rule = options.getOrDefault("merge_rule", "last_write");
+    if (!rule.equals("last_write")) {
+      throw FoldlakeException.invalidArgument(
+          "table=%s has merge_rule=%s, but change events replace rows in order and need last_write",
+          tableName, rule);
+    }
+  }
+
+  void importEvents(DebeziumReader reader, ProgressListener progress) throws IOException {
+    for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
+      try {
+        for (DebeziumEvent event : events) {
+          applyEvent(event);
+          previousEvent = event;
+        }
+      } finally {
+        // A pipe cannot be read again, so the events before an invalid one are committed.
+        commitChanges();
+      }
+      commits.checkCommits();
+      progress.reportProgress(commits.getRowCount(), reader.getFraction());
+    }
+  }
+
+  private void applyEvent(DebeziumEvent event) {
+    if (event.operation() == 't') {
+      truncateTable(event.lineNumber());
+    } else if (event.operation() == 'd') {
+      changes.add(new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false));
+    } else {
+      // PostgreSQL's connector sends a key change as a delete and an insert at one position.
+      boolean followsDelete =
+          event.operation() == 'c'
+              && previousEvent != null
+              && previousEvent.operation() == 'd'
+              && previousEvent.source().path("lsn").equals(event.source().path("lsn"));
+      DebeziumChange upsert =
+          new DebeziumChange(event.lineNumber(), decodeRow(event, false), false, followsDelete);
+      if (event.operation() == 'u' && event.before().isObject()) {
+        DebeziumChange delete =
+            new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false);
+        List<@Nullable String> oldKey = delete.getKey(keyIndexes);
+        if (!oldKey.contains(null) && !oldKey.equals(upsert.getKey(keyIndexes))) {
+          changes.add(delete);
+          upsert = new DebeziumChange(event.lineNumber(), upsert.values(), false, true);
+        }
+      }
+      changes.add(upsert);
+    }
+  }
+
+  /** Decodes the key of the event's {@code before}, or else all of its {@code after}. */
+  private @Nullable String[] decodeRow(DebeziumEvent event, boolean isOldKey) {
+    @Nullable String[] values = new String[columnNames.size()];
+    for (Map.Entry<String, JsonNode> field :
+        (isOldKey ? event.before() : event.after()).properties()) {
+      int index = findColumnIndex(field.getKey(), event.lineNumber());
+      if (isOldKey && Arrays.stream(keyIndexes).noneMatch(keyIndex -> keyIndex == index)) {
+        continue;
+      }
+      try {
+        values[index] =
+            decoders.get(index).decodeValue(field.getValue(), event.fields().get(field.getKey()));
+      } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d column=%s value=%." + MAX_QUOTED_LENGTH + "s cannot be decoded: %s",
+            event.lineNumber(),
+            field.getKey(),
+            field.getValue(),
+            e.getMessage());
+      }
+    }
+    return values;
+  }
+
+  private int findColumnIndex(String field, long lineNumber) {
+    Integer index = indexesByField.get(field);
+    if (index == null) {
+      index =
+          ColumnNames.findName(field, columnNames)
+              .map(columnNames::indexOf)
+              .filter(similarIndex ->
+                  columnNames.contains(field) || !indexesByField.containsValue(similarIndex))
+              .orElseThrow(() ->
+                  FoldlakeException.invalidArgument(
+                      "line=%d has column=%s, which is not among the table's columns=%s; add it with `foldlake table alter`",
+                      lineNumber, field, columnNames));
+      indexesByField.put(field, index);
+    }
+    return index;
+  }
+
+  private void commitChanges() {
+    if (changes.isEmpty()) {
+      return;
+    }
+    List<DebeziumChange> taken = List.copyOf(changes);
+    changes.clear();
+    unavailableValues.fillValues(taken);
+    try (VectorSchemaRoot batch = convertChanges(taken)) {
+      commits.commitBatch(batch, taken.getLast().lineNumber());
+    }
+  }
+
+  private VectorSchemaRoot convertChanges(List<DebeziumChange> converted) {
+    TextRecord.Builder builder = new TextRecord.Builder();
+    return converter.convertRecords(
+        recordNames, converted.stream().map(change -> change.buildRecord(builder)).toList());
+  }
+
+  private List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> requests) {
+    commits.awaitCommits();
+    // Only the key of a delete is converted.
+    try (VectorSchemaRoot deletes =
+        convertChanges(
+            requests.stream()
+                .map(
+                    change -> new DebeziumChange(change.lineNumber(), change.values(), true, false))
+                .toList())) {
+      return StoredRows.lookUpRows(
+          table,
+          new VectorSchemaRoot(table.getPrimaryKey().stream().map(deletes::getVector).toList()));
+    }
+  }
+
+  private void truncateTable(long lineNumber) {
+    commitChanges();
+    commits.awaitCommits();
+    commits.beginStep(lineNumber);
+    try (TableScanner scanner =
+        table.openScanner(ScanRequest.ALL_ROWS.withColumns(table.getPrimaryKey()))) {
+      for (var keys = scanner.readBatch(); keys != null; keys = scanner.readBatch()) {
+        commitDeletes(keys);
+      }
+    }
+    commits.finishStep();
+  }
+
+  private void commitDeletes(VectorSchemaRoot keys) {
+    try (VarCharVector operations = new VarCharVector(ColumnNames.OPERATION_COLUMN, allocator)) {
+      byte[] delete = {'D'};
+      for (int row = 0; row < keys.getRowCount(); row++) {
+        operations.setSafe(row, delete);
+      }
+      operations.setValueCount(keys.getRowCount());
+      commits.commitPart(
+          new VectorSchemaRoot(
+              Stream.concat(keys.getFieldVectors().stream(), Stream.of(operations)).toList()));
+    }
+  }
+}

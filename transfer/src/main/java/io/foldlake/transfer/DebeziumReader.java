@@ -1,0 +1,235 @@
+package io.foldlake.transfer;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.foldlake.common.FoldlakeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Parses Debezium's JSON events, one a line, and keeps the changes of the chosen tables. */
+final class DebeziumReader implements Closeable {
+  private static final ObjectReader JSON =
+      JsonLinesSource.MAPPER
+          .reader()
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .without(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private static final String SCHEMA_PREFIX = "{\"schema\":";
+  private static final String PAYLOAD_SEPARATOR = ",\"payload\":";
+  private static final int MAX_EXACT_DOUBLE_LENGTH = 15;
+  private static final int MAX_CACHED_SCHEMA_COUNT = 256;
+  private static final Set<String> OPERATIONS = Set.of("r", "c", "u", "d", "t");
+
+  private final LineBatcher lines;
+  private final List<String> sourceTables;
+  private final Map<String, Map<String, JsonNode>> fieldsBySchemaText = new ConcurrentHashMap<>();
+  private @Nullable String firstSourceTable;
+  private @Nullable List<DebeziumEvent> peekedEvents;
+  private @Nullable FoldlakeException failure;
+  private long skippedCount;
+
+  DebeziumReader(ImportOptions options, DebeziumOptions debezium) throws IOException {
+    lines = new LineBatcher(new TextFile(options));
+    sourceTables = debezium.sourceTables();
+  }
+
+  /** Returns the columns of the first event, which it waits for and does not consume. */
+  Schema readSchema() throws IOException {
+    List<DebeziumEvent> events;
+    do {
+      events = readEvents();
+    } while (events != null && events.isEmpty());
+    if (events == null || events.getFirst().fields().isEmpty()) {
+      throw FoldlakeException.invalidArgument(
+          "the table cannot be created, since %s; create it with `foldlake table create`",
+          events == null
+              ? "the input has no change event"
+              : "the event at line=" + events.getFirst().lineNumber() + " has no schema");
+    }
+    peekedEvents = events;
+    return new Schema(
+        events.getFirst().fields().entrySet().stream()
+            .map(field -> Field.nullable(field.getKey(), DebeziumValues.getType(field.getValue())))
+            .toList());
+  }
+
+  /**
+   * Returns the next events, none if the input is silent, or null at its end. The events before an
+   * invalid line are returned before its INVALID_ARGUMENT is thrown.
+   */
+  @Nullable List<DebeziumEvent> readEvents() throws IOException {
+    List<DebeziumEvent> events = peekedEvents;
+    peekedEvents = null;
+    if (events != null) {
+      return events;
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    List<LineBatcher.Line> batch = lines.takeLines();
+    if (batch == null) {
+      if (firstSourceTable == null && skippedCount > 0) {
+        throw FoldlakeException.invalidArgument(
+            "none of event_count=%d events is of source_table=%s", skippedCount, sourceTables);
+      }
+      return null;
+    }
+    events = new ArrayList<>();
+    try {
+      for (ParsedLine line : batch.parallelStream().map(this::tryParseLine).toList()) {
+        if (line.failure() != null) {
+          throw line.failure();
+        }
+        if (line.event() != null && isChosen(line.event())) {
+          events.add(line.event());
+        }
+      }
+    } catch (FoldlakeException e) {
+      failure = e;
+    }
+    return events;
+  }
+
+  double getFraction() {
+    return lines.getFraction();
+  }
+
+  private record ParsedLine(@Nullable DebeziumEvent event, @Nullable FoldlakeException failure) {}
+
+  private ParsedLine tryParseLine(LineBatcher.Line line) {
+    try {
+      return new ParsedLine(parseLine(line), null);
+    } catch (JsonProcessingException e) {
+      return new ParsedLine(
+          null,
+          FoldlakeException.invalidArgument(
+              "line=%d is not one complete JSON event: %s", line.number(), e.getOriginalMessage()));
+    } catch (FoldlakeException e) {
+      return new ParsedLine(null, e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable DebeziumEvent parseLine(LineBatcher.Line line) throws IOException {
+    String text = line.text().strip();
+    // The schema is most of a line and rarely changes, so it is parsed once.
+    int schemaEnd = text.startsWith(SCHEMA_PREFIX) ? text.indexOf(PAYLOAD_SEPARATOR) : -1;
+    String schemaText = schemaEnd < 0 ? "" : text.substring(0, schemaEnd);
+    Map<String, JsonNode> fields = fieldsBySchemaText.get(schemaText);
+    if (fields != null) {
+      JsonNode rest = parseJson("{" + text.substring(schemaEnd + 1));
+      return parseEvent(line.number(), rest.path("payload"), fields);
+    }
+    JsonNode value = parseJson(text);
+    if (!value.has("schema") || !value.has("payload")) {
+      return parseEvent(line.number(), value, Map.of());
+    }
+    fields = findRowFields(value.path("schema"));
+    if (schemaEnd >= 0 && fieldsBySchemaText.size() < MAX_CACHED_SCHEMA_COUNT) {
+      fieldsBySchemaText.put(schemaText, fields);
+    }
+    return parseEvent(line.number(), value.path("payload"), fields);
+  }
+
+  /** Keeps every digit of a long number, which can be a decimal, and the sign of {@code -0.0}. */
+  private static JsonNode parseJson(String text) throws IOException {
+    try (JsonParser parser =
+        new JsonParserDelegate(JSON.createParser(text)) {
+          @Override
+          public NumberTypeFP getNumberTypeFP() throws IOException {
+            return getTextLength() > MAX_EXACT_DOUBLE_LENGTH
+                ? NumberTypeFP.BIG_DECIMAL
+                : NumberTypeFP.DOUBLE64;
+          }
+        }) {
+      JsonNode value = JSON.readTree(parser);
+      return value == null ? MissingNode.getInstance() : value;
+    }
+  }
+
+  private static Map<String, JsonNode> findRowFields(JsonNode schema) {
+    Map<String, JsonNode> fields = new LinkedHashMap<>();
+    for (JsonNode part : schema.path("fields")) {
+      if (part.path("field").asText().equals("after")) {
+        part.path("fields").forEach(field -> fields.put(field.path("field").asText(), field));
+      }
+    }
+    return fields;
+  }
+
+  /** Returns null for a tombstone, and for Debezium's events that change no row. */
+  private static @Nullable DebeziumEvent parseEvent(
+      long lineNumber, JsonNode payload, Map<String, JsonNode> fields) {
+    String operation = payload.path("op").asText();
+    if (OPERATIONS.contains(operation)) {
+      String image = operation.equals("d") ? "before" : "after";
+      if (!operation.equals("t") && !payload.path(image).isObject()) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d has op=%s, but no row in field=%s", lineNumber, operation, image);
+      }
+      return new DebeziumEvent(
+          lineNumber,
+          operation.charAt(0),
+          payload.path("before"),
+          payload.path("after"),
+          payload.path("source"),
+          fields);
+    }
+    boolean isHeartbeat = payload.size() == 1 && payload.has("ts_ms");
+    boolean isTransaction = payload.has("status") && payload.has("data_collections");
+    boolean isSchemaChange = payload.has("source") && payload.has("tableChanges");
+    if (payload.isNull()
+        || payload.isMissingNode()
+        || operation.equals("m")
+        || isHeartbeat
+        || isTransaction
+        || isSchemaChange) {
+      return null;
+    }
+    throw FoldlakeException.invalidArgument(
+        "line=%d is not a Debezium change event, which has the field op with one of r, c, u, d and t;"
+            + " import flattened rows with --file-format jsonl",
+        lineNumber);
+  }
+
+  private boolean isChosen(DebeziumEvent event) {
+    String table = event.getSourceTable();
+    if (!sourceTables.isEmpty()
+        && Stream.of(table, event.source().path("table").asText())
+            .noneMatch(sourceTables::contains)) {
+      skippedCount++;
+      return false;
+    }
+    if (firstSourceTable == null) {
+      firstSourceTable = table;
+    }
+    if (sourceTables.size() <= 1 && !table.equals(firstSourceTable)) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d is an event of source_table=%s, but earlier ones are of %s; choose with --source-table",
+          event.lineNumber(), table, firstSourceTable);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    lines.close();
+  }
+}
