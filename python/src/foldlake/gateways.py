@@ -17,7 +17,13 @@ import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.credentials import Credentials
-from foldlake.errors import CommitUnknownError, InvalidArgumentError, TemporarilyRefusedError, parse_error
+from foldlake.errors import (
+    CommitUnknownError,
+    InvalidArgumentError,
+    TemporarilyRefusedError,
+    UnauthenticatedError,
+    parse_error,
+)
 
 Result = TypeVar("Result")
 
@@ -138,6 +144,11 @@ class RetryPolicy:
     def wait_for_retry(self, endpoint: str, cause: Exception) -> None:
         """Return when the request should be repeated, or raise its typed error."""
         error = parse_error(str(cause))
+        if error is None and "certificate verify failed" in str(cause).lower().replace("_", " "):
+            error = UnauthenticatedError(
+                f"the certificate of endpoint={endpoint} is not trusted; "
+                "set FOLDLAKE_CA_FILE to the cluster's ca.crt"
+            )
         if self._has_effect and (error is None or isinstance(error, CommitUnknownError)):
             self._is_outcome_unknown = True
         if error is None:

@@ -5,9 +5,11 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.security.Caller;
 import io.foldlake.security.TokenService;
-import io.grpc.Grpc;
 import io.grpc.Metadata;
-import io.grpc.ServerCall;
+import java.net.SocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,15 @@ final class CallAdmission {
 
   private final @Nullable TokenService tokens;
   private final ConnectionLimiter connections;
+  private final int maxCallCount;
   private final Set<FlightCall> openCalls = ConcurrentHashMap.newKeySet();
+  private final Map<SocketAddress, Integer> callCountsByConnection = new HashMap<>();
+  private final Map<String, Integer> callCountsByTokenId = new HashMap<>();
 
-  CallAdmission(@Nullable TokenService tokens, ConnectionLimiter connections) {
+  CallAdmission(@Nullable TokenService tokens, ConnectionLimiter connections, int maxCallCount) {
     this.tokens = tokens;
     this.connections = connections;
+    this.maxCallCount = maxCallCount;
     if (tokens != null) {
       tokens.addRefreshListener(() -> openCalls.forEach(FlightCall::abortIfRejected));
     }
@@ -36,27 +42,66 @@ final class CallAdmission {
     return tokens;
   }
 
-  /** Can block. Throws UNAUTHENTICATED, BACKPRESSURE or TEMPORARILY_REFUSED. */
-  Caller admitCall(ServerCall<?, ?> call, Metadata headers) {
+  /** Can block. Throws UNAUTHENTICATED or TEMPORARILY_REFUSED. */
+  Caller authenticateCall(Metadata headers) {
     Caller caller =
         tokens == null
             ? Caller.UNRESTRICTED
             : tokens.authenticateHeader(headers.get(AUTHORIZATION));
     caller.checkKnownToken();
-    if (!connections.tryAdmit(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR))) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE,
-          "the gateway has max_connection_count=%d connections; retry, or use another gateway"
-              .formatted(connections.getMaxAdmittedCount()));
-    }
     return caller;
   }
 
-  void addCall(FlightCall call) {
+  /** Throws BACKPRESSURE. One connection or token cannot take all of the gateway's calls. */
+  synchronized void admitCall(FlightCall call) {
+    SocketAddress address = call.getRemoteAddress();
+    checkCount("gateway", "max_call_count", openCalls.size(), maxCallCount);
+    checkCount(
+        "connection",
+        "max_call_count",
+        callCountsByConnection.getOrDefault(address, 0),
+        maxCallCount / 4);
+    if (tokens != null) {
+      checkCount(
+          "token",
+          "max_call_count",
+          callCountsByTokenId.getOrDefault(call.getTokenId(), 0),
+          maxCallCount / 4 * 3);
+    }
+    if (!connections.tryAdmit(address, other -> !callCountsByConnection.containsKey(other))) {
+      throw createLimitError("gateway", "max_connection_count", connections.getMaxAdmittedCount());
+    }
     openCalls.add(call);
+    callCountsByConnection.merge(address, 1, Integer::sum);
+    callCountsByTokenId.merge(call.getTokenId(), 1, Integer::sum);
   }
 
-  void removeCall(FlightCall call) {
-    openCalls.remove(call);
+  synchronized void removeCall(FlightCall call) {
+    if (openCalls.remove(call)) {
+      callCountsByConnection.computeIfPresent(
+          call.getRemoteAddress(), CallAdmission::decrementCount);
+      callCountsByTokenId.computeIfPresent(call.getTokenId(), CallAdmission::decrementCount);
+    }
+  }
+
+  List<FlightCall> listCalls() {
+    return List.copyOf(openCalls);
+  }
+
+  private static @Nullable Integer decrementCount(Object unusedKey, int count) {
+    return count == 1 ? null : count - 1;
+  }
+
+  private static void checkCount(String holder, String limitName, int count, int limit) {
+    if (count >= limit) {
+      throw createLimitError(holder, limitName, limit);
+    }
+  }
+
+  private static FoldlakeException createLimitError(String holder, String limitName, int limit) {
+    return new FoldlakeException(
+        ErrorCode.BACKPRESSURE,
+        "the %s is at %s=%d; close unused streams, or use another gateway"
+            .formatted(holder, limitName, limit));
   }
 }

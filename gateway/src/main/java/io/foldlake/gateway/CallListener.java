@@ -33,6 +33,11 @@ interface CallListener {
     return true;
   }
 
+  /** Returns whether rows were received that are not yet submitted. Called from any thread. */
+  default boolean hasUncommittedRows() {
+    return false;
+  }
+
   /**
    * Stops processing because the call must end at once, and returns the error to report for {@code
    * cause}. Called from any thread, and must not block.

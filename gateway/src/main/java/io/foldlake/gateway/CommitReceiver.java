@@ -37,7 +37,7 @@ final class CommitReceiver implements CallListener {
   private final RowDecoder decoder;
   private CommitBuilder builder;
   private boolean isSubmitted;
-  private boolean hasRecordBatch;
+  private volatile boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
   private @Nullable String sourcePosition;
 
@@ -63,6 +63,7 @@ final class CommitReceiver implements CallListener {
             () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
     this.decoder =
         new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
+    decoder.chargeDictionariesTo(call::retainBytes);
     decoder.allowMissingColumns(definition.history().collectAddedFieldIds());
     this.builder = table.beginCommit(definition, writerId, nextReplySequence);
     if (isStream) {
@@ -91,7 +92,10 @@ final class CommitReceiver implements CallListener {
     }
     try {
       FlightData data = FlightData.parseMessage(message);
-      hasRecordBatch |= decoder.decodeMessage(data, this::appendChanges);
+      if (decoder.decodeMessage(data, this::appendChanges)) {
+        hasRecordBatch = true;
+      }
+      call.reserveBytes(JsonRequest.estimateParsedBytes(data.metadata().getLength()));
       if (data.metadata().getLength() > 0
           && requestsCommit(FlightData.copyControlBytes(data.metadata()))) {
         submitCommit(getOpenBuilder());
@@ -120,6 +124,11 @@ final class CommitReceiver implements CallListener {
   @Override
   public boolean isAcceptingInput() {
     return call.isReady() && !isInputEnded();
+  }
+
+  @Override
+  public boolean hasUncommittedRows() {
+    return hasRecordBatch;
   }
 
   @Override

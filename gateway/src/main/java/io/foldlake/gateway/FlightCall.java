@@ -6,7 +6,9 @@ import com.google.protobuf.MessageLite;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import io.foldlake.security.Caller;
+import io.grpc.Grpc;
 import io.grpc.HasByteBuffer;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -14,12 +16,14 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,8 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private final InboundMemory.CallAccount memory = InboundMemory.getCurrentAccount();
   private volatile @Nullable CallListener listener;
   private volatile boolean isClosed;
+  private volatile boolean isProcessing;
+  private final AtomicLong sentBytes = new AtomicLong();
   private boolean hasSentHeaders;
   private int requestedCount;
   private int prefetchCount = 1;
@@ -78,21 +84,47 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       GatewayContext context,
       ErrorCode defaultErrorCode,
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
-    Caller caller;
+    FlightCall started;
     try {
-      caller = context.admission().admitCall(call, headers);
+      Caller caller = context.admission().authenticateCall(headers);
+      started = new FlightCall(call, caller, context, defaultErrorCode, starter);
+      context.admission().admitCall(started);
     } catch (RuntimeException e) {
+      countCapacityRefusal(context.counters(), e);
       context.counters().refusedCalls.increment();
       call.close(ErrorStatuses.toStatus(e, ErrorCode.TEMPORARILY_REFUSED), new Metadata());
       return new ServerCall.Listener<>() {};
     }
-    FlightCall started = new FlightCall(call, caller, context, defaultErrorCode, starter);
-    context.admission().addCall(started);
     context.counters().openCalls.increment();
     call.setOnReadyThreshold(SEND_BUFFER_BYTES);
     started.memory.setOverflowHandler(started::abortCall);
     started.requestMessages();
     return started;
+  }
+
+  /** Tells the {@link StallMonitor} that a client was refused for lack of memory or slots. */
+  private static void countCapacityRefusal(GatewayCounters counters, Throwable failure) {
+    if (Futures.unwrapFailure(failure) instanceof FoldlakeException error
+        && error.getCode() == ErrorCode.BACKPRESSURE) {
+      counters.capacityRefusals.increment();
+    }
+  }
+
+  SocketAddress getRemoteAddress() {
+    return requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+  }
+
+  String getTokenId() {
+    return caller.getTokenId();
+  }
+
+  StallMonitor.CallActivity getActivity() {
+    return new StallMonitor.CallActivity(
+        memory.getArrivedBytes() + sentBytes.get(),
+        isProcessing,
+        !call.isReady(),
+        listener == null || memory.hasPartialMessage() || getListener().hasUncommittedRows(),
+        memory.getHeldBytes() > InboundMemory.GUARANTEED_BYTES);
   }
 
   boolean isReady() {
@@ -114,7 +146,14 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   /** Accounts for memory until the current message is processed. Throws at a limit. */
   void reserveBytes(long sizeBytes) {
-    memory.reserveBytes(sizeBytes);
+    if (sizeBytes > 0) {
+      memory.reserveBytes(sizeBytes);
+    }
+  }
+
+  /** Accounts for memory until a negative size or the end of the call. Throws at a limit. */
+  void retainBytes(long sizeBytes) {
+    memory.retainBytes(sizeBytes);
   }
 
   /** Lets the transport deliver more messages, if the listener accepts them. */
@@ -162,6 +201,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     }
     call.sendMessage(message);
     counters.sentBytes.add(sizeBytes);
+    sentBytes.addAndGet(sizeBytes);
   }
 
   synchronized void finishCall() {
@@ -176,6 +216,10 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     if (!isClosed) {
       isClosed = true;
       counters.recordFailure(failure);
+      // A commit is also refused for compaction debt, which no stalled client causes.
+      if (defaultErrorCode != ErrorCode.COMMIT_UNKNOWN) {
+        countCapacityRefusal(counters, failure);
+      }
       call.close(ErrorStatuses.toStatus(failure, defaultErrorCode), new Metadata());
     }
   }
@@ -223,6 +267,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   private void handleMessage(ByteRange message) {
     long sizeBytes = message.getLength();
+    isProcessing = true;
     try {
       if (!isClosed && listener == null) {
         listener = caller.bindAsCurrent().call(() -> starter.apply(this, message));
@@ -233,6 +278,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     } catch (RuntimeException | OutOfMemoryError e) {
       abortCall(e);
     }
+    isProcessing = false;
     memory.releaseMessage(sizeBytes);
     synchronized (this) {
       requestedCount--;
@@ -281,7 +327,8 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     }
   }
 
-  private void abortCall(Throwable cause) {
+  /** Ends the call from any thread, with the error that its listener derives from {@code cause}. */
+  void abortCall(Throwable cause) {
     failCall(getListener().abortCall(cause));
   }
 

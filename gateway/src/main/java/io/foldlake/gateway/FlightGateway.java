@@ -2,6 +2,7 @@ package io.foldlake.gateway;
 
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.SqlEngine;
 import io.foldlake.sql.SqlLimits;
@@ -46,6 +47,8 @@ public final class FlightGateway implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = Math.clamp(CORE_COUNT / 2, 1, 8);
   private static final int RECEIVE_WINDOW_BYTES = 2 << 20;
   private static final int MAX_PENDING_CONNECTION_COUNT = 256;
+  private static final int BYTES_PER_CONNECTION = 128 << 10;
+  private static final int BYTES_PER_CALL = 32 << 10;
   private static final long MAX_CACHE_BYTES = 512 << 20;
 
   /** Held strongly, because the filter would be collected with its logger. */
@@ -61,6 +64,7 @@ public final class FlightGateway implements AutoCloseable {
   private final GatewayContext context;
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter connections;
+  private final PeriodicTask stallCheck;
   private final Server server;
   private final SqlEngine sqlEngine;
 
@@ -81,7 +85,8 @@ public final class FlightGateway implements AutoCloseable {
       @Nullable GatewaySecurity security) {
     SslContext tlsContext = security == null ? null : createTlsContext(security);
     connections =
-        new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes >> 17));
+        new ConnectionLimiter(
+            MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes / BYTES_PER_CONNECTION));
     sqlEngine = new SqlEngine(FlightSqlService::readChanges, scheduler, sqlLimits);
     long cacheBytes = Math.min(memoryBytes / 4, MAX_CACHE_BYTES);
     GatewayCounters counters = new GatewayCounters();
@@ -94,7 +99,10 @@ public final class FlightGateway implements AutoCloseable {
             memory,
             new ChangelogCache(scheduler, cacheBytes, counters),
             new Semaphore(2 * CORE_COUNT),
-            new CallAdmission(security == null ? null : security.tokens(), connections),
+            new CallAdmission(
+                security == null ? null : security.tokens(),
+                connections,
+                Math.toIntExact(memoryBytes / BYTES_PER_CALL)),
             counters);
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
@@ -124,7 +132,7 @@ public final class FlightGateway implements AutoCloseable {
             // InboundMemory enforces the message limit, with a typed error.
             .maxInboundMessageSize(Integer.MAX_VALUE)
             .addStreamTracerFactory(
-                new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache()))
+                new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache(), counters))
             // The size of a gzip message would be unknown until it is inflated.
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
@@ -143,6 +151,13 @@ public final class FlightGateway implements AutoCloseable {
       stopEventLoops();
       throw new UncheckedIOException("cannot bind the Flight address=" + bindAddress, e);
     }
+    stallCheck =
+        new PeriodicTask(
+            scheduler,
+            "stall check",
+            StallMonitor.CHECK_INTERVAL,
+            new StallMonitor(context, connections)::checkCalls);
+    stallCheck.start();
   }
 
   private static SslContext createTlsContext(GatewaySecurity security) {
@@ -182,6 +197,7 @@ public final class FlightGateway implements AutoCloseable {
   /** Cancels all calls and releases the port. */
   @Override
   public void close() {
+    stallCheck.close();
     try {
       server.shutdownNow().awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException _) {

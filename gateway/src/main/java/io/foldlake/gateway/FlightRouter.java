@@ -104,7 +104,7 @@ final class FlightRouter {
     if (FlightSqlService.isSqlCommand(command)) {
       return sql.startPut(call, command);
     }
-    JsonRequest request = JsonRequest.parseRequest(command.toByteArray());
+    JsonRequest request = parseRequest(call, command);
     return switch (OperationRights.authorizeChoice(
         request, "commit", "commit_stream", "create_table")) {
       case "commit" -> new CommitReceiver(context, call, request, false);
@@ -119,7 +119,7 @@ final class FlightRouter {
     if (FlightSqlService.isSqlCommand(ticket)) {
       return sql.startGet(call, ticket);
     }
-    JsonRequest request = JsonRequest.parseRequest(ticket.toByteArray());
+    JsonRequest request = parseRequest(call, ticket);
     // A chunk of a scan is encoded by the task that has read it, while it is in the processor's
     // cache.
     StreamPump pump =
@@ -132,7 +132,8 @@ final class FlightRouter {
   }
 
   private CallListener startExchange(FlightCall call, ByteRange message) {
-    JsonRequest request = parseCommand(FlightData.parseMessage(message).descriptor());
+    JsonRequest request =
+        parseRequest(call, readCommand(FlightData.parseMessage(message).descriptor()));
     OperationRights.authorizeChoice(request, "lookup");
     return new LookupExchange(context, call, request);
   }
@@ -148,7 +149,7 @@ final class FlightRouter {
           "unknown action=%s; actions=%s", action.getType(), actions.keySet());
     }
     ByteString body = action.getBody().isEmpty() ? ByteString.copyFromUtf8("{}") : action.getBody();
-    JsonRequest request = JsonRequest.parseRequest(body.toByteArray());
+    JsonRequest request = parseRequest(call, body);
     OperationRights.checkOperation(action.getType(), request);
     byte[] reply = JsonRequest.encodeJson(handler.apply(request));
     call.sendProtobuf(Flight.Result.newBuilder().setBody(ByteString.copyFrom(reply)).build());
@@ -160,7 +161,7 @@ final class FlightRouter {
     if (FlightSqlService.isSqlCommand(command)) {
       return sql.sendSchema(call, command);
     }
-    JsonRequest request = parseCommand(message).allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    JsonRequest request = parseRequest(call, command).allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID);
     OperationRights.checkOperation("get_schema", request);
     TableHandle table = context.openTable(request);
     TableDefinition definition =
@@ -185,8 +186,9 @@ final class FlightRouter {
     return CallListener.NONE;
   }
 
-  private static JsonRequest parseCommand(ByteRange descriptorBytes) {
-    return JsonRequest.parseRequest(readCommand(descriptorBytes).toByteArray());
+  private static JsonRequest parseRequest(FlightCall call, ByteString json) {
+    call.retainBytes(JsonRequest.estimateParsedBytes(json.size()));
+    return JsonRequest.parseRequest(json.toByteArray());
   }
 
   private static ByteString readCommand(ByteRange descriptorBytes) {

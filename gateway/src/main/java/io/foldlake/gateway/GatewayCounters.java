@@ -15,6 +15,8 @@ final class GatewayCounters {
   final LongAdder failedCalls = addCounter("gateway_failed_calls");
   final LongAdder refusedCalls = addCounter("gateway_refused_calls");
   final LongAdder backpressureCalls = addCounter("gateway_backpressure_calls");
+  final LongAdder capacityRefusals = addCounter("gateway_capacity_refusals");
+  final LongAdder stalledCalls = addCounter("gateway_ended_stalled_calls");
   final LongAdder receivedBytes = addCounter("gateway_received_bytes");
   final LongAdder sentBytes = addCounter("gateway_sent_bytes");
   final LongAdder scannedRows = addCounter("gateway_scanned_rows");

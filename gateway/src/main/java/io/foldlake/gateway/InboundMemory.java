@@ -19,18 +19,24 @@ final class InboundMemory extends ServerStreamTracer.Factory {
   private static final long MIN_MESSAGE_LIMIT_BYTES = 40 << 20;
   private static final long MAX_MESSAGE_LIMIT_BYTES = 2000 << 20;
 
+  /** A call that holds at most this much can use a reserve beyond the limit of all calls. */
+  private static final long SMALL_CALL_BYTES = 1 << 20;
+
   /** A call that holds at most this much is never refused because of other calls. */
-  private static final long GUARANTEED_BYTES = 1 << 20;
+  static final long GUARANTEED_BYTES = 16 << 10;
 
   private static final Context.Key<CallAccount> ACCOUNT = Context.key("foldlake-inbound-memory");
 
   private final DirectMemory pool;
   private final ChangelogCache cache;
+  private final GatewayCounters counters;
   private final long maxMessageBytes;
   private final long maxTotalBytes;
   private final AtomicLong totalBytes = new AtomicLong();
 
-  InboundMemory(long memoryBytes, DirectMemory pool, ChangelogCache cache) {
+  InboundMemory(
+      long memoryBytes, DirectMemory pool, ChangelogCache cache, GatewayCounters counters) {
+    this.counters = counters;
     this.pool = pool;
     this.cache = cache;
     maxMessageBytes = Math.clamp(memoryBytes, MIN_MESSAGE_LIMIT_BYTES, MAX_MESSAGE_LIMIT_BYTES);
@@ -53,6 +59,8 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     private volatile Consumer<FoldlakeException> overflowHandler = _ -> {};
     private long heldBytes;
     private long arrivingBytes;
+    private long arrivedBytes;
+    private long retainedBytes;
     private long reservedBytes;
     private boolean isClosed;
     private long maxInlineBytes = -1;
@@ -67,7 +75,7 @@ final class InboundMemory extends ServerStreamTracer.Factory {
 
     /** Returns whether the call's next events can be handled on its event loop. */
     synchronized boolean canRunInline() {
-      return heldBytes <= maxInlineBytes;
+      return heldBytes - retainedBytes <= maxInlineBytes;
     }
 
     /** Adds memory that the current message needs for decompression. Throws at a limit. */
@@ -75,6 +83,32 @@ final class InboundMemory extends ServerStreamTracer.Factory {
       reservedBytes += sizeBytes;
       addBytes(sizeBytes);
       checkLimits(reservedBytes);
+    }
+
+    /** Adds memory that outlives the current message, or releases it. Throws at a limit. */
+    synchronized void retainBytes(long sizeBytes) {
+      retainedBytes += sizeBytes;
+      addBytes(sizeBytes);
+      if (sizeBytes > 0) {
+        if (retainedBytes + reservedBytes > maxTotalBytes) {
+          throw FoldlakeException.limitExceeded(
+              "the request, dictionaries and lookup keys of one call exceed limit_bytes=%d",
+              maxTotalBytes);
+        }
+        checkLimits(0);
+      }
+    }
+
+    synchronized long getHeldBytes() {
+      return heldBytes;
+    }
+
+    synchronized boolean hasPartialMessage() {
+      return arrivingBytes > 0;
+    }
+
+    synchronized long getArrivedBytes() {
+      return arrivedBytes;
     }
 
     synchronized void releaseMessage(long sizeBytes) {
@@ -88,7 +122,7 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     }
 
     @Override
-    public synchronized void inboundMessage(int sequenceNumber) {
+    public synchronized void inboundMessageRead(int sequenceNumber, long wireBytes, long bytes) {
       arrivingBytes = 0;
     }
 
@@ -116,12 +150,13 @@ final class InboundMemory extends ServerStreamTracer.Factory {
       }
     }
 
-    /** Returns whether the arriving message has grown by another {@link #GUARANTEED_BYTES}. */
+    /** Returns whether the arriving message has grown by another {@link #SMALL_CALL_BYTES}. */
     private synchronized boolean countArrivedBytes(long sizeBytes) {
       arrivingBytes += sizeBytes;
+      arrivedBytes += sizeBytes;
       addBytes(sizeBytes);
       checkLimits(arrivingBytes);
-      return arrivingBytes % GUARANTEED_BYTES < sizeBytes;
+      return arrivingBytes % SMALL_CALL_BYTES < sizeBytes;
     }
 
     /**
@@ -140,7 +175,9 @@ final class InboundMemory extends ServerStreamTracer.Factory {
             "an uncompressed message exceeds max_message_bytes=%d; send the rows in smaller record batches",
             maxMessageBytes);
       }
-      if (heldBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes) {
+      long reserveBytes = heldBytes > SMALL_CALL_BYTES ? 0 : maxTotalBytes / 8;
+      if (heldBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes + reserveBytes) {
+        counters.capacityRefusals.increment();
         throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
             "the messages that the gateway is receiving exceed limit_bytes=%d; retry, preferably with smaller record batches"

@@ -74,6 +74,15 @@ final class JsonRequest {
     return elements.stream().map(JsonRequest::new).toList();
   }
 
+  /**
+   * Returns a bound of the heap that a text takes when parsed: an empty object has 3 bytes in a
+   * list, and about 70 in the tree. Returns 0 for a small text, and for one that is refused
+   * unparsed.
+   */
+  static long estimateParsedBytes(long textBytes) {
+    return textBytes <= 512 || textBytes > FlightData.MAX_CONTROL_BYTES ? 0 : 23 * textBytes;
+  }
+
   static byte[] encodeJson(Object value) {
     try {
       return MAPPER.writeValueAsBytes(value);

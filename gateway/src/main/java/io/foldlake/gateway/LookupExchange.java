@@ -106,6 +106,7 @@ final class LookupExchange implements CallListener, MessageSource {
             new TableSchema(keyColumns, IntStream.range(0, keyColumns.size()).boxed().toList()),
             false,
             call::reserveBytes);
+    decoder.chargeDictionariesTo(call::retainBytes);
     List<ColumnDefinition> columns =
         Stream.concat(selectedColumns.stream(), Stream.of(REQUEST_INDEX)).toList();
     this.sender = new BatchSender(call, context.memory(), columns, Map.of());
@@ -170,6 +171,7 @@ final class LookupExchange implements CallListener, MessageSource {
     }
     RunningPart finished = running.removeFirst();
     sendReply(finished.part(), Futures.join(finished.response()));
+    call.retainBytes(-finished.part().getSizeBytes());
     runningKeyCount -= finished.part().keys().rowCount();
     if (queuedBytes.getAndAdd(-finished.part().getSizeBytes()) >= MAX_QUEUED_BYTES) {
       call.requestMessages();
@@ -196,11 +198,12 @@ final class LookupExchange implements CallListener, MessageSource {
                     "the keys of one lookup batch exceed limit_bytes=%d", MAX_REQUEST_BYTES);
               }
               for (int from = 0; from < keys.rowCount(); from += PART_KEY_COUNT) {
-                slices.add(keys.sliceRows(from, Math.min(keys.rowCount(), from + PART_KEY_COUNT)));
+                addSlice(
+                    slices, keys.sliceRows(from, Math.min(keys.rowCount(), from + PART_KEY_COUNT)));
               }
             });
     if (isRequest && slices.isEmpty()) {
-      slices.add(BatchSender.createEmptyBatch(keyColumns));
+      addSlice(slices, BatchSender.createEmptyBatch(keyColumns));
     }
     CompletableFuture<Long> batchSnapshotId = new CompletableFuture<>();
     int firstIndex = 0;
@@ -211,6 +214,11 @@ final class LookupExchange implements CallListener, MessageSource {
       queuedBytes.addAndGet(part.getSizeBytes());
       queued.add(part);
     }
+  }
+
+  private void addSlice(List<RowBatch> slices, RowBatch keys) {
+    call.retainBytes(keys.getSizeBytes() + PART_OVERHEAD_BYTES);
+    slices.add(keys);
   }
 
   private void startLookup(Part part) {

@@ -41,6 +41,10 @@ final class RowDecoder {
   private static final int MAX_DICTIONARY_BYTES = 128 << 20;
   private static final int MAX_BATCH_ROW_COUNT = 32_768;
   private static final int TARGET_BATCH_BYTES = 8 << 20;
+
+  /** What dictionaries and views can add to a message in one batch of several rows. */
+  private static final int MAX_EXPANDED_BYTES = 4 << 20;
+
   private static final ColumnDefinition OPERATION =
       new ColumnDefinition(0, "_op", ColumnType.of(ColumnType.Kind.STRING), false);
 
@@ -61,6 +65,11 @@ final class RowDecoder {
   private final @Nullable Binding[] bindings;
 
   private @Nullable List<ArrowField> fields;
+  private LongConsumer retainBytes = _ -> {};
+
+  /** The size of the current message, with its buffers after decompression. */
+  private long messageBytes;
+
   private int stringFieldCount;
   private Set<Integer> optionalFieldIds = Set.of();
 
@@ -92,6 +101,11 @@ final class RowDecoder {
     return writeMode;
   }
 
+  /** Reports each change of the dictionaries' size to {@code account}, which can refuse it. */
+  void chargeDictionariesTo(LongConsumer account) {
+    retainBytes = account;
+  }
+
   /** Lets upserts omit these columns, which are then null. */
   void allowMissingColumns(Set<Integer> fieldIds) {
     optionalFieldIds = fieldIds;
@@ -102,7 +116,8 @@ final class RowDecoder {
    * whether it was a record batch. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED.
    */
   boolean decodeMessage(FlightData data, Consumer<ChangeBatch> consumer) {
-    IpcMessage message = IpcMessage.parseMessage(data, fields, reserveBytes);
+    messageBytes = data.body().getLength();
+    IpcMessage message = IpcMessage.parseMessage(data, fields, this::reserveDecompressedBytes);
     switch (message) {
       case IpcMessage.Absent _ -> {}
       case IpcMessage.Fields received -> bindFields(received.fields());
@@ -110,6 +125,11 @@ final class RowDecoder {
       case IpcMessage.Rows rows -> decodeRows(rows, data.body().getLength(), consumer);
     }
     return message instanceof IpcMessage.Rows;
+  }
+
+  private void reserveDecompressedBytes(long sizeBytes) {
+    reserveBytes.accept(sizeBytes);
+    messageBytes += sizeBytes;
   }
 
   /**
@@ -167,15 +187,22 @@ final class RowDecoder {
           throw FoldlakeException.invalidArgument(
               "columns of different types share dictionary_id=%d", dictionary.id());
         }
+        long previousBytes = binding.decoder().getDictionaryBytes();
         long otherBytes =
             bound.stream().mapToLong(other -> other.decoder().getDictionaryBytes()).sum()
-                - binding.decoder().getDictionaryBytes();
+                - previousBytes;
+        // Entries are distinct, so they take about as much as their message, also with views.
+        long maxAddedBytes =
+            Math.min(
+                MAX_DICTIONARY_BYTES, messageBytes + 32L * dictionary.values().rowCount() + 64);
+        retainBytes.accept(maxAddedBytes);
         binding
             .decoder()
             .loadDictionary(
                 dictionary.values(),
                 dictionary.isDelta(),
-                (int) (MAX_DICTIONARY_BYTES - otherBytes));
+                (int) Math.min(MAX_DICTIONARY_BYTES - otherBytes, previousBytes + maxAddedBytes));
+        retainBytes.accept(binding.decoder().getDictionaryBytes() - previousBytes - maxAddedBytes);
       }
     }
   }
@@ -184,6 +211,9 @@ final class RowDecoder {
     long rowBytes = bodyBytes / Math.max(1, rows.rowCount()) + (long) Long.BYTES * bindings.length;
     int maxRowCount = Math.clamp(TARGET_BATCH_BYTES / rowBytes, 1, MAX_BATCH_ROW_COUNT);
     int rowCount = maxRowCount;
+    if (hasIndirectValues) {
+      reserveBytes.accept(MAX_EXPANDED_BYTES);
+    }
     for (int from = 0; from < rows.rowCount(); ) {
       rowCount = Math.min(rowCount, rows.rowCount() - from);
       HeapGuard.awaitMemory(rowBytes * rowCount);
@@ -204,7 +234,7 @@ final class RowDecoder {
   }
 
   /**
-   * Returns the changes in a range of rows, or null if their values exceed {@link #MAX_ROW_BYTES}.
+   * Returns the changes in a range of rows, or null if their values are too large for one batch.
    */
   private @Nullable ChangeBatch decodeRange(List<ArrowArray> arrays, int from, int rowCount) {
     RowOperations operations = RowOperations.createUpserts(rowCount);
@@ -228,7 +258,10 @@ final class RowDecoder {
     long[] keyRows = operations.getAppliedRows();
     long[] valueRows = operations.getUpsertRows();
     List<Column> columns = new ArrayList<>(schema.columns().size());
-    int remainingBytes = MAX_ROW_BYTES;
+    int remainingBytes =
+        hasIndirectValues && rowCount > 1
+            ? Math.clamp(messageBytes + MAX_EXPANDED_BYTES, 0, MAX_ROW_BYTES)
+            : MAX_ROW_BYTES;
     for (ColumnDefinition definition : schema.columns()) {
       Binding binding = bindings[columns.size()];
       long[] usedRows = requiredColumns.get(columns.size()) ? keyRows : valueRows;

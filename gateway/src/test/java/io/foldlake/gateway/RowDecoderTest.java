@@ -298,7 +298,7 @@ class RowDecoderTest {
   private static List<ChangeBatch> decodeBatches(ColumnType valueType, List<Encoded> messages) {
     LongConsumer reserveBytes =
         sizeBytes -> {
-          if (sizeBytes > 1 << 20) {
+          if (sizeBytes > 4 << 20) {
             throw FoldlakeException.limitExceeded("size_bytes=%d", sizeBytes);
           }
         };

@@ -94,6 +94,19 @@ final class ProcessCluster implements AutoCloseable {
         "1g");
   }
 
+  /** Starts nodes with TLS and tokens, which {@link SecuredCluster} connects to. */
+  void startSecuredNodes(int nodeCount, String memory) {
+    runCommand(
+        "cluster",
+        "start",
+        "--secure",
+        "--data-dir",
+        getDataDirectory(),
+        "--nodes=" + nodeCount,
+        "--base-port=" + basePort,
+        "--memory=" + memory);
+  }
+
   FoldlakeClient connectClient() {
     return FoldlakeClient.connectTo(getEndpoint(0));
   }

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
@@ -20,6 +21,7 @@ import org.apache.arrow.flight.Result;
 import org.apache.arrow.flight.SyncPutListener;
 import org.apache.arrow.flight.Ticket;
 import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BitVector;
@@ -44,7 +46,11 @@ final class StockFlightClient implements AutoCloseable {
   private final FlightClient client;
 
   StockFlightClient(String endpoint) {
-    client = FlightClient.builder(allocator, new Location(URI.create(endpoint))).build();
+    this(allocator -> FlightClient.builder(allocator, new Location(URI.create(endpoint))).build());
+  }
+
+  StockFlightClient(Function<BufferAllocator, FlightClient> connector) {
+    client = connector.apply(allocator);
   }
 
   /** Sends {@code batches}, then {@code metadata} unless it is null, and returns the last reply. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Properties;
 
 /** A node's directory, locked against other processes and tied to one node id. */
@@ -28,12 +29,16 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * Creates the directory if it is missing. Throws INVALID_ARGUMENT if it is in use or belongs to
-   * another node.
+   * Creates the directory, for its owner only, if it is missing. Throws INVALID_ARGUMENT if it is
+   * in use or belongs to another node.
    */
   static DataDirectory openDirectory(Path directory, String nodeId) {
+    boolean isNew = !Files.exists(directory);
     var disk = new LocalDisk(directory);
     try {
+      if (isNew) {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      }
       FileChannel channel =
           FileChannel.open(
               directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -26,9 +26,11 @@ final class HttpAccessFilter extends Filter {
   private static final Set<String> PUBLIC_PATHS = Set.of("/health", "/ready");
 
   private final String host;
+  private final HttpRequestExecutor executor;
   private final @Nullable TokenService tokens;
 
-  HttpAccessFilter(String host, @Nullable TokenService tokens) {
+  HttpAccessFilter(String host, HttpRequestExecutor executor, @Nullable TokenService tokens) {
+    this.executor = executor;
     this.host = host;
     this.tokens = tokens;
   }
@@ -41,6 +43,7 @@ final class HttpAccessFilter extends Filter {
   @Override
   public void doFilter(HttpExchange exchange, Chain chain) throws IOException {
     if (PUBLIC_PATHS.contains(exchange.getRequestURI().getRawPath())) {
+      closeAfterResponse(exchange);
       chain.doFilter(exchange);
       return;
     }
@@ -48,17 +51,29 @@ final class HttpAccessFilter extends Filter {
     try {
       checkBrowserOrigin(exchange.getRequestHeaders());
       caller = authenticateRequest(exchange);
+      if (!executor.tryAdmitRequest()) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the node is at max_request_count=" + HttpRequestExecutor.MAX_AUTHENTICATED_COUNT);
+      }
       caller.checkKnownToken();
     } catch (FoldlakeException e) {
+      closeAfterResponse(exchange);
       sendRefusal(exchange, e);
       return;
     }
+    exchange.setStreams(null, executor.watchWrites(exchange.getResponseBody()));
     caller
         .bindAsCurrent()
         .call(() -> {
           chain.doFilter(exchange);
           return true;
         });
+  }
+
+  /** Keeps the server's idle connections for clients that have authenticated. */
+  private static void closeAfterResponse(HttpExchange exchange) {
+    exchange.getResponseHeaders().set("Connection", "close");
   }
 
   /** A browser attaches stored Basic credentials to the requests of other sites' pages too. */

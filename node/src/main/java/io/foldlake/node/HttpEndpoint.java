@@ -24,12 +24,20 @@ final class HttpEndpoint implements AutoCloseable {
   static {
     // The JDK's server reads these once. Its defaults delay small responses and bound nothing.
     Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxReqTime", "60",
-            "sun.net.httpserver.maxRspTime", "900",
-            "sun.net.httpserver.maxReqHeaderSize", "32768",
-            "sun.net.httpserver.maxIdleConnections", "1024",
-            "jdk.httpserver.maxConnections", "1024")
+            "sun.net.httpserver.nodelay",
+            "true",
+            "sun.net.httpserver.maxReqTime",
+            "10",
+            "sun.net.httpserver.maxRspTime",
+            "900",
+            "sun.net.httpserver.maxReqHeaderSize",
+            "32768",
+            "sun.net.httpserver.maxIdleConnections",
+            "256",
+            "sun.net.httpserver.clockTick",
+            "1000",
+            "jdk.httpserver.maxConnections",
+            "8192")
         .forEach(System.getProperties()::putIfAbsent);
   }
 
@@ -38,7 +46,9 @@ final class HttpEndpoint implements AutoCloseable {
   private final String url;
 
   HttpEndpoint(String host, int port, Scheduler scheduler, @Nullable GatewaySecurity security) {
-    accessFilter = new HttpAccessFilter(host, security == null ? null : security.tokens());
+    var executor = new HttpRequestExecutor(scheduler);
+    accessFilter =
+        new HttpAccessFilter(host, executor, security == null ? null : security.tokens());
     url =
         "%s://%s:%d"
             .formatted(
@@ -50,7 +60,7 @@ final class HttpEndpoint implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot listen on " + url + ": " + e.getMessage(), e);
     }
-    server.setExecutor(scheduler::execute);
+    server.setExecutor(executor);
     server.start();
   }
 

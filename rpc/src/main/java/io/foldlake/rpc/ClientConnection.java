@@ -37,7 +37,7 @@ final class ClientConnection extends Connection {
   private @Nullable Throwable closeCause;
 
   ClientConnection(Channel channel, SendQuota quota, TransportCounters counters) {
-    super(channel, quota, counters);
+    super(channel, quota, new ReceiveQuota(Long.MAX_VALUE), counters);
     channel.closeFuture().addListener(_ -> failPendingCalls());
   }
 
@@ -118,7 +118,7 @@ final class ClientConnection extends Connection {
 
   @Override
   void closeAfterFailure(Throwable failure) {
-    closeCause = failure;
+    closeCause = closeCause == null ? failure : closeCause;
     super.closeAfterFailure(failure);
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,15 +31,19 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   static final int TURN_BYTES = 256 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
+  private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
 
   final Channel channel;
   final SendQuota quota;
   private final TransportCounters counters;
-  private final FrameReader reader = new FrameReader(this::handleMessage);
+  private final FrameReader reader;
   private final List<SequencedSet<OutboundMessage>> lanes = new ArrayList<>();
   private boolean isWriteScheduled;
 
-  Connection(Channel channel, SendQuota quota, TransportCounters counters) {
+  Connection(
+      Channel channel, SendQuota quota, ReceiveQuota receiveQuota, TransportCounters counters) {
+    this.reader = new FrameReader(receiveQuota, this::handleMessage);
     this.channel = channel;
     this.quota = quota;
     this.counters = counters;
@@ -52,7 +59,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     channel
         .pipeline()
         .addLast(new IdleStateHandler(idleTimeout.toMillis(), 0, 0, TimeUnit.MILLISECONDS), this);
-    channel.closeFuture().addListener(_ -> discardQueuedMessages());
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          discardQueuedMessages();
+          // A close can occur inside a read, which still uses the partial messages.
+          NettyTransport.executeIfRunning(channel.eventLoop(), reader::discardPartialMessages);
+        });
   }
 
   /** Returns false if the quota refuses the message. A closed connection discards it. */
@@ -167,6 +180,14 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
       channel.close();
+    } else if (event instanceof SslHandshakeCompletionEvent handshake
+        && handshake.cause() instanceof SSLException failure) {
+      // The TLS handler closes the channel before it reports the exception.
+      closeAfterFailure(
+          new IllegalStateException(
+              "the TLS handshake failed; all nodes need credentials of the same cluster: "
+                  + failure.getMessage(),
+              failure));
     }
   }
 
@@ -176,10 +197,18 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   void closeAfterFailure(Throwable failure) {
-    if (!(failure instanceof IOException)) {
+    if (!(failure instanceof IOException) && channel.isOpen() && tryClaimWarning()) {
       LOG.warn(
           "Closing the connection with peer={}: {}", channel.remoteAddress(), failure.toString());
     }
     channel.close();
+  }
+
+  /** Anyone who reaches the port can cause failures, and must not fill the disk with the log. */
+  private static boolean tryClaimWarning() {
+    long nowNanos = System.nanoTime();
+    long allowedNanos = NEXT_WARNING_NANOS.get();
+    return nowNanos - allowedNanos >= 0
+        && NEXT_WARNING_NANOS.compareAndSet(allowedNanos, nowNanos + WARNING_INTERVAL.toNanos());
   }
 }

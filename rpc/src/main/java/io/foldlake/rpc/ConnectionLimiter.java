@@ -14,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     }
     Channel displaced = addPending(address, channel);
     if (displaced != null) {
-      displaced.close();
+      closeChannel(displaced);
     }
     Future<?> timeout =
         context
@@ -57,7 +58,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             .schedule(
                 () -> {
                   if (removePending(address, channel)) {
-                    channel.close();
+                    closeChannel(channel);
                   }
                 },
                 PENDING_TIMEOUT.toMillis(),
@@ -72,10 +73,33 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     context.fireChannelRead(channel);
   }
 
-  /** Returns whether the connection from {@code address} is admitted, now or since earlier. */
-  public boolean tryAdmit(@Nullable SocketAddress address) {
-    return address instanceof InetSocketAddress remote
-        && (admitted.containsKey(remote) || admitPending(remote));
+  /**
+   * Returns whether the connection from {@code address} is admitted, now or since earlier.
+   *
+   * @param isIdle whether an admitted connection can be closed to make room at the limit
+   */
+  public boolean tryAdmit(@Nullable SocketAddress address, Predicate<SocketAddress> isIdle) {
+    if (!(address instanceof InetSocketAddress remote)) {
+      return false;
+    }
+    if (admitted.containsKey(remote) || admitPending(remote)) {
+      return true;
+    }
+    admitted.keySet().stream().filter(isIdle).findAny().ifPresent(this::closeConnection);
+    return admitPending(remote);
+  }
+
+  public void closeConnection(SocketAddress address) {
+    Channel channel = admitted.remove(address);
+    if (channel != null) {
+      closeChannel(channel);
+    }
+  }
+
+  /** Bypasses the pipeline, in which HTTP/2 and TLS would wait for the peer to read. */
+  private static void closeChannel(Channel channel) {
+    NettyTransport.executeIfRunning(
+        channel.eventLoop(), () -> channel.unsafe().close(channel.voidPromise()));
   }
 
   public int getMaxAdmittedCount() {

@@ -5,18 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles messages, copying each byte once: from the socket buffer to its message's array. */
 @SuppressWarnings("ByteBufferBackingArray") // It allocates every buffer whose array it uses.
 final class FrameReader {
+  private final ReceiveQuota quota;
   private final BiConsumer<FrameHeader, byte[]> messageConsumer;
   private final ByteBuffer headerBuffer = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);
   private final @Nullable ByteBuffer[] messagesByLane = new ByteBuffer[OutboundMessage.LANE_COUNT];
   private @Nullable FrameHeader header;
 
-  FrameReader(BiConsumer<FrameHeader, byte[]> messageConsumer) {
+  FrameReader(ReceiveQuota quota, BiConsumer<FrameHeader, byte[]> messageConsumer) {
+    this.quota = quota;
     this.messageConsumer = messageConsumer;
   }
 
@@ -43,14 +46,25 @@ final class FrameReader {
       header = null;
       if (message.position() == message.capacity()) {
         messagesByLane[frame.lane()] = null;
+        quota.releaseBytes(message.capacity());
         messageConsumer.accept(frame, message.array());
       }
     }
   }
 
+  void discardPartialMessages() {
+    for (ByteBuffer message : messagesByLane) {
+      if (message != null) {
+        quota.releaseBytes(message.capacity());
+      }
+    }
+    Arrays.fill(messagesByLane, null);
+  }
+
   private void startFrame(FrameHeader frame) {
     ByteBuffer message = messagesByLane[frame.lane()];
     if (message == null) {
+      quota.acquireBytes(frame.messageBytes());
       message = ByteBuffer.allocate(frame.messageBytes());
       messagesByLane[frame.lane()] = message;
     }

@@ -109,6 +109,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     // Start the threads now: one that a background thread started would inherit its priority.
     eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
     var connections = new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
+    var receiveQuota = new ReceiveQuota(Runtime.getRuntime().maxMemory() / 2);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -127,7 +128,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
                       channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
                     }
                     new ServerConnection(
-                            channel, new SendQuota(maxQueuedBytes), counters, handlers, connections)
+                            channel,
+                            new SendQuota(maxQueuedBytes),
+                            receiveQuota,
+                            counters,
+                            handlers,
+                            connections)
                         .installHandlers(SERVER_IDLE_TIMEOUT);
                   }
                 })

@@ -15,10 +15,11 @@ final class ServerConnection extends Connection {
   ServerConnection(
       Channel channel,
       SendQuota quota,
+      ReceiveQuota receiveQuota,
       TransportCounters counters,
       HandlerRegistry handlers,
       ConnectionLimiter connections) {
-    super(channel, quota, counters);
+    super(channel, quota, receiveQuota, counters);
     this.handlers = handlers;
     this.connections = connections;
   }
@@ -27,7 +28,7 @@ final class ServerConnection extends Connection {
   public void channelRead(ChannelHandlerContext context, Object data) {
     // With TLS, only a peer with a valid certificate gets any data this far.
     if (!isAdmitted) {
-      isAdmitted = connections.tryAdmit(channel.remoteAddress());
+      isAdmitted = connections.tryAdmit(channel.remoteAddress(), _ -> false);
       if (!isAdmitted) {
         closeAfterFailure(
             new IllegalStateException(

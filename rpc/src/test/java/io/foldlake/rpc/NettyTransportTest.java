@@ -9,6 +9,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -197,6 +198,20 @@ class NettyTransportTest {
       }
       assertThat(timeoutCount).isBetween(1, 29);
     }
+  }
+
+  @Test
+  void releasesTheQuotaOfTruncatedMessages() {
+    var quota = new ReceiveQuota(100_000);
+    ByteBuffer header = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);
+    new FrameHeader(OutboundMessage.Kind.REQUEST, 1, 1, 60_000, 60_000, 0).encodeTo(header);
+    var first = new FrameReader(quota, (_, _) -> {});
+    first.readFrames(Unpooled.wrappedBuffer(header.array()));
+    assertThatThrownBy(() ->
+            new FrameReader(quota, (_, _) -> {}).readFrames(Unpooled.wrappedBuffer(header.array())))
+        .hasMessageContaining("limit_bytes=100000");
+    first.discardPartialMessages();
+    new FrameReader(quota, (_, _) -> {}).readFrames(Unpooled.wrappedBuffer(header.array()));
   }
 
   @Test

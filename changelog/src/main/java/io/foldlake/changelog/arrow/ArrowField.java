@@ -59,6 +59,12 @@ public record ArrowField(
           "column name length=%d exceeds limit=%d", name.length(), MAX_NAME_LENGTH);
     }
     ArrowType type = ArrowType.getTypeForField(field);
+    // Every field of a header can refer to the same long string.
+    if (type instanceof ArrowType.Timestamp timestamp
+        && Objects.requireNonNullElse(timestamp.getTimezone(), "").length() > MAX_NAME_LENGTH) {
+      throw FoldlakeException.limitExceeded(
+          "the time zone of column=%s exceeds max_length=%d", name, MAX_NAME_LENGTH);
+    }
     if (field.childrenLength() != 0 || !isReadable(type)) {
       throw FoldlakeException.invalidArgument("column=%s has the unsupported type=%s", name, type);
     }

@@ -9,12 +9,14 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.RecordCodec;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +125,18 @@ class CoordinatorStateTest {
     assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "extra", 1, null)).errorCode())
         .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
     assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c0", 2, null)).isApplied()).isTrue();
+  }
+
+  @Test
+  void keepsTokensAndTheirVersionInSnapshot() {
+    var kept = new TokenState("kept", "reader", new TreeMap<>(Map.of("orders", "read")), 1);
+    applyCommand(new Command.PutToken(kept));
+    applyCommand(new Command.PutToken(new TokenState("deleted", "other", kept.rights(), 2)));
+    applyCommand(new Command.DeleteToken("deleted"));
+    var restored = new CoordinatorState();
+    restored.restoreSnapshot(state.encodeSnapshot());
+    assertThat(restored.listTokensIfModified(state.getVersion() - 1)).containsExactly(kept);
+    assertThat(restored.listTokensIfModified(state.getVersion())).isNull();
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,11 @@ public final class StagedCommit {
   private final long[] bucketBits;
   private final List<StagedBlock> blocks = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
+
+  /** Excludes {@link #trySpillForOthers} while the commit is still arriving. */
+  private final ReentrantLock arrivalLock = new ReentrantLock();
+
+  private boolean isArriving;
   private WriteMode writeMode = WriteMode.DEFAULT;
   private long sizeBytes;
   private long rowCount;
@@ -62,6 +68,52 @@ public final class StagedCommit {
     if (changes.rows().rowCount() == 0) {
       return;
     }
+    arrivalLock.lock();
+    try {
+      if (!isArriving) {
+        isArriving = true;
+        area.addArrivingCommit(this);
+      }
+      appendRows(changes);
+    } finally {
+      arrivalLock.unlock();
+    }
+  }
+
+  /** Frees the memory of a commit whose client has paused or abandoned it. Called by any task. */
+  void trySpillForOthers() {
+    if (!arrivalLock.tryLock()) {
+      return;
+    }
+    int fileCount = spillFiles.size();
+    try {
+      if (isArriving) {
+        spillBlocks();
+      }
+    } catch (FoldlakeException e) {
+      // The rows are still in memory, so the commit continues without the incomplete file.
+      LOG.warn("cannot spill the arriving stageId={}: {}", stageId, e.getMessage());
+      if (spillFiles.size() > fileCount) {
+        deleteSpillFile(spillFiles.removeLast());
+      }
+    } finally {
+      arrivalLock.unlock();
+    }
+  }
+
+  private void endArrival() {
+    arrivalLock.lock();
+    try {
+      if (isArriving) {
+        isArriving = false;
+        area.removeArrivingCommit(this);
+      }
+    } finally {
+      arrivalLock.unlock();
+    }
+  }
+
+  private void appendRows(ChangeBatch changes) {
     long batchBytes = changes.rows().getSizeBytes();
     sizeBytes += batchBytes;
     if (sizeBytes > CommitBuilder.MAX_COMMIT_BYTES) {
@@ -122,6 +174,7 @@ public final class StagedCommit {
       long sequence,
       @Nullable Long previousContentHash,
       @Nullable String sourcePosition) {
+    endArrival();
     area.registerCommit(stageId, this);
     return new CommitterProtocol.CommitDescriptor(
         stageId,
@@ -166,22 +219,23 @@ public final class StagedCommit {
     blocks.forEach(selection::addBlock);
   }
 
-  /** Frees the memory and files. Called once; does not block. */
+  /**
+   * Frees the memory and files. Called once; blocks only for a running {@link #trySpillForOthers}.
+   */
   public void releaseCommit() {
+    endArrival();
     area.unregisterCommit(stageId);
     area.releaseMemory(reservedBytes);
     if (!spillFiles.isEmpty()) {
-      area.getScheduler().execute(this::deleteSpillFiles);
+      area.getScheduler().execute(() -> spillFiles.forEach(this::deleteSpillFile));
     }
   }
 
-  private void deleteSpillFiles() {
-    for (SpillFile file : spillFiles) {
-      try {
-        file.deleteFile();
-      } catch (IOException e) {
-        LOG.warn("cannot delete a spill file of stageId={}: {}", stageId, e.toString());
-      }
+  private void deleteSpillFile(SpillFile file) {
+    try {
+      file.deleteFile();
+    } catch (IOException e) {
+      LOG.warn("cannot delete a spill file of stageId={}: {}", stageId, e.toString());
     }
   }
 }

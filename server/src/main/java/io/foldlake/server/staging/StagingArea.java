@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +35,10 @@ public final class StagingArea {
 
   private static final Logger LOG = LoggerFactory.getLogger(StagingArea.class);
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A commit that has waited this long for memory spills the commits that are still arriving. */
+  private static final Duration SPILL_DELAY = Duration.ofMillis(500);
+
   private static final long MIN_FREE_DISK_BYTES = 512L << 20;
 
   private final Scheduler scheduler;
@@ -40,6 +46,7 @@ public final class StagingArea {
   private final ServerSettings settings;
   private final Map<Long, StagedCommit> commits = new ConcurrentHashMap<>();
   private final AtomicLong nextStageId;
+  private final Set<StagedCommit> arrivingCommits = new LinkedHashSet<>();
   private long usedBytes;
   private CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
 
@@ -117,7 +124,12 @@ public final class StagingArea {
 
   void reserveMemory(long sizeBytes) {
     long deadlineNanos = scheduler.getNanoTime() + MEMORY_TIMEOUT.toNanos();
+    long spillNanos = scheduler.getNanoTime() + SPILL_DELAY.toNanos();
     while (true) {
+      if (scheduler.getNanoTime() - spillNanos >= 0) {
+        listArrivingCommits().forEach(StagedCommit::trySpillForOthers);
+        spillNanos = scheduler.getNanoTime() + SPILL_DELAY.toNanos();
+      }
       CompletableFuture<Void> released;
       synchronized (this) {
         if (tryReserveMemory(sizeBytes)) {
@@ -129,13 +141,28 @@ public final class StagingArea {
         released = memoryReleased;
       }
       long remainingNanos = deadlineNanos - scheduler.getNanoTime();
-      if (remainingNanos <= 0 || !scheduler.await(released, Duration.ofNanos(remainingNanos))) {
+      if (remainingNanos <= 0) {
         throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
             "the gateway's staging memory of limit=%d bytes stayed full for timeout=%d ms"
                 .formatted(settings.stagingBytes(), MEMORY_TIMEOUT.toMillis()));
       }
+      var _ =
+          scheduler.await(
+              released, Duration.ofNanos(Math.min(remainingNanos, SPILL_DELAY.toNanos())));
     }
+  }
+
+  synchronized void addArrivingCommit(StagedCommit commit) {
+    arrivingCommits.add(commit);
+  }
+
+  synchronized void removeArrivingCommit(StagedCommit commit) {
+    arrivingCommits.remove(commit);
+  }
+
+  private synchronized List<StagedCommit> listArrivingCommits() {
+    return List.copyOf(arrivingCommits);
   }
 
   void releaseMemory(long sizeBytes) {

@@ -1,0 +1,173 @@
+package io.foldlake.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.Scheduler;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TokenServiceTest {
+  private static final String ROOT_ID = "root0123456789abcdef";
+
+  private final TokenKey key = new TokenKey(TokenKey.generateKeyDigits());
+  private final Map<String, TokenState> records = new TreeMap<>();
+  private final TokenService issuer = createService();
+  private final TokenService gateway = createService();
+  private boolean isCoordinatorDown;
+  private int readCount;
+  private long nowNanos;
+  private long nowMillis = Instant.parse("2027-01-07T12:00:00Z").toEpochMilli();
+
+  private static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, arguments) -> handler.apply(method.getName(), arguments)));
+  }
+
+  private TokenService createService() {
+    return new TokenService(
+        key,
+        createStub(Coordinator.class, this::callCoordinator),
+        createStub(
+            Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis));
+  }
+
+  private Object callCoordinator(String method, Object[] arguments) {
+    if (isCoordinatorDown) {
+      throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "no leader");
+    }
+    if (method.equals("listTokens")) {
+      readCount++;
+      return List.copyOf(records.values());
+    }
+    return arguments[0] instanceof TokenState token
+        ? records.put(token.tokenId(), token)
+        : records.remove((String) arguments[0]);
+  }
+
+  private TokenService.IssuedToken createToken(Map<String, String> rights) {
+    return Caller.UNRESTRICTED
+        .bindAsCurrent()
+        .call(() -> issuer.createToken("test", new TreeMap<>(rights)));
+  }
+
+  private boolean revokeToken(String tokenId) {
+    return Caller.UNRESTRICTED.bindAsCurrent().call(() -> issuer.revokeToken(tokenId));
+  }
+
+  private Caller authenticateToken(String token) {
+    Caller caller = gateway.authenticateHeader("Bearer " + token);
+    caller.checkKnownToken();
+    return caller;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "orders,WRITE,true",
+    "orders,ADMIN,false",
+    "orders_old,WRITE,false",
+    "orders_old,READ,true",
+    "Orders,READ,false",
+    "orde,READ,false",
+    "other,MONITOR,true"
+  })
+  void appliesTheHighestMatchingRight(String table, Right right, boolean isExpected) {
+    Caller caller =
+        authenticateToken(
+            createToken(Map.of("orders", "write", "order*", "read", "*", "monitor")).token());
+    assertThat(caller.hasRight(right, table)).isEqualTo(isExpected);
+    assertThat(caller.hasClusterRight(Right.READ)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'',read", "**,admin", "a*b,read", "orders,owner", "orders,READ"})
+  void refusesMalformedRights(String pattern, String right) {
+    assertThatThrownBy(() -> createToken(Map.of(pattern, right)))
+        .hasMessageStartingWith("INVALID_ARGUMENT");
+    assertThat(records).isEmpty();
+  }
+
+  @Test
+  void refusesForgedTokenWithoutTheCoordinatorAndWithoutQuotingIt() {
+    String forged = new TokenKey(TokenKey.generateKeyDigits()).formatToken(ROOT_ID);
+    assertThatThrownBy(() -> authenticateToken(forged))
+        .hasMessageStartingWith("UNAUTHENTICATED")
+        .hasMessageNotContaining(forged.substring(forged.length() - 16));
+    assertThatThrownBy(() -> revokeToken(forged)).hasMessageNotContaining(forged);
+    assertThat(readCount).isZero();
+  }
+
+  @Test
+  void grantsNothingFromAnOutdatedList() {
+    TokenService.IssuedToken issued = createToken(Map.of("orders", "read"));
+    Caller caller = authenticateToken(issued.token());
+    assertThat(revokeToken(issued.tokenId())).isTrue();
+    isCoordinatorDown = true;
+    nowNanos += TokenService.MAX_LIST_AGE.toNanos();
+    caller.checkRight(Right.READ, "orders");
+    assertThat(caller.findRejection()).isNull();
+
+    nowNanos++;
+    assertThatThrownBy(() -> caller.checkRight(Right.READ, "orders"))
+        .hasMessageStartingWith("TEMPORARILY_REFUSED");
+    assertThat(caller.findRejection()).hasMessageStartingWith("TEMPORARILY_REFUSED");
+
+    isCoordinatorDown = false;
+    assertThatThrownBy(() -> caller.checkRight(Right.READ, "orders"))
+        .hasMessageStartingWith("UNAUTHENTICATED");
+    assertThat(caller.findRejection()).hasMessageContaining("is revoked");
+  }
+
+  @Test
+  void acceptsRootTokenWithoutRecordUntilItIsRevoked() {
+    authenticateToken(key.formatToken(ROOT_ID)).checkClusterRight(Right.ADMIN);
+    assertThat(revokeToken(ROOT_ID)).isTrue();
+    assertThat(revokeToken(ROOT_ID)).isFalse();
+    assertThatThrownBy(
+            () -> issuer.authenticateHeader("Bearer " + key.formatToken(ROOT_ID)).checkKnownToken())
+        .hasMessageContaining("is revoked");
+  }
+
+  @Test
+  void bindsS3SignatureToRequestAndTime() {
+    Map<String, List<String>> headers =
+        new HashMap<>(
+            Map.of("x-amz-date", List.of("20270107T120000Z"), "range", List.of("bytes=0-9")));
+    var request = new S3Request("GET", URI.create("/foldlake/a"), headers::get);
+    String scope = "20270107/us-east-1/s3/aws4_request";
+    headers.put(
+        "authorization",
+        List.of(
+            "AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=range;x-amz-date, Signature=%s"
+                .formatted(
+                    ROOT_ID,
+                    scope,
+                    request.computeSignature(
+                        key.formatToken(ROOT_ID), scope, "range;x-amz-date"))));
+    assertThat(gateway.authenticateS3Request(request).getTokenId()).isEqualTo(ROOT_ID);
+
+    assertThatThrownBy(() ->
+            gateway.authenticateS3Request(
+                new S3Request("GET", URI.create("/foldlake/b"), headers::get)))
+        .hasMessageContaining("signature is wrong");
+    nowMillis += 16 * 60_000;
+    assertThatThrownBy(() -> gateway.authenticateS3Request(request))
+        .hasMessageContaining("differs from");
+  }
+}
