@@ -1,6 +1,7 @@
 package io.foldlake.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.foldlake.cluster.NodeRole;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -59,13 +60,21 @@ public final class JvmOptions {
     options.addAll(
         plan.hasTableRole()
             ? deriveLargeHeapOptions(plan, coreCount)
-            : List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m"));
+            : deriveSmallHeapOptions(config));
     String extraOptions =
         Objects.requireNonNullElse(System.getenv(EXTRA_OPTIONS_VARIABLE), "").strip();
     if (!extraOptions.isEmpty()) {
       options.addAll(List.of(extraOptions.split("\\s+")));
     }
     return options;
+  }
+
+  private static List<String> deriveSmallHeapOptions(NodeConfig config) {
+    // These keep an idle storage node with TLS under 150 MB; see journal/monitoring.md. Higher
+    // thresholds leave the code of heartbeats and scrapes uncompiled.
+    return config.roles().contains(NodeRole.COORDINATOR)
+        ? List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m")
+        : List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmn8m", "-XX:CompileThresholdScaling=10");
   }
 
   private static List<String> deriveLargeHeapOptions(MemoryPlan plan, int coreCount) {
