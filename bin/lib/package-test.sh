@@ -44,11 +44,13 @@ test_package() {
   systemd-analyze verify "$work_directory/foldlake.service" 2>&1 | diff /dev/null -
   promtool check rules "${root}deploy/prometheus-alerts.yml"
 
-  run_isolated_maven -pl client -am -Dmaven.test.skip=true -Dmaven.install.skip=true deploy \
+  run_isolated_maven -Pflink -pl connectors/flink -am -Dmaven.test.skip=true -Dmaven.install.skip=true deploy \
     "-DaltDeploymentRepository=foldlake::file://$work_directory/repository"
   "$launcher" cluster start --data-dir "$work_directory/cluster" --secure --nodes 1 --memory 1g --base-port "$base_port"
   export FOLDLAKE_CA_FILE=$work_directory/cluster/credentials/ca.crt
   export FOLDLAKE_TOKEN_FILE=$work_directory/cluster/credentials/admin.token
   check_outside_program client integration-tests/src/test/java/io/foldlake/outside/ClientProgram.java \
     "rows=10000 changes=10000 {id=2, status=sent}"
+  check_outside_program flink connectors/flink-tests/src/test/java/io/foldlake/outside/FlinkProgram.java \
+    "+I[sent, 10000]"
 }

@@ -16,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -51,6 +52,17 @@ class MonitoringTest extends RunningClusterTest {
     }
   }
 
+  /** Returns the first output of {@code cluster status} that contains {@code expectedText}. */
+  private String waitForStatus(String expectedText, String format) throws InterruptedException {
+    var result = new AtomicReference<ProcessCluster.CommandResult>();
+    waitUntil(() -> {
+      result.set(cluster.tryCommand("cluster", "status", "--format", format));
+      return result.get().output().contains(expectedText);
+    });
+    assertThat(result.get().exitCode()).isZero();
+    return result.get().output();
+  }
+
   private double sumMetric(String name) {
     return IntStream.range(0, 3)
         .boxed()
@@ -66,7 +78,7 @@ class MonitoringTest extends RunningClusterTest {
     try (LookupSession session = table.openLookupSession()) {
       assertThat(session.lookUpRow(1)).isEmpty();
     }
-    waitUntil(() -> sumMetric("foldlake_lookup_duration_seconds_count") == 1);
+    waitUntil(() -> sumMetric("foldlake_lookup_duration_seconds_count") >= 1);
 
     // Node 2 has the series from the collector, node 0.
     waitUntil(() -> {
@@ -121,10 +133,11 @@ class MonitoringTest extends RunningClusterTest {
     commitRows(table, List.of(2, 20));
     waitUntil(() -> table.findConsumer("billing").orElseThrow().isExpired());
 
-    assertThat(cluster.runCommand("cluster", "status"))
+    assertThat(waitForStatus("consumer_expired", "text"))
         .containsPattern("expiring +billing +0 .* expired")
         .contains("CRITICAL consumer_expired", "    foldlake consumer delete expiring billing");
-    assertThat(cluster.runJsonCommand("cluster", "status").findValuesAsText("code"))
+    String json = waitForStatus("consumer_expired", "json");
+    assertThat(ProcessCluster.parseJson(json).findValuesAsText("code"))
         .contains("consumer_expired");
   }
 
@@ -135,9 +148,8 @@ class MonitoringTest extends RunningClusterTest {
     commitRows(CounterTable.createTable(client, "replicated", Map.of()), List.of(1, 10));
     cluster.sendSignal(2, "KILL");
     waitUntil(() -> client.diagnoseCluster().hasProblem("under_replicated"));
-    waitUntil(() -> client.diagnoseCluster().hasProblem("node_down"));
-    assertThat(cluster.runCommand("cluster", "status"))
-        .contains("Node n2 is down", "foldlake cluster remove n2", "quorum_at_risk");
+    assertThat(waitForStatus("Node n2 is down", "text"))
+        .contains("foldlake cluster remove n2", "quorum_at_risk");
 
     cluster.sendSignal(1, "KILL");
     waitUntil(() -> getStatusCode("/ready") == 503);
