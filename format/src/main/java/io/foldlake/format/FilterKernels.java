@@ -48,12 +48,46 @@ final class FilterKernels {
       }
       return matchCount;
     }
+    if (values instanceof LongColumn longs && kind == Kind.DOUBLE) {
+      double operand = Double.longBitsToDouble(((LongColumn) operands).values()[0]);
+      return filterDoubles(longs.values(), operand, outcomes, rowIndexes, count);
+    }
     for (int index = 0; index < count; index++) {
       int row = rowIndexes[index];
       rowIndexes[matchCount] = row;
       matchCount += (compareValues(kind, values, row, operands, 0) & outcomes) != 0 ? 1 : 0;
     }
     return matchCount;
+  }
+
+  /** Tests whether each value is in a range of integers that have the order of the doubles. */
+  private static int filterDoubles(
+      long[] data, double operand, int outcomes, int[] rowIndexes, int rowCount) {
+    // NOT_EQUAL, which alone matches NaN, is the complement of EQUAL.
+    int inversion = (outcomes & UNORDERED) != 0 ? 1 : 0;
+    int rangeOutcomes = inversion == 1 ? EQUAL : outcomes;
+    long key = convertToOrderedKey(Double.doubleToRawLongBits(operand));
+    long infinity = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+    long strictness = (rangeOutcomes & EQUAL) != 0 ? 0 : 1;
+    long lowest = (rangeOutcomes & LESS) != 0 ? -infinity : key + strictness;
+    long highest = (rangeOutcomes & GREATER) != 0 ? infinity : key - strictness;
+    if (Double.isNaN(operand) || lowest > highest) {
+      return inversion * rowCount;
+    }
+    int matchCount = 0;
+    for (int index = 0; index < rowCount; index++) {
+      int row = rowIndexes[index];
+      rowIndexes[matchCount] = row;
+      int order = Long.compareUnsigned(highest - lowest, convertToOrderedKey(data[row]) - lowest);
+      matchCount += (~order >>> 31) ^ inversion;
+    }
+    return matchCount;
+  }
+
+  /** Maps both zeros to 0, and NaN beyond the infinities. */
+  private static long convertToOrderedKey(long bits) {
+    long sign = bits >> 63;
+    return ((bits & Long.MAX_VALUE) ^ sign) - sign;
   }
 
   private static int filterByMembership(

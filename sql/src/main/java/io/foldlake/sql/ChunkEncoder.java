@@ -169,10 +169,12 @@ final class ChunkEncoder {
       int offset = offsets[from + row];
       int length = offsets[from + row + 1] - offset;
       long prefix = readPaddedBytes(data, offset, Math.min(length, Integer.BYTES));
+      // Without a branch, which columns of mixed lengths would mispredict.
+      long pointerMask = (MAX_INLINE_BYTES - length) >> 31;
+      int suffixBytes = Math.min(length, MAX_INLINE_BYTES) - Math.min(length, Integer.BYTES);
       long suffix =
-          length > MAX_INLINE_BYTES
-              ? offset - firstOffset
-              : readPaddedBytes(data, offset + Integer.BYTES, Math.max(0, length - Integer.BYTES));
+          (readPaddedBytes(data, offset + Integer.BYTES, suffixBytes) & ~pointerMask)
+              | ((offset - firstOffset) & pointerMask);
       long address = target + (long) row * STRING_BYTES;
       MEMORY.set(JAVA_LONG_UNALIGNED, address, (prefix << Integer.SIZE) | length);
       MEMORY.set(JAVA_LONG_UNALIGNED, address + Long.BYTES, suffix);

@@ -66,11 +66,13 @@ final class ChunkReader implements AutoCloseable {
   private static void relocateStrings(long values, int rowCount, long content) {
     for (int row = 0; row < rowCount; row++) {
       long address = values + (long) row * ChunkEncoder.STRING_BYTES;
-      if (MEMORY.get(JAVA_INT_UNALIGNED, address) > ChunkEncoder.MAX_INLINE_BYTES) {
-        long pointer = address + Long.BYTES;
-        MEMORY.set(
-            JAVA_LONG_UNALIGNED, pointer, content + MEMORY.get(JAVA_LONG_UNALIGNED, pointer));
-      }
+      long pointerMask =
+          (ChunkEncoder.MAX_INLINE_BYTES - MEMORY.get(JAVA_INT_UNALIGNED, address)) >> 31;
+      long pointer = address + Long.BYTES;
+      MEMORY.set(
+          JAVA_LONG_UNALIGNED,
+          pointer,
+          MEMORY.get(JAVA_LONG_UNALIGNED, pointer) + (content & pointerMask));
     }
   }
 

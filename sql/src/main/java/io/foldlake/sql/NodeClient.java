@@ -6,11 +6,11 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Sends the table requests of the SQL process to its node. Thread-safe. */
 final class NodeClient {
-  private final Path socket;
+  private final Path directory;
   private final Deque<ProcessConnection> idleConnections = new ConcurrentLinkedDeque<>();
 
-  NodeClient(Path socket) {
-    this.socket = socket;
+  NodeClient(Path directory) {
+    this.directory = directory;
   }
 
   /** Returns the answer to a request, and puts its body in {@code body}. */
@@ -36,6 +36,12 @@ final class NodeClient {
 
   private ProcessConnection takeConnection() {
     ProcessConnection connection = idleConnections.poll();
-    return connection == null ? ProcessConnection.openConnection(socket) : connection;
+    if (connection == null) {
+      Path file = SharedRegion.createFile(directory);
+      connection = ProcessConnection.openConnection(directory.resolve(SqlProcess.SOCKET_NAME));
+      connection.mapRegion(file);
+      connection.sendMessage(new ProcessMessage.Region(file.toString()));
+    }
+    return connection;
   }
 }

@@ -4,18 +4,19 @@ import io.foldlake.runtime.RecordCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking Unix-domain connection between a node and its SQL process. A frame is three integers
- * (the message's type and size, and the body's size), the message in CBOR, and the body. Methods
- * throw {@link UncheckedIOException} when the other process has ended. Not thread-safe.
+ * (the message's type and size, and the body's size), the message in CBOR, and the body, unless
+ * that fits the connection's {@link SharedRegion}. Methods throw {@link UncheckedIOException} when
+ * the other process has ended. Not thread-safe.
  */
 final class ProcessConnection implements AutoCloseable {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
@@ -27,10 +28,10 @@ final class ProcessConnection implements AutoCloseable {
 
   private final SocketChannel channel;
 
-  ProcessConnection(SocketChannel channel) throws IOException {
+  private @Nullable SharedRegion region;
+
+  ProcessConnection(SocketChannel channel) {
     this.channel = channel;
-    // The sender of a full message then need not wait for the receiver to wake up.
-    channel.setOption(StandardSocketOptions.SO_SNDBUF, 2 * TableScan.MESSAGE_BYTES);
   }
 
   static ProcessConnection openConnection(Path socket) {
@@ -39,6 +40,11 @@ final class ProcessConnection implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Only for a connection on which each body is received before the next is sent. */
+  void mapRegion(Path file) {
+    region = new SharedRegion(file);
   }
 
   void sendMessage(ProcessMessage message) {
@@ -54,6 +60,9 @@ final class ProcessConnection implements AutoCloseable {
             .putInt(body.remaining())
             .put(fields)
             .flip();
+    if (region != null && body.remaining() <= SharedRegion.SIZE_BYTES) {
+      region.viewBytes(body.remaining()).put(body);
+    }
     try {
       while (header.hasRemaining() || body.hasRemaining()) {
         channel.write(new ByteBuffer[] {header, body});
@@ -69,8 +78,13 @@ final class ProcessConnection implements AutoCloseable {
     Class<?> type = MESSAGE_TYPES.get(prefix.getInt());
     byte[] fields = readFully(ByteBuffer.allocate(prefix.getInt())).array();
     body.clearBytes();
-    body.appendBytes(prefix.getInt());
-    readFully(body.viewBytes());
+    int bodyBytes = prefix.getInt();
+    body.appendBytes(bodyBytes);
+    if (region != null && bodyBytes <= SharedRegion.SIZE_BYTES) {
+      body.viewBytes().put(region.viewBytes(bodyBytes));
+    } else {
+      readFully(body.viewBytes());
+    }
     return (ProcessMessage) RecordCodec.decodeRecord(fields, type);
   }
 
@@ -89,7 +103,7 @@ final class ProcessConnection implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    try (var _ = region) {
       channel.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -18,6 +18,9 @@ sealed interface ProcessMessage {
   /** Offers a connection for queries. Each ends with {@link Completion} or {@link Failure}. */
   record Ready() implements ProcessMessage {}
 
+  /** Opens a connection for table requests, and names the file of its {@link SharedRegion}. */
+  record Region(String file) implements ProcessMessage {}
+
   /**
    * Starts a query.
    *

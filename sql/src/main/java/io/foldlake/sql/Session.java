@@ -134,11 +134,11 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** Returns the greatest nesting of brackets outside quotes and comments. */
-  int measureNestingDepth(String sql) {
+  /** Returns the tokens of {@code sql}, each with the white space that follows it. */
+  List<String> splitTokens(String sql) {
     byte[] bytes = sql.getBytes(StandardCharsets.UTF_8);
     try (Arena arena = Arena.ofConfined();
-        Handle tokens =
+        Handle iterator =
             createHandle(
                 "token_iterator",
                 "tokenize_sql",
@@ -146,17 +146,16 @@ final class Session implements AutoCloseable {
                 DuckDb.allocateViews(arena, sql))) {
       MemorySegment type = arena.allocate(ValueLayout.JAVA_LONG);
       MemorySegment start = arena.allocate(ValueLayout.JAVA_LONG);
-      int depth = 0;
-      int maxDepth = 0;
-      while (getLong("token_iterator_next", tokens.address(), type.address(), start.address())
+      List<String> tokens = new ArrayList<>();
+      int from = 0;
+      while (getLong("token_iterator_next", iterator.address(), type.address(), start.address())
           > 0) {
-        switch (bytes[(int) start.get(ValueLayout.JAVA_LONG, 0)]) {
-          case '(', '[', '{' -> maxDepth = Math.max(maxDepth, ++depth);
-          case ')', ']', '}' -> depth--;
-          default -> {}
-        }
+        int to = (int) start.get(ValueLayout.JAVA_LONG, 0);
+        tokens.add(new String(bytes, from, to - from, StandardCharsets.UTF_8));
+        from = to;
       }
-      return maxDepth;
+      tokens.add(new String(bytes, from, bytes.length - from, StandardCharsets.UTF_8));
+      return tokens;
     }
   }
 

@@ -212,14 +212,20 @@ final class SqlProcess {
 
   private void serveConnection(ProcessConnection connection) {
     try (var body = new NativeBuffer()) {
-      while (connection.receiveMessage(body) instanceof ProcessMessage.TableRequest request) {
+      if (!(connection.receiveMessage(body) instanceof ProcessMessage.Region(String file))) {
+        idleConnections.add(connection);
+        return;
+      }
+      connection.mapRegion(Path.of(file));
+      Files.delete(Path.of(file));
+      while (true) {
+        var request = (ProcessMessage.TableRequest) connection.receiveMessage(body);
         ProcessMessage answer = answerRequest(request, body);
         if (answer != null) {
           connection.sendMessage(answer, body.viewBytes());
         }
       }
-      idleConnections.add(connection);
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.debug("a connection of the SQL process ended", e);
       connection.close();
     }

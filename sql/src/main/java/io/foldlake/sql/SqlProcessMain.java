@@ -29,7 +29,7 @@ public final class SqlProcessMain {
   private SqlProcessMain(Path directory) {
     this.directory = directory;
     this.socket = directory.resolve(SqlProcess.SOCKET_NAME);
-    this.node = new NodeClient(socket);
+    this.node = new NodeClient(directory);
   }
 
   /**

@@ -37,8 +37,11 @@ final class StatementGuard {
           .collect(Collectors.toCollection(TreeSet::new));
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  /** Each query is planned at least twice: once for its schema, and then for its rows. */
-  private static final Cache<String, Boolean> ADMITTED_STATEMENTS =
+  private static final Pattern PLAIN_CONSTANT = Pattern.compile("(?:[0-9]++|'[\\w :.@-]*+')\\s*+");
+  private static final Pattern AFTER_CONSTANT = Pattern.compile("[,);]|(?i:AND|OR|LIMIT)\\s");
+
+  /** The check takes as long as planning, and lookups differ only in their constants. */
+  private static final Cache<String, Boolean> ADMITTED_SHAPES =
       Caffeine.newBuilder()
           .maximumWeight(1 << 20)
           .<String, Boolean>weigher((sql, _) -> sql.length() + 100)
@@ -58,19 +61,47 @@ final class StatementGuard {
     if (SHOW_TABLES.matcher(sql).matches()) {
       return "FROM tables() ORDER BY table_name";
     }
-    if (ADMITTED_STATEMENTS.getIfPresent(sql) == null) {
+    List<String> tokens = session.splitTokens(sql);
+    String shape = removeConstants(tokens);
+    if (ADMITTED_SHAPES.getIfPresent(shape) == null) {
+      checkNestingDepth(tokens);
       checkStatement(session, sql);
-      ADMITTED_STATEMENTS.put(sql, true);
+      ADMITTED_SHAPES.put(shape, true);
     }
     return sql;
   }
 
-  private static void checkStatement(Session session, String sql) {
-    int nestingDepth = session.measureNestingDepth(sql);
-    if (nestingDepth > MAX_NESTING_DEPTH) {
-      throw FoldlakeException.limitExceeded(
-          "the statement has bracket_depth=%d; limit=%d", nestingDepth, MAX_NESTING_DEPTH);
+  /** Replaces each plain constant that is not called like a function with a NUL character. */
+  private static String removeConstants(List<String> tokens) {
+    var shape = new StringBuilder();
+    for (int index = 0; index < tokens.size(); index++) {
+      String token = tokens.get(index);
+      boolean isConstant =
+          PLAIN_CONSTANT.matcher(token).matches()
+              && (index + 1 == tokens.size()
+                  || AFTER_CONSTANT.matcher(tokens.get(index + 1)).lookingAt());
+      shape.append(isConstant ? "\0" : token);
     }
+    return shape.toString();
+  }
+
+  private static void checkNestingDepth(List<String> tokens) {
+    int depth = 0;
+    int maxDepth = 0;
+    for (String token : tokens) {
+      switch (token.isEmpty() ? ' ' : token.charAt(0)) {
+        case '(', '[', '{' -> maxDepth = Math.max(maxDepth, ++depth);
+        case ')', ']', '}' -> depth--;
+        default -> {}
+      }
+    }
+    if (maxDepth > MAX_NESTING_DEPTH) {
+      throw FoldlakeException.limitExceeded(
+          "the statement has bracket_depth=%d; limit=%d", maxDepth, MAX_NESTING_DEPTH);
+    }
+  }
+
+  private static void checkStatement(Session session, String sql) {
     JsonNode tree = parseQueries(session, EXPLAIN_PREFIX.matcher(sql).replaceFirst(""));
     if (tree.path("error").asBoolean()) {
       throw tree.path("error_type").asText().equals("parser")

@@ -12,8 +12,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** One execution of a {@link RowSource} in the node, whose splits cursors claim one at a time. */
 final class TableScan {
-  /** Amortizes the round trip, and fits the processor's cache and a socket's buffer. */
-  static final int MESSAGE_BYTES = 192 << 10;
+  /** Amortizes the round trip, and leaves room for one more chunk in a {@link SharedRegion}. */
+  private static final int MESSAGE_BYTES = SharedRegion.SIZE_BYTES / 2;
 
   /** Bounds the time for which a selective filter delays the rows that it has found. */
   private static final int MAX_MESSAGE_BATCH_COUNT = 16;

@@ -119,6 +119,8 @@ class SqlEngineTest {
               "FROM enable_logging()",
               "FROM query('FROM enable_logging()')",
               "PRAGMA enable_profiling",
+              "SELECT 1; FROM enable_logging()",
+              "FROM 'enable_logging'()",
               "",
               "SELECT " + "(".repeat(100))) {
         assertThatThrownBy(() -> runQuery(engine, sql), "%.80s", sql)
