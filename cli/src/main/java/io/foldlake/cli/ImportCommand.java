@@ -1,5 +1,6 @@
 package io.foldlake.cli;
 
+import java.util.stream.Collectors;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions;
@@ -148,10 +149,15 @@ final class ImportCommand extends ClientCommand {
       result = fileImport.runImport();
     }
     Runtime.getRuntime().removeShutdownHook(outcomeReport);
+    String columnTypes =
+        result.columnTypes().entrySet().stream()
+            .map(column -> column.getKey().replaceAll("\\p{Cc}", "?") + " " + column.getValue())
+            .collect(Collectors.joining(", "));
     printer.printResult(
         result,
-        "Imported %d rows into %stable %s"
-            .formatted(result.rowCount(), result.created() ? "the new " : "", tableName));
+        result.created()
+            ? "Imported %d rows into the new table %s%nColumn types: %s".formatted(result.rowCount(), tableName, columnTypes)
+            : "Imported %d rows into table %s".formatted(result.rowCount(), tableName));
     return 0;
   }
 }

@@ -170,7 +170,7 @@ final class ChunkEncoder {
       int length = offsets[from + row + 1] - offset;
       long prefix = readPaddedBytes(data, offset, Math.min(length, Integer.BYTES));
       // Without a branch, which columns of mixed lengths would mispredict.
-      long pointerMask = (MAX_INLINE_BYTES - length) >> 31;
+      long pointerMask = ((long) MAX_INLINE_BYTES - length) >> 63;
       int suffixBytes = Math.min(length, MAX_INLINE_BYTES) - Math.min(length, Integer.BYTES);
       long suffix =
           (readPaddedBytes(data, offset + Integer.BYTES, suffixBytes) & ~pointerMask)

@@ -67,7 +67,7 @@ final class ChunkReader implements AutoCloseable {
     for (int row = 0; row < rowCount; row++) {
       long address = values + (long) row * ChunkEncoder.STRING_BYTES;
       long pointerMask =
-          (ChunkEncoder.MAX_INLINE_BYTES - MEMORY.get(JAVA_INT_UNALIGNED, address)) >> 31;
+          ((long) ChunkEncoder.MAX_INLINE_BYTES - MEMORY.get(JAVA_INT_UNALIGNED, address)) >> 63;
       long pointer = address + Long.BYTES;
       MEMORY.set(
           JAVA_LONG_UNALIGNED,

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -24,6 +25,8 @@ final class ColumnSurvey {
   /** Both a long and a double hold every integer of this many digits. */
   private static final int SAFE_INTEGER_DIGIT_COUNT = 15;
 
+  private static final Pattern WHOLE_NUMBER =
+      Pattern.compile("-?\\d{1,%d}\\.0+".formatted(SAFE_INTEGER_DIGIT_COUNT));
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final long MAX_EXACT_DOUBLE_INTEGER = 1L << 53;
 
@@ -34,6 +37,7 @@ final class ColumnSurvey {
   private boolean canBeBoolean = true;
   private boolean canBeInteger = true;
   private boolean canBeDouble = true;
+  private boolean hasOnlyWholeNumbers = true;
   private boolean hasTime;
   private boolean hasNanoseconds;
   private boolean hasOffset;
@@ -83,6 +87,7 @@ final class ColumnSurvey {
         canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
       }
     } else {
+      hasOnlyWholeNumbers = hasOnlyWholeNumbers && WHOLE_NUMBER.matcher(number).matches();
       canBeDouble &=
           number.endsWith("NaN")
               || number.endsWith("Infinity")
@@ -125,7 +130,9 @@ final class ColumnSurvey {
       if (canBeBoolean) {
         return ArrowType.Bool.INSTANCE;
       }
-      if (canBeInteger && integerMarks.containsAll(possibleMarks)) {
+      // A key cannot be a double, and a data frame writes integers as 1.0 once one was missing.
+      if (canBeInteger
+          && (integerMarks.containsAll(possibleMarks) || (isKey && hasOnlyWholeNumbers))) {
         return new ArrowType.Int(Long.SIZE, true);
       }
       if (canBeDouble && !possibleMarks.isEmpty() && !isKey) {

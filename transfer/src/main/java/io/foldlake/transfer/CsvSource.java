@@ -2,76 +2,34 @@ package io.foldlake.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads delimited text. The header is the first row that names the key columns, which also
- * identifies the delimiter and skips titles. An empty field is null unless it is quoted.
+ * identifies the delimiter and skips titles. If a space follows each of its delimiters, spaces
+ * around unquoted values are layout in every row.
  */
 final class CsvSource implements TextSource {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW_COUNT = 20;
-  private static final int MAX_FIELD_CHARACTERS = 48 << 20;
 
   private final TextFile file;
   private final char delimiter;
-  private final Iterator<TextRecord> records;
-  private final RecordBuilder builder = new RecordBuilder();
-  private final TextRecord.Builder namedValues = new TextRecord.Builder();
+  private final CsvSplitter splitter;
   private List<String> columnNames = List.of();
   private int[] fieldIndexes = {};
   private int fieldCount;
-
-  private static final class RecordBuilder extends AbstractBaseCsvCallbackHandler<TextRecord> {
-    private final TextRecord.Builder values = new TextRecord.Builder();
-    private long lineNumber = 1;
-
-    @Override
-    protected void handleBegin(long startingLineNumber) {
-      lineNumber = startingLineNumber;
-    }
-
-    @Override
-    protected void handleField(
-        int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
-      if (length == 0 && !isQuoted) {
-        values.addValue(null);
-      } else if (length > 0 && buffer[offset] == '\'') {
-        values.addValue(SpreadsheetText.unescapeText(new String(buffer, offset, length)));
-      } else {
-        values.addValue(buffer, offset, length);
-      }
-    }
-
-    @Override
-    protected TextRecord buildRecord() {
-      return values.buildRecord(lineNumber);
-    }
-  }
+  private boolean isPadded;
 
   private CsvSource(ImportOptions options, char delimiter) throws IOException {
     this.delimiter = delimiter;
     file = new TextFile(options);
-    records =
-        CsvReader.builder()
-            .fieldSeparator(delimiter)
-            .allowExtraFields(true)
-            .allowMissingFields(true)
-            .maxBufferSize(MAX_FIELD_CHARACTERS)
-            .build(builder, new UnclosedQuoteGuard(file.getReader()))
-            .iterator();
+    splitter = new CsvSplitter(file, delimiter);
   }
 
   static CsvSource openSource(ImportOptions options, List<String> keyNames) throws IOException {
@@ -99,8 +57,8 @@ final class CsvSource implements TextSource {
     for (int rowCount = 0; rowCount < MAX_HEADER_ROW_COUNT; rowCount++) {
       TextRecord record;
       try {
-        record = readFields();
-      } catch (CsvParseException e) {
+        record = readHeaderCandidate();
+      } catch (CsvRowParser.MalformedRowException _) {
         // Quotes are malformed under a wrong delimiter.
         return false;
       }
@@ -123,24 +81,48 @@ final class CsvSource implements TextSource {
     return false;
   }
 
-  @Override
-  public @Nullable TextRecord readRecord() throws IOException {
-    TextRecord record;
-    try {
-      record = readFields();
-    } catch (CsvParseException e) {
-      throw FoldlakeException.invalidArgument(
-          "line=%d is not valid CSV: %s",
-          builder.lineNumber, Objects.requireNonNullElse(e.getCause(), e).getMessage());
+  /** Returns the next row that is not blank, and notes whether a space follows each delimiter. */
+  private @Nullable TextRecord readHeaderCandidate() throws IOException {
+    for (CsvSplitter.Text text; (text = splitter.readRows(1, true)) != null; ) {
+      String line = new String(text.characters());
+      for (TextRecord record :
+          CsvRowParser.parseRows(text, delimiter, line.contains(delimiter + " "))) {
+        if (!record.getText().isBlank()) {
+          long paddedCount =
+              IntStream.range(0, line.length())
+                  .filter(index -> line.startsWith(delimiter + " ", index))
+                  .count();
+          long quotedCount =
+              IntStream.range(0, record.getValueCount())
+                  .mapToObj(record::getValue)
+                  .filter(value -> value != null && value.contains(delimiter + " "))
+                  .count();
+          isPadded =
+              paddedCount > quotedCount && paddedCount - quotedCount >= record.getValueCount() - 1;
+          return record;
+        }
+      }
     }
-    return record == null
-            || (record.getValueCount() == fieldCount && fieldIndexes.length == fieldCount)
-        ? record
-        : selectNamedFields(record);
+    return null;
+  }
+
+  @Override
+  public @Nullable Block readBlock() throws IOException {
+    CsvSplitter.Text text = splitter.readRows(MAX_BATCH_ROW_COUNT, isPadded);
+    return text == null
+        ? null
+        : () ->
+            CsvRowParser.parseRows(text, delimiter, isPadded).stream()
+                .filter(record -> !isBlankRow(record))
+                .map(this::selectNamedFields)
+                .toList();
   }
 
   /** Drops the fields without a header, which must be empty. */
   private TextRecord selectNamedFields(TextRecord record) {
+    if (record.getValueCount() == fieldCount && fieldIndexes.length == fieldCount) {
+      return record;
+    }
     if (record.getValueCount() <= fieldIndexes[fieldIndexes.length - 1]) {
       throw FoldlakeException.invalidArgument(
           "line=%d has %d fields and ends before column=%s",
@@ -153,31 +135,11 @@ final class CsvSource implements TextSource {
             record.getLineNumber(), index + 1, delimiter);
       }
     }
+    var namedValues = new TextRecord.Builder();
     for (int index : fieldIndexes) {
       namedValues.addValue(record.getValue(index));
     }
     return namedValues.buildRecord(record.getLineNumber());
-  }
-
-  /** Returns the next row that is not blank. */
-  private @Nullable TextRecord readFields() throws IOException {
-    try {
-      while (records.hasNext()) {
-        TextRecord record = records.next();
-        if (UnclosedQuoteGuard.isInsideField(record)) {
-          throw new CsvParseException("a quote is never closed");
-        }
-        if (!UnclosedQuoteGuard.isEndRecord(record) && !isBlankRow(record)) {
-          return record;
-        }
-      }
-      return null;
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof CharacterCodingException) {
-        throw file.createEncodingError(builder.lineNumber);
-      }
-      throw e;
-    }
   }
 
   /** A lone quoted field is a row of a table with one column, even if it is empty. */

@@ -2,6 +2,7 @@ package io.foldlake.transfer;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
+import io.foldlake.client.TableDescription;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -11,13 +12,14 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileImport {
   private static final int CONVERTER_COUNT =
-      Math.min(6, Runtime.getRuntime().availableProcessors());
+      Math.min(8, Runtime.getRuntime().availableProcessors());
 
   private final FoldlakeClient client;
   private final String tableName;
@@ -42,14 +44,22 @@ public final class FileImport {
   private volatile @Nullable ImportCommits commits;
   private volatile boolean isTableCreated;
 
-  /** A finished import; {@code snapshotId} holds its last row. */
-  public record Result(String table, boolean created, long rowCount, long snapshotId) {}
+  /**
+   * A finished import; {@code snapshotId} holds its last row, and {@code columnTypes} is by name.
+   */
+  public record Result(
+      String table,
+      boolean created,
+      long rowCount,
+      long snapshotId,
+      Map<String, String> columnTypes) {}
 
+  /** The rows of one block. {@code namedColumns} is set for partial updates. */
   private record Conversion(
-      CompletableFuture<VectorSchemaRoot> batch,
+      VectorSchemaRoot batch,
       long lastLineNumber,
       double fraction,
-      @Nullable Function<VectorSchemaRoot, List<BitSet>> findNamedColumns) {}
+      @Nullable List<BitSet> namedColumns) {}
 
   public FileImport(
       FoldlakeClient client, String tableName, ImportOptions options, ProgressListener progress) {
@@ -118,11 +128,15 @@ public final class FileImport {
       // precedence.
       started.finishCommits();
     }
+    TableDescription description = table.describeTable();
+    Map<String, String> columnTypes = new LinkedHashMap<>();
+    description.columns().forEach(column -> columnTypes.put(column.name(), column.type()));
     return new Result(
         tableName,
         isTableCreated,
         started.getRowCount(),
-        started.getRowCount() > 0 ? started.getSnapshotId() : table.describeTable().snapshotId());
+        started.getRowCount() > 0 ? started.getSnapshotId() : description.snapshotId(),
+        columnTypes);
   }
 
   /** Says what has and has not been committed so far. Thread-safe. */
@@ -207,13 +221,13 @@ public final class FileImport {
         : new JsonLinesSource(options);
   }
 
-  /** Parses on this thread, converts on others, and commits in order. */
+  /** Reads on this thread, parses and converts on others, and commits in order. */
   private void importText(Table table, Map<String, String> tableOptions, ImportCommits target)
       throws IOException {
     boolean isPartial =
         options.format() == FileFormat.JSONL
             && "partial_update".equals(tableOptions.get("merge_rule"));
-    Deque<Conversion> conversions = new ArrayDeque<>();
+    Deque<CompletableFuture<Conversion>> conversions = new ArrayDeque<>();
     try (TextSource source = openSource(table.getPrimaryKey());
         ExecutorService converters = Executors.newFixedThreadPool(CONVERTER_COUNT)) {
       TextConverter converter =
@@ -224,50 +238,61 @@ public final class FileImport {
               source.canGroupDigitsByDot(),
               () -> getSurvey(table.getPrimaryKey()),
               client.getAllocator());
-      for (List<TextRecord> records = source.readRecords();
-          !records.isEmpty();
-          records = source.readRecords()) {
-        List<TextRecord> batchRecords = records;
+      for (TextSource.Block next; (next = source.readBlock()) != null; ) {
+        TextSource.Block block = next;
         List<String> columnNames = source.getColumnNames();
-        conversions.add(
-            new Conversion(
-                CompletableFuture.supplyAsync(
-                    () -> converter.convertRecords(columnNames, batchRecords), converters),
-                records.getLast().getLineNumber(),
-                source.getFraction(),
-                isPartial
-                    ? batch -> converter.findNamedColumns(columnNames, batchRecords, batch)
-                    : null));
+        double fraction = source.getFraction();
+        Supplier<Conversion> task =
+            () -> {
+              List<TextRecord> records = block.parseRecords();
+              VectorSchemaRoot batch = converter.convertRecords(columnNames, records);
+              return new Conversion(
+                  batch,
+                  records.isEmpty() ? 0 : records.getLast().getLineNumber(),
+                  fraction,
+                  isPartial ? converter.findNamedColumns(columnNames, records, batch) : null);
+            };
+        conversions.add(CompletableFuture.supplyAsync(task, converters));
         while (conversions.size() > CONVERTER_COUNT) {
-          commitConversion(table, conversions.remove(), target);
+          commitConversion(table, joinTask(conversions.remove()), target);
         }
       }
       while (!conversions.isEmpty()) {
-        commitConversion(table, conversions.remove(), target);
+        commitConversion(table, joinTask(conversions.remove()), target);
       }
     } finally {
       conversions.stream()
-          .filter(conversion -> !conversion.batch().isCompletedExceptionally())
-          .forEach(conversion -> conversion.batch().join().close());
+          .filter(conversion -> !conversion.isCompletedExceptionally())
+          .forEach(conversion -> conversion.join().batch().close());
+    }
+  }
+
+  /** Returns the result of a task, or throws its own exception. */
+  static <T> T joinTask(CompletableFuture<T> task) {
+    try {
+      return task.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 
   private void commitConversion(Table table, Conversion conversion, ImportCommits target) {
-    try (VectorSchemaRoot batch = conversion.batch().join()) {
-      if (conversion.findNamedColumns() == null) {
+    try (VectorSchemaRoot batch = conversion.batch()) {
+      if (batch.getRowCount() == 0) {
+        return;
+      }
+      if (conversion.namedColumns() == null) {
         target.commitBatch(batch, conversion.lastLineNumber());
       } else {
         target.beginStep(conversion.lastLineNumber());
         PartialBatches.divideBatch(
             batch,
-            conversion.findNamedColumns().apply(batch),
+            conversion.namedColumns(),
             table.getPrimaryKey(),
             client.getAllocator(),
             target::commitPart);
         target.finishStep();
       }
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     progress.reportProgress(target.getRowCount(), conversion.fraction());
   }

@@ -1,9 +1,11 @@
 package io.foldlake.transfer;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -15,19 +17,32 @@ import org.apache.arrow.vector.types.pojo.Schema;
  * ambiguous value.
  */
 record FileSurvey(List<String> columnNames, List<ColumnSurvey> columns, BitSet stringColumns) {
-  /** Parses on this thread, while others survey the previous batch, a column each. */
+  private static final int PARSED_BLOCK_COUNT = 4;
+
+  /**
+   * Reads on this thread, while others parse the next blocks and survey the previous, a column
+   * each.
+   */
   static FileSurvey surveyFile(TextSource source) throws IOException {
     List<ColumnSurvey> columns = new ArrayList<>();
-    CompletableFuture<?> previousBatch = CompletableFuture.completedFuture(null);
-    List<TextRecord> records;
+    Deque<CompletableFuture<List<TextRecord>>> blocks = new ArrayDeque<>();
+    CompletableFuture<?> previousBlock = CompletableFuture.completedFuture(null);
+    TextSource.Block block;
     do {
-      records = source.readRecords();
-      previousBatch.join();
+      block = source.readBlock();
+      if (block != null) {
+        blocks.add(CompletableFuture.supplyAsync(block::parseRecords));
+      }
       while (columns.size() < source.getColumnNames().size()) {
         columns.add(new ColumnSurvey());
       }
-      previousBatch = surveyRecords(records, columns);
-    } while (!records.isEmpty());
+      while (blocks.size() > (block == null ? 0 : PARSED_BLOCK_COUNT)) {
+        List<TextRecord> records = FileImport.joinTask(blocks.remove());
+        previousBlock.join();
+        previousBlock = surveyRecords(records, columns);
+      }
+    } while (block != null);
+    previousBlock.join();
     BitSet stringColumns = new BitSet();
     for (int index = 0; index < columns.size(); index++) {
       stringColumns.set(index, source.hasStringValues(index));

@@ -54,7 +54,22 @@ final class JsonLinesSource implements TextSource {
   }
 
   @Override
-  public @Nullable TextRecord readRecord() throws IOException {
+  public @Nullable Block readBlock() throws IOException {
+    List<TextRecord> records = new ArrayList<>();
+    long characterCount = 0;
+    while (records.size() < MAX_BATCH_ROW_COUNT && characterCount < MAX_BATCH_CHARACTERS) {
+      TextRecord record = readRecord();
+      if (record == null) {
+        break;
+      }
+      records.add(record);
+      characterCount +=
+          record.getText().length() + (long) FIELD_OVERHEAD_CHARACTERS * record.getValueCount();
+    }
+    return records.isEmpty() ? null : () -> records;
+  }
+
+  private @Nullable TextRecord readRecord() throws IOException {
     try {
       JsonToken token = parser.nextToken();
       while (token == JsonToken.END_ARRAY

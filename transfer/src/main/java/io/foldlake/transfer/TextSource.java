@@ -2,7 +2,6 @@ package io.foldlake.transfer;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,27 +11,16 @@ interface TextSource extends Closeable {
   int MAX_BATCH_CHARACTERS = 4 << 20;
   int FIELD_OVERHEAD_CHARACTERS = 4;
 
+  /** Consecutive rows, possibly none, whose parsing can be left to another thread. */
+  interface Block {
+    List<TextRecord> parseRecords();
+  }
+
   /** Returns the columns seen so far. Later rows can add some. */
   List<String> getColumnNames();
 
-  /** Returns null at the end. */
-  @Nullable TextRecord readRecord() throws IOException;
-
-  /** Returns the next few megabytes of rows, or no rows at the end. */
-  default List<TextRecord> readRecords() throws IOException {
-    List<TextRecord> records = new ArrayList<>();
-    long characterCount = 0;
-    while (records.size() < MAX_BATCH_ROW_COUNT && characterCount < MAX_BATCH_CHARACTERS) {
-      TextRecord record = readRecord();
-      if (record == null) {
-        break;
-      }
-      records.add(record);
-      characterCount +=
-          record.getText().length() + (long) FIELD_OVERHEAD_CHARACTERS * record.getValueCount();
-    }
-    return records;
-  }
+  /** Returns the next few megabytes of rows, or null at the end. */
+  @Nullable Block readBlock() throws IOException;
 
   /** Returns the part of the file that has been read. */
   double getFraction();

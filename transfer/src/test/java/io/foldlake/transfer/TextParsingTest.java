@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -54,11 +55,13 @@ class TextParsingTest {
             survey.inferSchema(options.primaryKey()).getFields().get(1).createVector(allocator)) {
       ValueParser parser =
           new ValueParser(options, source.canGroupDigitsByDot(), () -> survey.columns().get(1));
-      for (TextRecord record = source.readRecord(); record != null; record = source.readRecord()) {
-        values.add(
-            parser.writeValue(vector, values.size(), record.getValue(1))
-                ? ArrowValues.readValue(vector, values.size())
-                : null);
+      for (TextSource.Block block; (block = source.readBlock()) != null; ) {
+        for (TextRecord record : block.parseRecords()) {
+          values.add(
+              parser.writeValue(vector, values.size(), record.getValue(1))
+                  ? ArrowValues.readValue(vector, values.size())
+                  : null);
+        }
       }
     }
     return values;
@@ -139,6 +142,61 @@ class TextParsingTest {
   void refusesAmbiguousAndMalformedFiles(String content, String expectedMessage) {
     assertThatThrownBy(() -> readCsvColumn(content.replace("\\n", "\n")))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void dropsSpacesAroundValuesOnlyIfTheHeaderHasThem() throws IOException {
+    assertThat(
+            readCsvColumn("id, \"full, name\", city\n1, Ann , a\n2, \" B,\nC\", b\n3, , c\n4,D,d"))
+        .containsExactly("Ann", " B,\nC", null, "D");
+    assertThat(readCsvColumn("id,\"full, name\"\n1, Ann \n")).containsExactly(" Ann ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1.0,2,Int",
+    "-1.00,2.0,Int",
+    "1.0,1.5,Utf8",
+    "9007199254740993.0,1,Utf8",
+    "01.0,1,Utf8"
+  })
+  void infersAnIntegerKeyFromWholeNumbers(String first, String second, String expectedType)
+      throws IOException {
+    byte[] content =
+        ("id,value\n" + first + ",a\n" + second + ",b\n").getBytes(StandardCharsets.UTF_8);
+    try (TextSource source = openSource(writeFile(content, FileFormat.CSV))) {
+      assertThat(
+              FileSurvey.surveyFile(source)
+                  .inferSchema(List.of("id"))
+                  .findField("id")
+                  .getType()
+                  .getTypeID())
+          .hasToString(expectedType);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void keepsQuotesAndLineNumbersAcrossBlocks(String lineEnding) throws IOException {
+    Random random = new Random(1);
+    StringBuilder content = new StringBuilder("id,value" + lineEnding);
+    List<Object> expectedValues = new ArrayList<>();
+    int lineNumber = 2;
+    for (int row = 0; row < 2 * TextSource.MAX_BATCH_ROW_COUNT + 1; row++, lineNumber++) {
+      String value =
+          List.of("5\" disk", "a\"" + lineEnding + "\",b", "\"", "plain").get(random.nextInt(4));
+      boolean isQuoted = value.startsWith("a") || value.startsWith("\"");
+      content
+          .append(row)
+          .append(',')
+          .append(isQuoted ? "\"" + value.replace("\"", "\"\"") + "\"" : value)
+          .append(lineEnding);
+      expectedValues.add(value);
+      lineNumber += value.startsWith("a") ? 1 : 0;
+    }
+    assertThat(readCsvColumn(content.toString())).isEqualTo(expectedValues);
+    assertThatThrownBy(() -> readCsvColumn(content + "1,a,b"))
+        .hasMessageContaining("line=" + lineNumber + " ");
   }
 
   @Test
