@@ -7,6 +7,7 @@ import statistics
 import sys
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -52,25 +53,33 @@ def time_commits(table: foldlake.Table, commits: list[pa.Table]) -> list[float]:
     return durations
 
 
-def time_streams(table: foldlake.Table, after_snapshot_id: int) -> None:
+def time_streams(table: foldlake.Table, after_snapshot_id: int, reader_count: int) -> None:
+    """Read each stream six times, alternately, and report all runs but the first."""
     end_snapshot_id = table.describe_table()["snapshot_id"]
-    results: dict[str, list[tuple[float, float, int]]] = {name: [] for name in STREAMS}
-    for _ in range(6):
-        for name, arguments in STREAMS.items():
-            start_cpu_ms = table.pool.run_action("describe_node", {})["cpu_ms"]
-            start = time.perf_counter()
-            stream = table.read_changes(after_snapshot_id, end_snapshot_id, **arguments)
-            row_count = sum(len(snapshot.rows) for snapshot in stream)
-            seconds = time.perf_counter() - start
-            cpu_ms = table.pool.run_action("describe_node", {})["cpu_ms"] - start_cpu_ms
-            results[name].append((seconds, cpu_ms, row_count))
-    change_count = results["no filter"][0][2]
+
+    def count_changes(arguments: dict[str, Any]) -> int:
+        stream = table.read_changes(after_snapshot_id, end_snapshot_id, **arguments)
+        return sum(len(snapshot.rows) for snapshot in stream)
+
+    change_count = reader_count * count_changes({})
+    results: dict[str, list[tuple[float, float, float]]] = {name: [] for name in STREAMS}
+    with ThreadPoolExecutor(reader_count) as executor:
+        for _ in range(6):
+            for name, arguments in STREAMS.items():
+                before = table.pool.run_action("describe_node", {})
+                start = time.perf_counter()
+                list(executor.map(count_changes, [arguments] * reader_count))
+                seconds = time.perf_counter() - start
+                after = table.pool.run_action("describe_node", {})
+                sent_bytes = after["counters"]["gateway_sent_bytes"] - before["counters"]["gateway_sent_bytes"]
+                results[name].append((seconds, after["cpu_ms"] - before["cpu_ms"], sent_bytes))
     for name, (_, *runs) in results.items():
-        rates = sorted(change_count / seconds / 1e6 for seconds, _, _ in runs)
+        rates = [change_count / seconds / 1e6 for seconds, _, _ in runs]
         cpu_nanos = statistics.median(cpu_ms * 1e6 / change_count for _, cpu_ms, _ in runs)
         print(
-            f"{name}: delivered {runs[0][2]} of {change_count}; {statistics.median(rates):.1f} million changes/s"
-            f" (worst {rates[0]:.1f}); node CPU {cpu_nanos:.0f} ns a change"
+            f"{reader_count} readers, {name}: {statistics.median(rates):.1f} million changes/s"
+            f" (worst {min(rates):.1f}); a change takes {cpu_nanos:.0f} ns of node CPU"
+            f" and {runs[0][2] / change_count:.1f} bytes"
         )
 
 
@@ -88,8 +97,9 @@ def main() -> None:
         table = client.create_table(f"filters_{uuid.uuid4().hex}", rows, primary_key="id")
         try:
             loaded_id = table.upsert_rows(rows).snapshot_id
-            time_commits(table, generate_updates(100))
-            time_streams(table, loaded_id)
+            time_commits(table, generate_updates(50))
+            time_streams(table, loaded_id, 1)
+            time_streams(table, loaded_id, 8)
             earlier_handle = client.open_table(table.name)
             for index in range(3):
                 before = time_commits(earlier_handle, generate_updates(20))

@@ -1,5 +1,7 @@
 package io.foldlake.changelog;
 
+import java.util.function.Function;
+
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -25,7 +27,8 @@ public record ChangeFilter(
     boolean skipsUnchangedUpdates) {
   /** The changes of one batch that pass, which are decoded on demand. */
   public static final class Selection {
-    private final ChangelogBatch batch;
+    private final int batchRowCount;
+private final Function<ColumnDefinition, Column> decoder;
     private final Map<Integer, Column> decodedColumns = new HashMap<>();
     private final int[] rowIndexes;
     private int rowCount;
@@ -33,8 +36,7 @@ public record ChangeFilter(
     /** By row of the batch; null while no change has another kind than the stored one. */
     private byte @Nullable [] changedKinds;
 
-    private Selection(ChangelogBatch batch, int[] rowIndexes) {
-      this.batch = batch;
+    private Selection(int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) { this.batchRowCount = batchRowCount; this.decoder = decoder;
       this.rowIndexes = rowIndexes;
       this.rowCount = rowIndexes.length;
     }
@@ -46,14 +48,14 @@ public record ChangeFilter(
     /** Returns the changes in {@code columns}, which can include {@link ChangeColumns}. */
     public RowBatch decodeRows(List<ColumnDefinition> columns) {
       RowBatch rows =
-          new RowBatch(batch.getRowCount(), columns.stream().map(this::getColumn).toList());
+          new RowBatch(batchRowCount, columns.stream().map(this::getColumn).toList());
       return rowCount == rows.rowCount() ? rows : rows.selectRows(rowIndexes, 0, rowCount);
     }
 
     private Column getColumn(ColumnDefinition column) {
       return changedKinds != null && column.equals(ChangeColumns.KIND)
           ? ChangeColumns.encodeKinds(changedKinds, 0, changedKinds.length)
-          : decodedColumns.computeIfAbsent(column.fieldId(), _ -> batch.decodeColumn(column));
+          : decodedColumns.computeIfAbsent(column.fieldId(), _ -> decoder.apply(column));
     }
   }
 
@@ -71,9 +73,10 @@ public record ChangeFilter(
   /**
    * Returns those of the ascending {@code rowIndexes} that pass, reusing the array. If all rows of
    * the batch pass, they have their stored kinds.
+   *
+   * @param decoder returns a whole column of the batch
    */
-  public Selection selectChanges(ChangelogBatch batch, int[] rowIndexes) {
-    Selection selection = new Selection(batch, rowIndexes);
+  public Selection selectChanges(int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) { Selection selection = new Selection(batchRowCount, decoder, rowIndexes);
     for (int index = 0; index < filters.size() && selection.rowCount > 0; index++) {
       ColumnFilter filter = filters.get(index);
       selection.rowCount =

@@ -80,7 +80,7 @@ public final class ChangelogBatch {
     return Arrays.stream(values).mapToInt(Math::toIntExact).toArray();
   }
 
-  Column decodeColumn(ColumnDefinition column) {
+  public Column decodeColumn(ColumnDefinition column) {
     Integer index = columnIndexesByFieldId.get(column.fieldId());
     if (index == null) {
       return ColumnDecoder.createNullColumn(column, stored.rowCount(), null);

@@ -77,6 +77,7 @@ final class ChangeSource implements MessageSource {
   private long requestedSnapshotId;
   private long readAheadBytes;
   private int nextBatchIndex;
+private boolean isDecoding;
 
   ChangeSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
@@ -117,7 +118,8 @@ final class ChangeSource implements MessageSource {
                 table.getTableId(),
                 ColumnBinding.SCHEMA_SNAPSHOT_ID,
                 Long.toString(naming.getSchemaSnapshotId())));
-    context.changelogCache().addReaders(1);
+    if (allowsCompression && !filter.isEmpty()) { sender.enableCompression(); }
+context.changelogCache().addReaders(1);
   }
 
   private ChangeFilter createFilter(TableSchema schema) {
@@ -148,6 +150,7 @@ final class ChangeSource implements MessageSource {
   @Override
   public void close() {
     context.changelogCache().addReaders(-1);
+if (isDecoding) { context.changelogCache().getDecodedColumns().addReaders(-1); }
     if (newerSnapshot != null) {
       newerSnapshot.cancel(false);
     }
@@ -313,7 +316,9 @@ final class ChangeSource implements MessageSource {
   }
 
   private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
-    return filter.selectChanges(batch, batch.getBucketRanges().selectRows(buckets));
+    DecodedColumnCache decodedColumns = context.changelogCache().getDecodedColumns();
+if (!isDecoding) { isDecoding = true; decodedColumns.addReaders(1); }
+return filter.selectChanges(batch.getRowCount(), column -> decodedColumns.decodeColumn(batch, column), batch.getBucketRanges().selectRows(buckets));
   }
 
   private void releaseDelivery(Delivery delivery) {

@@ -25,10 +25,12 @@ final class ChangelogCache {
   private final Map<Object, Entry<?>> entries = new HashMap<>();
   private final EvictionQueue liveQueue;
   private final EvictionQueue laggingQueue;
+private final DecodedColumnCache decodedColumns;
 
   ChangelogCache(Scheduler scheduler, long maxBytes, GatewayCounters counters) {
     this.scheduler = scheduler;
     this.counters = counters;
+this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
     this.laggingQueue = new EvictionQueue(maxBytes / 4);
     this.liveQueue = new EvictionQueue(maxBytes - maxBytes / 4);
   }
@@ -51,7 +53,9 @@ final class ChangelogCache {
     return entry;
   }
 
-  void addReaders(int count) {
+  DecodedColumnCache getDecodedColumns() { return decodedColumns; }
+
+void addReaders(int count) {
     readerCount.addAndGet(count);
   }
 

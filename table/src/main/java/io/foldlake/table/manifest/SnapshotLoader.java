@@ -1,5 +1,6 @@
 package io.foldlake.table.manifest;
 
+import io.foldlake.runtime.LoadingCache;
 import io.foldlake.runtime.Futures;
 import io.foldlake.table.metadata.ObjectRef;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.foldlake.table.manifest;
 
+import io.foldlake.runtime.LoadingCache;
 import io.foldlake.table.manifest.WriterSegment.Block;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;

@@ -1,6 +1,5 @@
-package io.foldlake.table.manifest;
+package io.foldlake.runtime;
 
-import io.foldlake.runtime.Futures;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -14,23 +13,23 @@ import org.jspecify.annotations.Nullable;
  * A least-recently-used cache bounded by weight, in which concurrent misses of a key share one
  * load. Loads block outside the monitor, and eviction is deterministic, as the simulation requires.
  */
-final class LoadingCache<K, V> {
+public final class LoadingCache<K, V> {
   private final Map<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<K, CompletableFuture<V>> runningLoads = new HashMap<>();
   private final long maxWeight;
   private final ToLongFunction<V> weigher;
   private long weight;
 
-  LoadingCache(long maxWeight, ToLongFunction<V> weigher) {
+  public LoadingCache(long maxWeight, ToLongFunction<V> weigher) {
     this.maxWeight = maxWeight;
     this.weigher = weigher;
   }
 
-  synchronized @Nullable V findValue(K key) {
+  public synchronized @Nullable V findValue(K key) {
     return values.get(key);
   }
 
-  synchronized void putValue(K key, V value) {
+  public synchronized void putValue(K key, V value) {
     if (values.putIfAbsent(key, value) == null) {
       weight += weigher.applyAsLong(value);
     }
@@ -41,7 +40,7 @@ final class LoadingCache<K, V> {
     }
   }
 
-  V getValue(K key, Supplier<V> loader) {
+  public V getValue(K key, Supplier<V> loader) {
     CompletableFuture<V> load;
     boolean isLoader;
     synchronized (this) {
