@@ -71,7 +71,9 @@ def time_streams(table: foldlake.Table, after_snapshot_id: int, reader_count: in
                 list(executor.map(count_changes, [arguments] * reader_count))
                 seconds = time.perf_counter() - start
                 after = table.pool.run_action("describe_node", {})
-                sent_bytes = after["counters"]["gateway_sent_bytes"] - before["counters"]["gateway_sent_bytes"]
+                sent_bytes = (
+                    after["counters"]["gateway_sent_bytes"] - before["counters"]["gateway_sent_bytes"]
+                )
                 results[name].append((seconds, after["cpu_ms"] - before["cpu_ms"], sent_bytes))
     for name, (_, *runs) in results.items():
         rates = [change_count / seconds / 1e6 for seconds, _, _ in runs]

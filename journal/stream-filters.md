@@ -21,7 +21,7 @@ differences count. Medians of five runs: node CPU and bytes for each change of t
 | Shared, and the output is compressed (chosen) | 513 ns, 1.1 B | 122 ns | 955 ns, 35 B | 463 ns | 46 ns, 61 B |
 
 - **Wrong guess:** that a filter saves the gateway work. An unfiltered stream sends stored, compressed buffers. A filtered
-  one must decompress every selected column of any batch with one match, which is ten times the CPU. Only the filter's
+  one must decompress every selected column of any batch with one match, which is 6 to 10 times the CPU. Only the filter's
   columns are decoded if no row of a batch matches (25 ns), or if all do, when the stored buffers are still sent.
 - **Sharing** cuts the CPU of eight readers by 2.3 to 3.2 times. It also serves readers that divide the buckets. The cache
   holds 32 MiB and exists only while two streams decode, so that a lone reader leaves nothing for the collector to copy.

@@ -1,7 +1,5 @@
 package io.foldlake.changelog;
 
-import java.util.function.Function;
-
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -10,6 +8,7 @@ import io.foldlake.format.RowBatch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public record ChangeFilter(
   /** The changes of one batch that pass, which are decoded on demand. */
   public static final class Selection {
     private final int batchRowCount;
-private final Function<ColumnDefinition, Column> decoder;
+    private final Function<ColumnDefinition, Column> decoder;
     private final Map<Integer, Column> decodedColumns = new HashMap<>();
     private final int[] rowIndexes;
     private int rowCount;
@@ -36,7 +35,10 @@ private final Function<ColumnDefinition, Column> decoder;
     /** By row of the batch; null while no change has another kind than the stored one. */
     private byte @Nullable [] changedKinds;
 
-    private Selection(int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) { this.batchRowCount = batchRowCount; this.decoder = decoder;
+    private Selection(
+        int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
+      this.batchRowCount = batchRowCount;
+      this.decoder = decoder;
       this.rowIndexes = rowIndexes;
       this.rowCount = rowIndexes.length;
     }
@@ -47,8 +49,7 @@ private final Function<ColumnDefinition, Column> decoder;
 
     /** Returns the changes in {@code columns}, which can include {@link ChangeColumns}. */
     public RowBatch decodeRows(List<ColumnDefinition> columns) {
-      RowBatch rows =
-          new RowBatch(batchRowCount, columns.stream().map(this::getColumn).toList());
+      RowBatch rows = new RowBatch(batchRowCount, columns.stream().map(this::getColumn).toList());
       return rowCount == rows.rowCount() ? rows : rows.selectRows(rowIndexes, 0, rowCount);
     }
 
@@ -76,7 +77,9 @@ private final Function<ColumnDefinition, Column> decoder;
    *
    * @param decoder returns a whole column of the batch
    */
-  public Selection selectChanges(int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) { Selection selection = new Selection(batchRowCount, decoder, rowIndexes);
+  public Selection selectChanges(
+      int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
+    Selection selection = new Selection(batchRowCount, decoder, rowIndexes);
     for (int index = 0; index < filters.size() && selection.rowCount > 0; index++) {
       ColumnFilter filter = filters.get(index);
       selection.rowCount =

@@ -77,7 +77,7 @@ final class ChangeSource implements MessageSource {
   private long requestedSnapshotId;
   private long readAheadBytes;
   private int nextBatchIndex;
-private boolean isDecoding;
+  private boolean isDecoding;
 
   ChangeSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
@@ -118,8 +118,10 @@ private boolean isDecoding;
                 table.getTableId(),
                 ColumnBinding.SCHEMA_SNAPSHOT_ID,
                 Long.toString(naming.getSchemaSnapshotId())));
-    if (allowsCompression && !filter.isEmpty()) { sender.enableCompression(); }
-context.changelogCache().addReaders(1);
+    if (allowsCompression && !filter.isEmpty()) {
+      sender.enableCompression();
+    }
+    context.changelogCache().addReaders(1);
   }
 
   private ChangeFilter createFilter(TableSchema schema) {
@@ -150,7 +152,9 @@ context.changelogCache().addReaders(1);
   @Override
   public void close() {
     context.changelogCache().addReaders(-1);
-if (isDecoding) { context.changelogCache().getDecodedColumns().addReaders(-1); }
+    if (isDecoding) {
+      context.changelogCache().getDecodedColumns().addReaders(-1);
+    }
     if (newerSnapshot != null) {
       newerSnapshot.cancel(false);
     }
@@ -317,8 +321,14 @@ if (isDecoding) { context.changelogCache().getDecodedColumns().addReaders(-1); }
 
   private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
     DecodedColumnCache decodedColumns = context.changelogCache().getDecodedColumns();
-if (!isDecoding) { isDecoding = true; decodedColumns.addReaders(1); }
-return filter.selectChanges(batch.getRowCount(), column -> decodedColumns.decodeColumn(batch, column), batch.getBucketRanges().selectRows(buckets));
+    if (!isDecoding) {
+      isDecoding = true;
+      decodedColumns.addReaders(1);
+    }
+    return filter.selectChanges(
+        batch.getRowCount(),
+        column -> decodedColumns.decodeColumn(batch, column),
+        batch.getBucketRanges().selectRows(buckets));
   }
 
   private void releaseDelivery(Delivery delivery) {

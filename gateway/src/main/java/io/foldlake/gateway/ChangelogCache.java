@@ -25,12 +25,12 @@ final class ChangelogCache {
   private final Map<Object, Entry<?>> entries = new HashMap<>();
   private final EvictionQueue liveQueue;
   private final EvictionQueue laggingQueue;
-private final DecodedColumnCache decodedColumns;
+  private final DecodedColumnCache decodedColumns;
 
   ChangelogCache(Scheduler scheduler, long maxBytes, GatewayCounters counters) {
     this.scheduler = scheduler;
     this.counters = counters;
-this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
+    this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
     this.laggingQueue = new EvictionQueue(maxBytes / 4);
     this.liveQueue = new EvictionQueue(maxBytes - maxBytes / 4);
   }
@@ -53,9 +53,11 @@ this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
     return entry;
   }
 
-  DecodedColumnCache getDecodedColumns() { return decodedColumns; }
+  DecodedColumnCache getDecodedColumns() {
+    return decodedColumns;
+  }
 
-void addReaders(int count) {
+  void addReaders(int count) {
     readerCount.addAndGet(count);
   }
 

@@ -1,15 +1,14 @@
 package io.foldlake.gateway;
 
+import io.foldlake.changelog.ChangelogBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.runtime.LoadingCache;
 import org.jspecify.annotations.Nullable;
 
-import io.foldlake.changelog.ChangelogBatch;
-import io.foldlake.runtime.LoadingCache;
-
 /**
- * Lets the streams that cannot send stored buffers, because they filter rows or buckets, decode each
- * column of a batch once among them. See journal/stream-filters.md. Thread-safe.
+ * Lets the streams that cannot send stored buffers, because they filter rows or buckets, decode
+ * each column of a batch once among them. See journal/stream-filters.md. Thread-safe.
  */
 final class DecodedColumnCache {
   private static final int MAX_BYTES = 32 << 20;
@@ -24,20 +23,25 @@ final class DecodedColumnCache {
   /** Null while there is no second reader, so that nothing is kept on the heap in vain. */
   private volatile @Nullable LoadingCache<Key, Column> columns;
 
-  DecodedColumnCache(long maxBytes) { this.maxBytes = Math.min(maxBytes, MAX_BYTES); }
+  DecodedColumnCache(long maxBytes) {
+    this.maxBytes = Math.min(maxBytes, MAX_BYTES);
+  }
 
   synchronized void addReaders(int count) {
     readerCount += count;
     if (readerCount < 2) {
       columns = null;
     } else if (columns == null) {
-      columns = new LoadingCache<>(maxBytes, column -> column.getSizeBytes() + ENTRY_OVERHEAD_BYTES);
+      columns =
+          new LoadingCache<>(maxBytes, column -> column.getSizeBytes() + ENTRY_OVERHEAD_BYTES);
     }
   }
 
   /** Blocks while another reader decodes the column. */
   Column decodeColumn(ChangelogBatch batch, ColumnDefinition column) {
     LoadingCache<Key, Column> shared = columns;
-    return shared == null ? batch.decodeColumn(column) : shared.getValue(new Key(batch, column), () -> batch.decodeColumn(column));
+    return shared == null
+        ? batch.decodeColumn(column)
+        : shared.getValue(new Key(batch, column), () -> batch.decodeColumn(column));
   }
 }

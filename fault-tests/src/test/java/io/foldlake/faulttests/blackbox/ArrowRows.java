@@ -1,11 +1,15 @@
 package io.foldlake.faulttests.blackbox;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -35,10 +39,15 @@ final class ArrowRows {
 
   private final VectorSchemaRoot batch;
   private final boolean isProjected;
+  private final List<FieldVector> extraVectors;
 
   ArrowRows(VectorSchemaRoot batch, boolean isProjected) {
     this.batch = batch;
     this.isProjected = isProjected;
+    extraVectors =
+        batch.getFieldVectors().stream()
+            .filter(vector -> vector.getName().startsWith(SchemaClient.PREFIX))
+            .toList();
   }
 
   static VectorSchemaRoot encodeCommit(Traffic.Commit commit, BufferAllocator allocator) {
@@ -66,6 +75,25 @@ final class ArrowRows {
     return batch;
   }
 
+  /** Returns {@code rows} with the columns of {@code schema} that {@link SchemaClient} added. */
+  static VectorSchemaRoot addExtraColumns(
+      VectorSchemaRoot rows, Schema schema, BufferAllocator allocator) {
+    List<FieldVector> vectors = new ArrayList<>(rows.getFieldVectors());
+    BigIntVector versions = (BigIntVector) rows.getVector("version");
+    for (Field field :
+        schema.getFields().subList(TABLE_SCHEMA.getFields().size(), schema.getFields().size())) {
+      Float4Vector extra = new Float4Vector(field.getName(), allocator);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        if (!versions.isNull(row)) {
+          extra.setSafe(row, SchemaClient.computeValue(field.getName(), versions.get(row)));
+        }
+      }
+      extra.setValueCount(rows.getRowCount());
+      vectors.add(extra);
+    }
+    return new VectorSchemaRoot(vectors);
+  }
+
   static VectorSchemaRoot encodeKeys(int[] keys, BufferAllocator allocator) {
     VectorSchemaRoot batch =
         VectorSchemaRoot.create(new Schema(TABLE_SCHEMA.getFields().subList(0, 1)), allocator);
@@ -89,6 +117,12 @@ final class ArrowRows {
         isProjected
             || (getLong("amount", row) == Traffic.getAmount(version)
                 && Objects.equals(getText("payload", row), Traffic.getPayload(version)));
+    for (FieldVector extra : extraVectors) {
+      isIntact &=
+          extra.isNull(row)
+              || ((FloatingPointVector) extra).getValueAsDouble(row)
+                  == SchemaClient.computeValue(extra.getName(), version);
+    }
     long rowId =
         Traffic.identifyRow(
             version, batch.getVector("number").isNull(row) ? 0 : getLong("number", row));

@@ -31,6 +31,7 @@ final class ClientContext {
   private final ConcurrentSkipListMap<Long, Long> ackMicrosBySnapshotId =
       new ConcurrentSkipListMap<>();
   private final long startMicros;
+  private volatile Table latestTable;
   private volatile boolean isStopping;
   private volatile boolean isAborted;
   private volatile long finalSnapshotId = Long.MAX_VALUE;
@@ -40,6 +41,7 @@ final class ClientContext {
     this.traffic = options.createTraffic();
     this.history = history;
     this.table = table;
+    this.latestTable = table;
     this.startMicros = history.getTimeMicros();
   }
 
@@ -100,6 +102,15 @@ final class ClientContext {
       sleepMillis(200);
       return false;
     }
+  }
+
+  /** Returns a handle with a recent schema. {@link #table} keeps the first one. */
+  Table getLatestTable() {
+    return latestTable;
+  }
+
+  void setLatestTable(Table latest) {
+    latestTable = latest;
   }
 
   boolean isStopping() {

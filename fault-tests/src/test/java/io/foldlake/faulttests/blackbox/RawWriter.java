@@ -3,6 +3,8 @@ package io.foldlake.faulttests.blackbox;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foldlake.client.ClientOptions;
+import io.foldlake.client.Table;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -74,9 +76,15 @@ final class RawWriter {
   private void commitRows(FlightClient client, long commitId, Mode mode) {
     History history = context.history;
     long startMicros = history.getTimeMicros();
+    // Under other rules, a row can combine the columns of several versions.
+    Table table =
+        context.options.mergeRule == Rule.LAST_WRITE ? context.getLatestTable() : context.table;
     try (VectorSchemaRoot rows =
-        ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
-      JsonNode reply = sendRows(client, rows, mode);
+        ArrowRows.addExtraColumns(
+            ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator),
+            table.getSchema(),
+            context.allocator)) {
+      JsonNode reply = sendRows(client, table, rows, mode);
       context.recordAcknowledgement(
           commitId,
           startMicros,
@@ -101,7 +109,7 @@ final class RawWriter {
     }
   }
 
-  private JsonNode sendRows(FlightClient client, VectorSchemaRoot rows, Mode mode) {
+  private JsonNode sendRows(FlightClient client, Table table, VectorSchemaRoot rows, Mode mode) {
     if (mode == Mode.INVALID_LAST_ROW) {
       rows.getVector("id").setNull(rows.getRowCount() - 1);
     }
@@ -117,8 +125,8 @@ final class RawWriter {
           }
         };
     byte[] command =
-        "{\"op\": \"commit\", \"table\": \"%s\"}"
-            .formatted(context.table.getName())
+        "{\"op\": \"commit\", \"table\": \"%s\", \"schema_snapshot_id\": %d}"
+            .formatted(table.getName(), table.getSchemaSnapshotId())
             .getBytes(StandardCharsets.UTF_8);
     FlightClient.ClientStreamListener stream =
         client.startPut(

@@ -50,12 +50,15 @@ final class Workload implements AutoCloseable {
             16,
             tableOptions);
     context = new ClientContext(options, history, table);
+    // Loaded before any fault, since the stock writers read it.
+    var _ = table.getSchema();
     history.recordEvent(
         new Event.Started(history.getTimeMicros(), context.traffic, options.maxSortedRuns));
     startStreamClients(FOLLOWING_READER, 1, Behavior.FOLLOWING, false);
     startStreamClients("split", 3, Behavior.CRASHING, true);
     startStreamClients(LAGGING_READER, 1, Behavior.LAGGING, false);
     startStreamClients(UNREGISTERED_READER, 1, Behavior.UNREGISTERED, false);
+    startLoop("filtered stream", 0, new FilteredStreamClient(context)::foldChanges);
     new RetryingWriter(context, Traffic.PRELOAD_WRITER_INDEX, 1, false)
         .preloadTable(context.traffic.getPreloadCommitCount());
     startTraffic();
@@ -149,6 +152,7 @@ final class Workload implements AutoCloseable {
               "raw writer",
               new RawWriter(context, Traffic.FIRST_RAW_WRITER_INDEX + count, 0.025)::runWriter));
     }
+    startLoop("alter", 700, new SchemaClient(context)::alterTable);
     startLoop("scan", 300, new SnapshotClients(context, "scan")::runRandomScan);
     startLoop("lookup", 0, new SnapshotClients(context, "lookup")::runRandomLookups);
     startLoop("describe", 50, new SnapshotClients(context, "describe")::describeTable);

@@ -1,6 +1,8 @@
 package io.foldlake.faulttests.simulation;
 
+import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +15,9 @@ final class History {
   final List<ChangelogRead> changelogReads = new ArrayList<>();
   final List<SnapshotRead> snapshotReads = new ArrayList<>();
   long latestAcknowledgedSnapshotId;
+
+  /** The result of the acknowledged alterations; null in a run without any. */
+  TableDefinition latestDefinition;
 
   /** The head after all coordinators were lost, which can hold commits that were refused. */
   long recoveredSnapshotId;
@@ -32,7 +37,11 @@ final class History {
 
   /** A scan, or a lookup of {@code keys}, that had to see at least {@code minimumSnapshotId}. */
   record SnapshotRead(
-      long snapshotId, long minimumSnapshotId, List<Long> keys, Map<Long, String> rows) {}
+      long snapshotId,
+      long minimumSnapshotId,
+      List<Long> keys,
+      TableSchema schema,
+      Map<Long, String> rows) {}
 
   /**
    * A commit. Its last operation writes its name to a negative key, which reveals its position in
@@ -42,6 +51,10 @@ final class History {
     final String name;
     final List<Operation> operations;
     final long minimumSnapshotId;
+
+    /** The definition in which every attempt stages it; null for the latest. */
+    TableDefinition definition;
+
     CommitResult result;
     boolean mayBeApplied;
 

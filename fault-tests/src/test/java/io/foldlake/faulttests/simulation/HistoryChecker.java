@@ -45,6 +45,11 @@ final class HistoryChecker {
       assertThat(read.snapshotId())
           .as("the snapshot of a read after an acknowledgement")
           .isGreaterThanOrEqualTo(read.minimumSnapshotId());
+      if (history.latestDefinition != null) {
+        assertThat(read.schema())
+            .as("the schema of snapshotId=%d", read.snapshotId())
+            .isEqualTo(history.latestDefinition.revertColumnsTo(read.snapshotId()).schema());
+      }
       Map<Long, String> expected = new TreeMap<>(states.get((int) read.snapshotId()));
       if (read.keys() != null) {
         expected.keySet().retainAll(read.keys());

@@ -98,6 +98,7 @@ final class SimulatedReaders {
                     reader.getSnapshot().getSnapshotId(),
                     minimumSnapshotId,
                     null,
+                    reader.getSnapshot().getDefinition().schema(),
                     simulatedTable.scanRows(reader));
               }
             },

@@ -8,7 +8,6 @@ import io.foldlake.changelog.EarlyChangelog;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
-import io.foldlake.format.ColumnValues;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
@@ -44,6 +43,7 @@ final class SimulatedTable {
   private final KeyShape keyShape;
   private final Rule rule;
   private final int keyColumnCount;
+  private final ExtraColumns extras;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final Map<Long, Integer> skippedRowCounts = new TreeMap<>();
 
@@ -72,6 +72,22 @@ final class SimulatedTable {
       addColumn(MergeModel.NUMBER_COLUMN, ColumnType.Kind.INT64, true);
     }
     addColumn("value", ColumnType.Kind.STRING, true);
+    extras =
+        new ExtraColumns(columns.size(), rule != Rule.PARTIAL_UPDATE && rule != Rule.AGGREGATION);
+  }
+
+  ExtraColumns getExtraColumns() {
+    return extras;
+  }
+
+  /** Returns the definition with an extra column in front, whose drop moves all others. */
+  TableDefinition prependExtraColumn(TableDefinition definition) {
+    List<ColumnDefinition> extended = new ArrayList<>(columns);
+    extended.addFirst(
+        new ColumnDefinition(
+            columns.size() + 1, "leading", ColumnType.of(ColumnType.Kind.STRING), true));
+    return new TableDefinition(
+        definition.schema().withColumns(extended), definition.bucketCount(), definition.options());
   }
 
   SimulatedTable withoutMergeRule() {
@@ -127,24 +143,35 @@ final class SimulatedTable {
     TableHandle.LookupResponse response =
         Futures.join(table.lookUpRows(snapshotId, keyRows.buildBatch()));
     Map<Long, String> rows = new LinkedHashMap<>();
-    addRows(rows, response.result().rows());
+    addRows(rows, response.schema(), response.result().rows());
     assertThat(Arrays.stream(response.result().requestIndexes()).mapToObj(keys::get).toList())
         .as("the keys at the request indexes")
         .isEqualTo(List.copyOf(rows.keySet()));
-    return new History.SnapshotRead(response.snapshotId(), minimumSnapshotId, keys, rows);
+    return new History.SnapshotRead(
+        response.snapshotId(), minimumSnapshotId, keys, response.schema(), rows);
   }
 
   /** Stages and submits one commit, without waiting for its outcome. */
   CompletableFuture<CommitResult> submitCommit(
       TableHandle table, String writerId, long sequence, List<History.Operation> operations) {
-    try (CommitBuilder builder = table.beginCommit(writerId, sequence)) {
-      appendOperations(builder, operations, 100);
+    TableDefinition definition = table.getDefinition();
+    try (CommitBuilder builder = table.beginCommit(definition, writerId, sequence)) {
+      appendOperations(builder, definition, operations, 100);
       return builder.submitCommit();
     }
   }
 
+  /** Appends rows of a table that has not been altered. */
   void appendOperations(
       CommitBuilder builder, List<History.Operation> operations, int batchRowCount) {
+    appendOperations(builder, createDefinition(1, Map.of()), operations, batchRowCount);
+  }
+
+  void appendOperations(
+      CommitBuilder builder,
+      TableDefinition definition,
+      List<History.Operation> operations,
+      int batchRowCount) {
     if (rule == Rule.PARTIAL_UPDATE
         && operations.stream().allMatch(operation -> operation.number() == null)) {
       builder.setWriteMode(
@@ -156,7 +183,7 @@ final class SimulatedTable {
                   .toList()));
     }
     for (int from = 0; from < operations.size(); from += batchRowCount) {
-      RowBatchBuilder rows = new RowBatchBuilder(columns);
+      RowBatchBuilder rows = new RowBatchBuilder(definition.schema().columns());
       BitSet deletes = new BitSet();
       for (int index = from; index < Math.min(operations.size(), from + batchRowCount); index++) {
         List<Object> row = new ArrayList<>(encodeKey(operations.get(index).key()));
@@ -164,7 +191,7 @@ final class SimulatedTable {
           row.add(operations.get(index).number());
         }
         row.add(Objects.requireNonNullElse(operations.get(index).value(), ""));
-        rows.addRow(row.toArray());
+        rows.addValues(extras.expandRow(definition, row));
         deletes.set(index - from, operations.get(index).value() == null);
       }
       builder.appendChanges(new ChangeBatch(rows.buildBatch(), deletes));
@@ -174,8 +201,9 @@ final class SimulatedTable {
   List<History.Change> readChanges(TableHandle table, long snapshotId) {
     List<History.Change> changes = new ArrayList<>();
     for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
-      for (ChangelogBatch batch : readBatches(table, snapshotId, file)) {
-        List<List<Object>> rows = ColumnValues.getRows(columns, batch.decodeRows(columns));
+      TableSchema schema = table.getDefinition().revertColumnsTo(snapshotId).schema();
+      for (ChangelogBatch batch : readBatches(table, snapshotId, schema, file)) {
+        List<List<Object>> rows = extras.checkRows(schema, batch.decodeRows(schema.columns()));
         byte[] kinds = batch.decodeKinds();
         int[] commitIndexes = batch.decodeCommitIndexes();
         for (int row = 0; row < rows.size(); row++) {
@@ -192,6 +220,7 @@ final class SimulatedTable {
   }
 
   Map<Long, String> scanRows(SnapshotReader reader) {
+    TableSchema schema = reader.getSnapshot().getDefinition().schema();
     Map<Long, String> rows = new TreeMap<>();
     for (BucketState bucket : reader.getSnapshot().getBuckets()) {
       assertThat(bucket.runs())
@@ -199,14 +228,16 @@ final class SimulatedTable {
           .hasSizeLessThanOrEqualTo(reader.getSnapshot().getDefinition().options().maxSortedRuns());
       reader
           .scanBucket(
-              bucket.bucket(), IntStream.range(0, columns.size()).boxed().toList(), List.of())
-          .forEachRemaining(batch -> addRows(rows, batch));
+              bucket.bucket(),
+              IntStream.range(0, schema.columns().size()).boxed().toList(),
+              List.of())
+          .forEachRemaining(batch -> addRows(rows, schema, batch));
     }
     return rows;
   }
 
-  private void addRows(Map<Long, String> rows, RowBatch batch) {
-    for (List<Object> row : ColumnValues.getRows(columns, batch)) {
+  private void addRows(Map<Long, String> rows, TableSchema schema, RowBatch batch) {
+    for (List<Object> row : extras.checkRows(schema, batch)) {
       assertThat(rows.put(decodeKey(row), decodeValue(row)))
           .as("another row of key=%s", decodeKey(row))
           .isNull();
@@ -224,7 +255,8 @@ final class SimulatedTable {
     return rows;
   }
 
-  private List<ChangelogBatch> readBatches(TableHandle table, long snapshotId, ChangelogFile file) {
+  private List<ChangelogBatch> readBatches(
+      TableHandle table, long snapshotId, TableSchema schema, ChangelogFile file) {
     ChangelogReader stored =
         new ChangelogReader(table.openChangelogFile(snapshotId, file), file.file().sizeBytes());
     List<ChangelogReader> readers =
@@ -237,7 +269,7 @@ final class SimulatedTable {
                             stored,
                             index,
                             readSkippedRows(table, snapshotId, file),
-                            table.getDefinition().revertColumnsTo(snapshotId).schema(),
+                            schema,
                             snapshotId)))
                 .toList();
     List<ChangelogBatch> batches = new ArrayList<>();

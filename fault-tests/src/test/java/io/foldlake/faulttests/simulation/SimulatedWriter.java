@@ -10,10 +10,12 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,6 +34,7 @@ final class SimulatedWriter {
   private final int keyCount;
   private final List<History.Commit> unansweredCommits = new ArrayList<>();
   private long commitCount;
+  private TableDefinition definition;
 
   SimulatedWriter(
       SimulatedCluster cluster,
@@ -45,6 +48,7 @@ final class SimulatedWriter {
     this.history = history;
     this.writerIndex = writerIndex;
     this.keyCount = keyCount;
+    definition = history.latestDefinition;
     random = cluster.getLoop().getRandom();
     writerId = hasWriterId ? "writer-" + writerIndex : null;
   }
@@ -54,6 +58,10 @@ final class SimulatedWriter {
    */
   void runWriter(BooleanSupplier isStopping) {
     while (!isStopping.getAsBoolean() || !unansweredCommits.isEmpty()) {
+      // A pipeline of commits has one schema, and a writer is often behind the table's.
+      if (definition != null && unansweredCommits.isEmpty() && random.nextInt(3) == 0) {
+        definition = history.latestDefinition;
+      }
       for (int count = writerId == null ? 1 : random.nextInt(1, 4);
           unansweredCommits.size() < count && !isStopping.getAsBoolean(); ) {
         unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount));
@@ -170,6 +178,7 @@ final class SimulatedWriter {
     }
     History.Commit commit =
         new History.Commit(name, operations, history.latestAcknowledgedSnapshotId);
+    commit.definition = definition;
     history.commits.put(name, commit);
     return commit;
   }
@@ -230,12 +239,14 @@ final class SimulatedWriter {
       TableHandle table, List<History.Commit> commits, long firstSequence) {
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     CommitBuilder previous = null;
+    TableDefinition staged =
+        Objects.requireNonNullElseGet(commits.getFirst().definition, table::getDefinition);
     for (History.Commit commit : commits) {
       try (CommitBuilder builder =
           previous == null
-              ? table.beginCommit(writerId, firstSequence)
+              ? table.beginCommit(staged, writerId, firstSequence)
               : previous.beginNextCommit()) {
-        simulatedTable.appendOperations(builder, commit.operations, random.nextInt(1, 100));
+        simulatedTable.appendOperations(builder, staged, commit.operations, random.nextInt(1, 100));
         results.add(builder.submitCommit());
         previous = builder;
       } catch (FoldlakeException e) {

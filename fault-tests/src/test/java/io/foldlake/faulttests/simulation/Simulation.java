@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,11 @@ final class Simulation {
       counts.put(name, cluster.sumCounter(name));
     }
     counts.put("coordinator_losses", history.recoveredSnapshotId > 0 ? 1L : 0L);
+    counts.put(
+        "column_changes",
+        history.latestDefinition == null
+            ? 0L
+            : history.latestDefinition.history().revisions().size());
     counts.put("skipped_changelog_rows", simulatedTable.getSkippedRowCount());
     return counts;
   }
@@ -134,6 +140,12 @@ final class Simulation {
     tasks.add(startRepeating(readers::advanceConsumer, chooseValue(300, 5000)));
     tasks.add(startRepeating(readers::runRandomRequest, 300));
     tasks.add(startRepeating(readers::runRandomRequest, 300));
+    if (history.latestDefinition != null) {
+      tasks.add(
+          startRepeating(
+              new TableAlterer(cluster, simulatedTable, history)::alterTable,
+              chooseValue(300, 1500)));
+    }
     if (loop.drawChance(0.15)) {
       tasks.add(startRepeating(recreator::recreateTable, 1500));
     }
@@ -203,6 +215,9 @@ final class Simulation {
                 chooseValue("1s", "3s", "1h"),
                 "max_sorted_runs",
                 chooseValue("4", "8", "32")));
+    if (seed % 3 == 0) {
+      history.latestDefinition = simulatedTable.prependExtraColumn(definition);
+    }
     cluster.awaitStart();
     cluster.callGateway(
         cluster.chooseNode(),
@@ -210,7 +225,11 @@ final class Simulation {
           service
               .getCoordinator()
               .setConsumer(
-                  service.createTable(SimulatedTable.NAME, definition).getTableId(),
+                  service
+                      .createTable(
+                          SimulatedTable.NAME,
+                          Objects.requireNonNullElse(history.latestDefinition, definition))
+                      .getTableId(),
                   SimulatedReaders.CONSUMER,
                   0);
           return true;

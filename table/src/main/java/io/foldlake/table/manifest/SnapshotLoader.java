@@ -1,7 +1,7 @@
 package io.foldlake.table.manifest;
 
-import io.foldlake.runtime.LoadingCache;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.LoadingCache;
 import io.foldlake.table.metadata.ObjectRef;
 import java.util.ArrayList;
 import java.util.List;
