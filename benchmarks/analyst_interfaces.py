@@ -1,4 +1,4 @@
-"""Times SQL, the Python client and CSV import on a local cluster during the `host` profile's load.
+"""Times SQL, the Python client, CSV import and a derived table during the `host` profile's load.
 
 Needs the packages of python/requirements-test.txt, and python/src in PYTHONPATH. Prints a line for each
 phase. Exits with 0 only if every answer is right, the load was verified and it outlasted the phases.
@@ -23,9 +23,11 @@ from typing import Any, TypeVar
 
 import duckdb
 import pyarrow as pa
+from alerting_lag import measure_lags
 from pyarrow import flight
 
 import foldlake
+from foldlake.sql import execute_statement
 
 Result = TypeVar("Result")
 
@@ -46,18 +48,8 @@ CONNECTION_COUNT = 200
 SMALL_COMMIT_ROW_COUNT = 500_000
 
 
-def encode_field(number: int, value: bytes) -> bytes:
-    """Encode a length-delimited protobuf field of less than 16 KiB."""
-    size = len(value)
-    length = [size] if size < 128 else [size % 128 + 128, size // 128]
-    return bytes([number << 3 | 2, *length]) + value
-
-
 def run_query(connection: flight.FlightClient, sql: str) -> list[tuple[Any, ...]]:
-    type_url = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery"
-    command = encode_field(1, type_url) + encode_field(2, encode_field(1, sql.encode()))
-    info = connection.get_flight_info(flight.FlightDescriptor.for_command(command))
-    rows = connection.do_get(info.endpoints[0].ticket).read_all()
+    rows = execute_statement(connection, sql)
     return list(zip(*(column.to_pylist() for column in rows.columns), strict=True))
 
 
@@ -112,6 +104,7 @@ class Phases:
             "python_small_commits": partial(self.measure_writes, SMALL_COMMIT_ROW_COUNT),
             "csv_import": partial(self.measure_import, has_table=True),
             "csv_import_new_table": partial(self.measure_import, has_table=False),
+            "alerting_lag": self.measure_alerting,
         }
 
     def measure_scan(self) -> str:
@@ -171,7 +164,7 @@ class Phases:
 
     def measure_connections(self) -> str:
         """Each connection pauses 2 s on average between queries, of which one in 100 is from the mix."""
-        deadline = time.monotonic() + self.options.connection_seconds
+        deadline = time.monotonic() + self.options.phase_seconds
 
         def run_analyst(index: int) -> list[float]:
             endpoint = self.endpoints[index % len(self.endpoints)]
@@ -215,6 +208,9 @@ class Phases:
         seconds, _ = time_call(partial(run_command, "import", *arguments))
         self.check_and_drop_table(self.client.open_table("imported"))
         return format_rate(len(self.sample_rows), seconds)
+
+    def measure_alerting(self) -> str:
+        return format_latencies(measure_lags(self.endpoints, self.table.name, self.options.phase_seconds))
 
     def check_and_drop_table(self, table: foldlake.Table) -> None:
         def compute_digest(rows: pa.Table) -> list[tuple[Any, ...]]:
@@ -292,8 +288,8 @@ def main() -> None:
     parser.add_argument("--sample-rows", type=int, default=5_000_000, help="of each write and import")
     parser.add_argument("--rate", type=int, default=200_000, help="changes a second; lookups are a tenth")
     parser.add_argument("--warmup", type=int, default=30, help="seconds of load before the first phase")
-    parser.add_argument("--duration", type=int, default=120, help="seconds of load after the warm-up")
-    parser.add_argument("--connection-seconds", type=int, default=20, help="the length of sql_connections")
+    parser.add_argument("--duration", type=int, default=150, help="seconds of load after the warm-up")
+    parser.add_argument("--phase-seconds", type=int, default=20, help="of sql_connections and alerting_lag")
     parser.add_argument("--memory", default="15g", help="of each of the four nodes")
     parser.add_argument("--base-port", type=int, default=7400, help="the first of 40 ports")
     parser.add_argument("--data-dir", help="the parent of the temporary directory, on a real disk")

@@ -72,6 +72,8 @@ a scanned table. The Python client now has pyarrow align them, which needs versi
 
 ## Memory of queries
 
+This is the first answer, which [sql-process.md](sql-process.md) replaced.
+
 DuckDB's limit counts its hash tables, sorts and aggregate states (`median`, `list`, `mode` and `string_agg` were all
 refused), but not intermediate values of expressions.
 

@@ -42,8 +42,7 @@ A scan never accepts a predicate, so DuckDB evaluates each again and a filter on
   bounds the depth first.
 - Destroying a result waits for its running tasks, so describing an endless query hung until its timeout. It is interrupted first.
 - Spilling is off, so that DuckDB needs no directory. Its memory limit does not count values inside expressions:
-  `repeat('x', 600000000)` succeeded under a 200 MiB limit. Only a separate process would close that gap;
-  [analyst-interfaces.md](analyst-interfaces.md) has the guards that narrow it.
+  `repeat('x', 600000000)` succeeded under a 200 MiB limit. [sql-process.md](sql-process.md) closes that gap.
 - Handles and tickets carry the statement and its parameters, so a gateway keeps nothing for an idle connection.
 
 ## Measurements

@@ -1,0 +1,41 @@
+# Source positions
+
+## Problem
+
+A job that reads one table and writes another must resume with no gap or duplicate. A consumer's position is stored apart from the
+job's rows, so a crash between the two repeats work. A writer's sequence deduplicates only if the job replays the same rows in the
+same commits, which a job that batches by arrival does not.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A position row in the target table | Not chosen. It is in every scan and changelog, and needs a key of the table's type |
+| Move the source's consumer in the target's head update | Not built. It works only for sources in the same cluster |
+| A text in the writer's history | Chosen. The history is already in the manifest, so it is atomic with the rows, and costs other commits one byte |
+
+## A former instance
+
+Sequences already are a compare-and-set: commit n + 1 is accepted once. Two details make that enough.
+
+- The position is part of the content hash. Otherwise two instances that have no rows for different positions would both be told
+  that their commit is published. The hash also chains pipelined commits, so those behind a refused one fail.
+- Without a fence the result is still right, but a killed instance's last commit can land after its successor has read the
+  position, and the successor then fails. `resume_writer` therefore takes the next sequence with an empty commit.
+
+An epoch for each writer would let the newer instance win also against one that always has a commit in flight. It needs another
+stored field and error code, and we judged it enough that the newer one fails with a clear error in that case.
+
+## Expiry
+
+Writers expire after `writer_retention`. For a job that would look like a first start, and it would apply its whole input again. A
+commit with a position therefore never expires. The first design let a later commit without a position end that. When such a commit
+expired, an older segment would bring the previous position back, so a writer with a position now needs one in each commit.
+
+## The example
+
+- "Not delivered, and the ETA has passed" needs timers: either the ETAs of all open shipments in the job's memory, or a periodic scan
+  that delays the stream. The example judges lateness at events.
+- The initial scan can exceed one commit. Its position is a row count, since a snapshot's row order is fixed, and a tag keeps the
+  snapshot across a crash.
+- The job asks for the source's head after each commit and reads up to it, which batches without a second thread.
