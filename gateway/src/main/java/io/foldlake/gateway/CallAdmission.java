@@ -22,6 +22,8 @@ final class CallAdmission {
   static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+  static final int MAX_CONNECTION_CALL_COUNT = 1024;
+
   private final @Nullable TokenService tokens;
   private final ConnectionLimiter connections;
   private final int maxCallCount;
@@ -42,12 +44,20 @@ final class CallAdmission {
     return tokens;
   }
 
-  /** Can block. Throws UNAUTHENTICATED or TEMPORARILY_REFUSED. */
-  Caller authenticateCall(Metadata headers) {
+  /**
+   * Throws UNAUTHENTICATED, TEMPORARILY_REFUSED or BACKPRESSURE.
+   *
+   * @param canBlock false for a call that the {@link CallDispatcher} left on its event loop
+   */
+  Caller authenticateCall(Metadata headers, boolean canBlock) {
     Caller caller =
         tokens == null
             ? Caller.UNRESTRICTED
             : tokens.authenticateHeader(headers.get(AUTHORIZATION));
+    if (!canBlock) {
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE, "calls arrive faster than the gateway can start them; retry");
+    }
     caller.checkKnownToken();
     return caller;
   }
@@ -60,7 +70,7 @@ final class CallAdmission {
         "connection",
         "max_call_count",
         callCountsByConnection.getOrDefault(address, 0),
-        maxCallCount / 4);
+        MAX_CONNECTION_CALL_COUNT);
     if (tokens != null) {
       checkCount(
           "token",

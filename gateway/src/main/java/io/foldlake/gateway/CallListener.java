@@ -38,6 +38,11 @@ interface CallListener {
     return false;
   }
 
+  /** Returns whether received requests have no reply yet. Called from any thread. */
+  default boolean hasUnansweredRequests() {
+    return false;
+  }
+
   /**
    * Stops processing because the call must end at once, and returns the error to report for {@code
    * cause}. Called from any thread, and must not block.

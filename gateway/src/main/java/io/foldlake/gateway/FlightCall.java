@@ -86,7 +86,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       BiFunction<FlightCall, ByteRange, CallListener> starter) {
     FlightCall started;
     try {
-      Caller caller = context.admission().authenticateCall(headers);
+      Caller caller = context.admission().authenticateCall(headers, !isOnEventLoop());
       started = new FlightCall(call, caller, context, defaultErrorCode, starter);
       context.admission().admitCall(started);
     } catch (RuntimeException e) {
@@ -121,7 +121,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   StallMonitor.CallActivity getActivity() {
     return new StallMonitor.CallActivity(
         memory.getArrivedBytes() + sentBytes.get(),
-        isProcessing,
+        isProcessing || (call.isReady() && getListener().hasUnansweredRequests()),
         !call.isReady(),
         listener == null || memory.hasPartialMessage() || getListener().hasUncommittedRows(),
         memory.getHeldBytes() > InboundMemory.GUARANTEED_BYTES);

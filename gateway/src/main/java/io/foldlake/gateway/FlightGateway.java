@@ -8,10 +8,8 @@ import io.foldlake.sql.SqlEngine;
 import io.foldlake.sql.SqlLimits;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Server;
-import io.grpc.ServerCall;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -25,7 +23,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -34,9 +31,9 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Level;
 import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +51,16 @@ public final class FlightGateway implements AutoCloseable {
   /** Held strongly, because the filter would be collected with its logger. */
   private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
+  private static final Logger STREAM_LOG = Logger.getLogger("io.grpc.netty.NettyServerStream");
+  private static final Logger CONNECTION_LOG =
+      Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+
   static {
-    // gRPC logs a stack trace whenever a client cancels a stream that has unsent messages.
-    TRANSPORT_LOG.setFilter(entry ->
-        !(entry.getThrown() instanceof Http2Exception failure
-            && failure.error() == Http2Error.STREAM_CLOSED));
+    // gRPC logs a stack trace whenever a client cancels a stream that has unsent messages,
+    // breaks the protocol or truncates a message, which would let any client fill the disk.
+    TRANSPORT_LOG.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception));
+    CONNECTION_LOG.setLevel(Level.WARNING);
+    STREAM_LOG.setFilter(entry -> !(entry.getThrown() instanceof StatusRuntimeException));
   }
 
   private final GatewayContext context;
@@ -140,8 +142,11 @@ public final class FlightGateway implements AutoCloseable {
             .keepAliveTimeout(60, TimeUnit.SECONDS)
             .permitKeepAliveTime(100, TimeUnit.MILLISECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .executor(scheduler::execute)
-            .callExecutor(this::selectExecutor)
+            // Above the limit of CallAdmission, since clients queue calls silently at this one.
+            .maxConcurrentCallsPerConnection(CallAdmission.MAX_CONNECTION_CALL_COUNT * 5 / 4)
+            .directExecutor()
+            .callExecutor(
+                new CallDispatcher(scheduler, context.admission().findTokens(), connections))
             .addService(
                 new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService())
             .build();
@@ -166,21 +171,6 @@ public final class FlightGateway implements AutoCloseable {
     } catch (SSLException e) {
       throw new UncheckedIOException("cannot set up TLS for Flight: " + e.getMessage(), e);
     }
-  }
-
-  /** Returns the executor of a call's events, or null for the scheduler. */
-  private <Q, R> @Nullable Executor selectExecutor(ServerCall<Q, R> call, Metadata unusedHeaders) {
-    if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
-      return null;
-    }
-    InboundMemory.CallAccount account = InboundMemory.getCurrentAccount();
-    return task -> {
-      if (account.canRunInline()) {
-        task.run();
-      } else {
-        context.scheduler().execute(task);
-      }
-    };
   }
 
   public int getPort() {

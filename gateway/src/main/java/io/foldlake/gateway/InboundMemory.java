@@ -85,18 +85,21 @@ final class InboundMemory extends ServerStreamTracer.Factory {
       checkLimits(reservedBytes);
     }
 
-    /** Adds memory that outlives the current message, or releases it. Throws at a limit. */
+    /**
+     * Adds memory that outlives the current message, or releases it. Throws, and adds nothing, at a
+     * limit.
+     */
     synchronized void retainBytes(long sizeBytes) {
-      retainedBytes += sizeBytes;
-      addBytes(sizeBytes);
       if (sizeBytes > 0) {
-        if (retainedBytes + reservedBytes > maxTotalBytes) {
+        if (retainedBytes + reservedBytes + sizeBytes > maxTotalBytes) {
           throw FoldlakeException.limitExceeded(
-              "the request, dictionaries and lookup keys of one call exceed limit_bytes=%d",
+              "the request, dictionaries, and unanswered lookups of one call exceed limit_bytes=%d",
               maxTotalBytes);
         }
-        checkLimits(0);
+        checkTotal(sizeBytes);
       }
+      retainedBytes += sizeBytes;
+      addBytes(sizeBytes);
     }
 
     synchronized long getHeldBytes() {
@@ -175,12 +178,18 @@ final class InboundMemory extends ServerStreamTracer.Factory {
             "an uncompressed message exceeds max_message_bytes=%d; send the rows in smaller record batches",
             maxMessageBytes);
       }
-      long reserveBytes = heldBytes > SMALL_CALL_BYTES ? 0 : maxTotalBytes / 8;
-      if (heldBytes > GUARANTEED_BYTES && totalBytes.get() > maxTotalBytes + reserveBytes) {
+      checkTotal(0);
+    }
+
+    private void checkTotal(long addedBytes) {
+      long callBytes = heldBytes + addedBytes;
+      long reserveBytes = callBytes > SMALL_CALL_BYTES ? 0 : maxTotalBytes / 8;
+      if (callBytes > GUARANTEED_BYTES
+          && totalBytes.get() + addedBytes > maxTotalBytes + reserveBytes) {
         counters.capacityRefusals.increment();
         throw new FoldlakeException(
             ErrorCode.BACKPRESSURE,
-            "the messages that the gateway is receiving exceed limit_bytes=%d; retry, preferably with smaller record batches"
+            "the messages and lookups that the gateway holds exceed limit_bytes=%d; retry, preferably with smaller record batches"
                 .formatted(maxTotalBytes));
       }
     }

@@ -151,6 +151,11 @@ final class LookupExchange implements CallListener, MessageSource {
   }
 
   @Override
+  public boolean hasUnansweredRequests() {
+    return queuedBytes.get() > 0;
+  }
+
+  @Override
   public @Nullable CompletableFuture<?> sendNext() {
     // The signal is renewed before the state is examined, so that no event is missed.
     signal = new CompletableFuture<>();
@@ -170,8 +175,9 @@ final class LookupExchange implements CallListener, MessageSource {
       return signal;
     }
     RunningPart finished = running.removeFirst();
-    sendReply(finished.part(), Futures.join(finished.response()));
-    call.retainBytes(-finished.part().getSizeBytes());
+    TableHandle.LookupResponse response = Futures.join(finished.response());
+    sendReply(finished.part(), response);
+    call.retainBytes(-finished.part().getSizeBytes() - response.result().rows().getSizeBytes());
     runningKeyCount -= finished.part().keys().rowCount();
     if (queuedBytes.getAndAdd(-finished.part().getSizeBytes()) >= MAX_QUEUED_BYTES) {
       call.requestMessages();
@@ -223,9 +229,10 @@ final class LookupExchange implements CallListener, MessageSource {
 
   private void startLookup(Part part) {
     CompletableFuture<TableHandle.LookupResponse> response =
-        part.firstIndex() == 0
-            ? table.lookUpRows(snapshotId, part.keys())
-            : part.batchSnapshotId().thenCompose(id -> table.lookUpRows(id, part.keys()));
+        (part.firstIndex() == 0
+                ? table.lookUpRows(snapshotId, part.keys())
+                : part.batchSnapshotId().thenCompose(id -> table.lookUpRows(id, part.keys())))
+            .thenApply(this::retainRows);
     running.addLast(new RunningPart(part, response));
     runningKeyCount += part.keys().rowCount();
     context.counters().lookedUpKeys.add(part.keys().rowCount());
@@ -236,6 +243,12 @@ final class LookupExchange implements CallListener, MessageSource {
           }
           signal.complete(null);
         });
+  }
+
+  /** Rows wait here while the client does not read. Throws, which drops them, at a limit. */
+  private TableHandle.LookupResponse retainRows(TableHandle.LookupResponse response) {
+    call.retainBytes(response.result().rows().getSizeBytes());
+    return response;
   }
 
   /** Continues in another schema if the columns of the reply stay the same. */

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.LookupSession;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
@@ -300,6 +301,34 @@ class BadClientTest {
   }
 
   @Test
+  void disconnectsFloodOfCallsWhoseRefusalsAreNeverRead() throws IOException {
+    var connection = new RawFlightConnection(cluster, "wrong");
+    badClients.add(connection);
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 2_000_000; index++) {
+                connection.startCall("DoPut");
+              }
+            })
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void boundsLookupRepliesThatAreNeverRead() throws Exception {
+    Table table = cluster.createTable("large_row", generateRows(1, 10_000));
+    var keySchema = new Schema(List.of(SCHEMA.findField("id")));
+    byte[] start = encodeStart("{'op':'lookup','table':'large_row'}", keySchema);
+    byte[] keys = encodeCompressed(keySchema, Collections.nCopies(3000, List.of(0)), false);
+    // Each request is valid, and asks for 30 MB.
+    for (int index = 0; index < 10; index++) {
+      startCall("DoExchange", start, keys, keys, keys, keys, keys);
+    }
+    try (LookupSession session = table.openLookupSession()) {
+      assertThat(session.lookUpRow(0)).isPresent();
+    }
+  }
+
+  @Test
   void displacesFloodOfConnectionsOnEveryPort() throws Exception {
     for (int portOffset : List.of(0, 1, 3)) {
       for (int index = 0; index < 600; index++) {
@@ -315,22 +344,7 @@ class BadClientTest {
 
   @Test
   void disconnectsHttpReadersThatNeverRead() throws Exception {
-    String file =
-        cluster
-            .processes
-            .runCommand(
-                "sql",
-                "SELECT regexp_extract(file, '([0-9a-f]{16})[^/]*$', 1) FROM files('wide') ORDER BY file_bytes DESC LIMIT 1",
-                "--endpoint=" + cluster.getEndpoint(0),
-                "--ca-file=" + cluster.credentials.getCaFile(),
-                "--token-file=" + cluster.credentials.getAdminTokenFile())
-            .lines()
-            .toList()
-            .getLast()
-            .strip();
-    String path =
-        "/foldlake/%s/%d/%s.parquet"
-            .formatted(wideTable.getTableId(), wideTable.describeTable().snapshotId(), file);
+    String path = findDataFilePath();
     // Pipelined requests, whose responses together exceed the socket buffers.
     byte[] requests =
         "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n"
@@ -345,6 +359,21 @@ class BadClientTest {
       // The gateway serves 64 requests at once, so the last ones wait for a disconnection.
       assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
     }
+  }
+
+  /** Returns the S3 path of a data file in the first snapshot of the wide table. */
+  private String findDataFilePath() {
+    String tableId = wideTable.getTableId();
+    for (String name :
+        Path.of(cluster.processes.getDataDirectory(), "n0", "storage", "objects", tableId)
+            .toFile()
+            .list()) {
+      String path = "/foldlake/" + tableId + "/1/" + name.substring(name.indexOf('-') + 1);
+      if (name.endsWith(".parquet") && canFetchPath(path)) {
+        return path;
+      }
+    }
+    throw new AssertionError("no data file of table_id=" + tableId + " is readable");
   }
 
   private boolean canFetchPath(String path) {

@@ -24,6 +24,7 @@ public final class NodeMain {
           "org.slf4j.simpleLogger.showThreadName", "false",
           "org.slf4j.simpleLogger.showShortLogName", "true",
           "org.slf4j.simpleLogger.defaultLogLevel", "warn",
+          "org.slf4j.simpleLogger.log.io.netty.handler.ssl.SslHandler", "error",
           "org.slf4j.simpleLogger.log.io.foldlake", "info",
           "java.util.logging.SimpleFormatter.format",
               "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");

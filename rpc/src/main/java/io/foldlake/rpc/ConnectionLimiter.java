@@ -89,6 +89,12 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     return admitPending(remote);
   }
 
+  public synchronized @Nullable Channel findChannel(SocketAddress address) {
+    return address instanceof InetSocketAddress remote
+        ? admitted.getOrDefault(remote, pending.get(remote))
+        : null;
+  }
+
   public void closeConnection(SocketAddress address) {
     Channel channel = admitted.remove(address);
     if (channel != null) {
@@ -97,7 +103,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   /** Bypasses the pipeline, in which HTTP/2 and TLS would wait for the peer to read. */
-  private static void closeChannel(Channel channel) {
+  public static void closeChannel(Channel channel) {
     NettyTransport.executeIfRunning(
         channel.eventLoop(), () -> channel.unsafe().close(channel.voidPromise()));
   }

@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableHandle;
@@ -105,15 +107,27 @@ final class LookupBatcher {
 
   private void runBatches() {
     for (List<Request> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-      boolean isSmall = false;
-      try {
-        isSmall = serveBatch(batch) < SMALL_BATCH_KEY_COUNT;
-      } catch (RuntimeException | OutOfMemoryError e) {
-        batch.forEach(request -> request.response().completeExceptionally(e));
-      }
-      if (isSmall) {
+      if (tryServeBatch(batch)) {
         collectRequests();
       }
+    }
+  }
+
+  /** Completes the requests, also with a failure. Returns whether it served a small batch. */
+  private boolean tryServeBatch(List<Request> batch) {
+    try {
+      return serveBatch(batch) < SMALL_BATCH_KEY_COUNT;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (batch.size() > 1
+          && e instanceof FoldlakeException error
+          && error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+        // The limit is that of one request, and the others can be another client's.
+        tryServeBatch(batch.subList(0, batch.size() / 2));
+        tryServeBatch(batch.subList(batch.size() / 2, batch.size()));
+      } else {
+        batch.forEach(request -> request.response().completeExceptionally(e));
+      }
+      return false;
     }
   }
 

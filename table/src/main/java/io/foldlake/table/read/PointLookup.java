@@ -7,6 +7,7 @@ import io.foldlake.format.Column;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
@@ -59,6 +60,7 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
         }
       }
     }
+    HeapGuard.awaitMemory(sizeBytes);
     int[] requestIndexes = new int[keyIndexes.length];
     int[] sourceIndexes = new int[keyIndexes.length];
     int[] rowIndexes = new int[keyIndexes.length];
