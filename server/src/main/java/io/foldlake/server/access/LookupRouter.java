@@ -31,7 +31,7 @@ final class LookupRouter {
   private static final Duration OWNER_TIMEOUT = Duration.ofMillis(200);
 
   /** Opening the files of a large bucket costs a gateway far more than waiting for a busy owner. */
-  private static final Duration LARGE_BUCKET_OWNER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LARGE_BUCKET_OWNER_TIMEOUT = Duration.ofSeconds(10);
 
   private static final long LARGE_BUCKET_ROW_COUNT = 1_000_000;
   private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(200);

@@ -1,5 +1,7 @@
 package io.foldlake.server.owner;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.rpc.Empty;
@@ -19,21 +21,21 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+
 
 /**
  * The bucket owner role of a worker: it prepares, compacts and looks up whatever buckets it is
  * asked to.
  */
 public final class OwnerService {
-  /** Longer than any gateway waits. */
+  /** As long as a gateway waits for a few keys. It bounds the queue of an overloaded owner. */
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
   private final ServerContext context;
   private final TableRegistry registry;
   private final ServerCounters counters;
   private final Preparer preparer;
-  private final Semaphore lookupPermits;
+  private final TaskQueue lookupTasks;
   private final CompactionRunner compactionRunner;
   private final Map<String, OwnedTable> ownedTables = new ConcurrentHashMap<>();
   private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
@@ -46,7 +48,7 @@ public final class OwnerService {
     this.context = context;
     this.registry = registry;
     this.counters = counters;
-    lookupPermits = new Semaphore(2 * settings.coreCount(), true);
+    lookupTasks = new TaskQueue(context.scheduler()::execute, 2 * settings.coreCount());
     preparer = new Preparer(context, settings, counters);
     compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
     Transport transport = context.transport();
@@ -62,7 +64,7 @@ public final class OwnerService {
         request ->
             CompletableFuture.supplyAsync(
                 () -> preloadBuckets(request), context.scheduler()::executeInBackground));
-    transport.register(OwnerProtocol.LOOK_UP, this::lookUpRowsInTurn);
+    transport.registerAsync(OwnerProtocol.LOOK_UP, this::lookUpRowsInTurn);
     transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }
 
@@ -94,13 +96,19 @@ public final class OwnerService {
   }
 
   /** Bounds the threads of lookups, which otherwise leave a prepare a small share of a core. */
-  private TableEngine.LookupResult lookUpRowsInTurn(OwnerProtocol.LookupRequest request) {
-    lookupPermits.acquireUninterruptibly();
-    try {
-      return lookUpRows(request);
-    } finally {
-      lookupPermits.release();
-    }
+  private CompletableFuture<TableEngine.LookupResult> lookUpRowsInTurn(
+      OwnerProtocol.LookupRequest request) {
+    long startNanos = context.scheduler().getNanoTime();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (context.scheduler().getNanoTime() - startNanos > LOOKUP_TIMEOUT.toNanos()) {
+            throw new FoldlakeException(
+                ErrorCode.BACKPRESSURE,
+                "a lookup was queued for over timeout=%d ms".formatted(LOOKUP_TIMEOUT.toMillis()));
+          }
+          return lookUpRows(request);
+        },
+        lookupTasks::addTask);
   }
 
   private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {
@@ -122,8 +130,7 @@ public final class OwnerService {
     TableEngine.LookupResult cached = NonBlocking.tryRun(() -> lookUpRows(request));
     return cached != null
         ? CompletableFuture.completedFuture(cached)
-        : context.callNode(
-            context.getLocalNodeId(), OwnerProtocol.LOOK_UP, request, LOOKUP_TIMEOUT);
+        : lookUpRowsInTurn(request);
   }
 
   public void releaseTable(String tableId) {
