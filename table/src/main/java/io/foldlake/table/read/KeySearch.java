@@ -30,6 +30,8 @@ public final class KeySearch {
   private static final List<ColumnDefinition> TOMBSTONE_COLUMNS =
       List.of(DataFile.TOMBSTONE_COLUMN);
 
+  private static final int SLICES_PER_SPARSE_KEY = 8;
+
   private final SliceStore store;
   private final TableSchema schema;
   private final KeyColumn keys;
@@ -115,20 +117,46 @@ public final class KeySearch {
 
   private void searchRuns(List<SortedRun> runs) {
     for (int runIndex = runs.size() - 1; runIndex >= 0 && pendingCount > 0; runIndex--) {
-      List<Slice> slices = runs.get(runIndex).slices();
-      if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
+      List<Slice> allSlices = runs.get(runIndex).slices();
+ List<Slice> slices = selectSlices(allSlices);
+ if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
         RowPrefetch prefetch = new RowPrefetch();
         slices.forEach(slice -> prefetchSlice(prefetch, slice));
         prefetch.loadBlocks();
       }
       int foundCount = 0;
       for (Slice slice : slices) {
-        foundCount += searchSlice(slice, slices.size() == 1, runs, runIndex);
+        foundCount += searchSlice(slice, allSlices.size() == 1, runs, runIndex);
       }
       if (foundCount > 0) {
         removeFoundKeys();
       }
     }
+  }
+
+  /** Returns the slices that can hold a pending key, by binary search if they are few. */
+  private List<Slice> selectSlices(List<Slice> slices) {
+    if (slices.size() < SLICES_PER_SPARSE_KEY * pendingCount) {
+      return slices;
+    }
+    List<Slice> selected = new ArrayList<>(pendingCount);
+    int low = 0;
+    int lastSelected = -1;
+    for (int index = 0; index < pendingCount; index++) {
+      for (int high = slices.size() - 1; low < high; ) {
+        int middle = (low + high + 1) >>> 1;
+        if (KeyBounds.findRangeStart(slices.get(middle), keys, pendingKeyIndexes, index, index + 1) == index) {
+          low = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      if (low != lastSelected) {
+        selected.add(slices.get(low));
+        lastSelected = low;
+      }
+    }
+    return selected;
   }
 
   private void prefetchSlice(RowPrefetch prefetch, Slice slice) {
