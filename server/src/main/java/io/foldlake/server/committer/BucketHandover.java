@@ -1,5 +1,6 @@
 package io.foldlake.server.committer;
 
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,8 +39,9 @@ final class BucketHandover {
    *
    * @param areReplicasSettled false while the file service moves copies, when a replica may lack
    *     files
+   * @param isRebalanced whether a bucket has its target for speed, whatever the bucket counts
    */
-  record Buckets(long[] sizeBytes, List<List<String>> replicas, boolean areReplicasSettled) {}
+  record Buckets(long[] sizeBytes, List<List<String>> replicas, boolean areReplicasSettled, IntPredicate isRebalanced) {}
 
   /** Returns {@code currentOwners} with those moves towards {@code targetOwners} that are due. */
   List<String> moveBuckets(
@@ -72,7 +74,7 @@ final class BucketHandover {
         failedOwners.remove(bucket);
       } else {
         List<String> replicas = buckets.replicas().get(bucket);
-        boolean isUseful =
+        boolean isUseful = buckets.isRebalanced().test(bucket) ||
             bucketCounts.getOrDefault(owner, 0) > bucketCounts.getOrDefault(target, 0) + 1
                 || (replicas.contains(target) && !replicas.contains(owner));
         if (!isUseful || !buckets.areReplicasSettled()) {

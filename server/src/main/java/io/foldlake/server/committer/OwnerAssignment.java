@@ -56,7 +56,8 @@ final class OwnerAssignment {
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
   private final SilentWorkers silentWorkers = new SilentWorkers();
   private final BucketHandover handover = new BucketHandover();
-  private final long[] bucketBytes;
+  private final OwnerBalancer balancer;
+ private final long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
   private List<List<String>> bucketReplicas = List.of();
@@ -80,6 +81,7 @@ final class OwnerAssignment {
     this.bytesPerOwner = bytesPerOwner;
     bucketBytes = new long[table.initialDefinition().bucketCount()];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
+ balancer = new OwnerBalancer(nextSizeCheckNanos);
   }
 
   List<String> getBucketOwners() {
@@ -133,9 +135,13 @@ final class OwnerAssignment {
             List.copyOf(excludedUntilNanos.keySet()),
             returningWorkers.updateSteps(nowNanos),
             ownerCount);
-    if (!newInputs.equals(inputs)) {
+    if (balancer.planMoves(bucketOwners, bucketReplicas, nowNanos) || !newInputs.equals(inputs)) {
+      List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
+      if (inputs != null && !workers.equals(OwnerPlacement.rankWorkers(inputs.view(), table.tableId()))) {
+        balancer.clearMoves();
+      }
       inputs = newInputs;
-      availableWorkers = new HashSet<>(OwnerPlacement.rankWorkers(view, table.tableId()));
+      availableWorkers = new HashSet<>(workers);
       availableWorkers.removeAll(excludedUntilNanos.keySet());
       bucketReplicas =
           IntStream.range(0, bucketBytes.length)
@@ -144,8 +150,7 @@ final class OwnerAssignment {
       targetOwners =
           ReturningWorkers.limitMoves(
               bucketOwners,
-              computeOwners(view),
-              newInputs.returnSteps(),
+              balancer.applyMoves(computeOwners(view), availableWorkers::contains), newInputs.returnSteps(),
               availableWorkers::contains);
     }
     if (!targetOwners.equals(bucketOwners)) {
@@ -153,7 +158,7 @@ final class OwnerAssignment {
           handover.moveBuckets(
               bucketOwners,
               targetOwners,
-              new BucketHandover.Buckets(bucketBytes, bucketReplicas, areReplicasSettled(view)),
+              new BucketHandover.Buckets(bucketBytes, bucketReplicas, areReplicasSettled(view), balancer::isMoved),
               availableWorkers::contains,
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
@@ -272,6 +277,10 @@ final class OwnerAssignment {
       fetchFailureCounts.remove(nodeId);
       excludeWorker(nodeId);
     }
+  }
+
+  void recordOwnerTime(String nodeId, long prepareNanos) {
+    balancer.recordPrepareTime(nodeId, prepareNanos);
   }
 
   /** Doubles the number of owners when consecutive prepares are slow. */

@@ -75,8 +75,8 @@ final class PrepareRound {
     final int reassignmentCount;
     final CompletableFuture<OwnerProtocol.PrepareResponse> response;
     final GracePeriod gracePeriod;
-    long lastProbeNanos;
-    int probeFailureCount;
+    long startNanos;
+ long lastProbeNanos; int probeFailureCount;
     @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
 
     OwnerCall(
@@ -143,6 +143,7 @@ final class PrepareRound {
           calls.remove(call);
           OwnerProtocol.PrepareResponse response = Futures.join(call.response);
           assignment.recordFetch(call.nodeId, response.isGatewayUnreachable());
+ assignment.recordOwnerTime(call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
           if (!response.lostStageIds().isEmpty()) {
             return new Result(List.of(), List.of(), response.lostStageIds());
           }
@@ -279,7 +280,8 @@ final class PrepareRound {
             reassignmentCount,
             context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
             new GracePeriod(request.computeSizeBytes()));
-    call.lastProbeNanos = context.scheduler().getNanoTime();
+    call.startNanos = context.scheduler().getNanoTime();
+ call.lastProbeNanos = call.startNanos;
     calls.add(call);
   }
 

@@ -80,6 +80,6 @@ class BucketHandoverTest {
     long[] sizeBytes = new long[4];
     Arrays.fill(sizeBytes, bucketBytes);
     return new BucketHandover.Buckets(
-        sizeBytes, Collections.nCopies(4, List.of("a", "b")), areReplicasSettled);
+        sizeBytes, Collections.nCopies(4, List.of("a", "b")), areReplicasSettled, _ -> false);
   }
 }

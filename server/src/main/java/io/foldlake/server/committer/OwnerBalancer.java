@@ -1,0 +1,137 @@
+package io.foldlake.server.committer;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Moves buckets from owners that delay every snapshot to faster replicas. An owner is slow because
+ * of its machine, its other work or a hot bucket. See journal/bucket-placement.md.
+ */
+final class OwnerBalancer {
+  private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MIN_SAMPLE_COUNT = 5;
+
+  /** An owner is slow if its median exceeds the typical owner's by this factor and this time. */
+  private static final double SLOW_FACTOR = 1.5;
+
+  private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(75).toNanos();
+
+  /** Bounds a fast owner's share, since its memory and disk are no larger than the others'. */
+  private static final double MAX_SHARE_FACTOR = 1.25;
+
+  private final SortedMap<String, List<Long>> samples = new TreeMap<>();
+  private final SortedMap<Integer, String> chosenOwners = new TreeMap<>();
+  private Set<String> previousSlowOwners = Set.of();
+  private long windowStartNanos;
+
+  OwnerBalancer(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  void recordPrepareTime(String nodeId, long prepareNanos) {
+    samples.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(prepareNanos);
+  }
+
+  /** Returns {@code owners}, with the buckets that this class has moved to an available worker. */
+  List<String> applyMoves(List<String> owners, Predicate<String> isAvailable) {
+    List<String> result = new ArrayList<>(owners);
+    chosenOwners.forEach((bucket, owner) -> result.set(bucket, isAvailable.test(owner) ? owner : owners.get(bucket)));
+    return List.copyOf(result);
+  }
+
+  boolean isMoved(int bucket) {
+    return chosenOwners.containsKey(bucket);
+  }
+
+  void clearMoves() {
+    chosenOwners.clear();
+  }
+
+  /**
+   * At the end of a window, chooses a move for each owner that was slow in it and in the previous
+   * one. Returns whether there is any.
+   */
+  boolean planMoves(List<String> owners, List<List<String>> replicas, long nowNanos) {
+    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+      return false;
+    }
+    windowStartNanos = nowNanos;
+    Map<String, Long> medians = new TreeMap<>();
+    samples.forEach((nodeId, times) -> {
+      if (times.size() >= MIN_SAMPLE_COUNT && owners.contains(nodeId)) {
+        medians.put(nodeId, computeMedian(times));
+      }
+    });
+    samples.clear();
+    long typicalNanos = medians.isEmpty() ? 0 : computeMedian(List.copyOf(medians.values()));
+    double slowNanos = Math.max(SLOW_FACTOR * typicalNanos, typicalNanos + SLOW_MARGIN_NANOS);
+    List<String> slowOwners =
+        medians.entrySet().stream()
+            .filter(entry -> entry.getValue() > slowNanos)
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(Map.Entry::getKey)
+            .toList();
+    // A preload slows its worker, so the owners of a move under way are not judged.
+    Set<String> busyOwners = new HashSet<>();
+    chosenOwners.forEach((bucket, owner) -> {
+      if (!owner.equals(owners.get(bucket)) && owners.contains(owner)) {
+        busyOwners.addAll(List.of(owner, owners.get(bucket)));
+      }
+    });
+    boolean hasMoves = false;
+    for (String owner : slowOwners) {
+      if (previousSlowOwners.contains(owner) && !busyOwners.contains(owner)) {
+        hasMoves |= planMove(owner, owners, replicas, medians, busyOwners);
+      }
+    }
+    previousSlowOwners = new HashSet<>(slowOwners);
+    previousSlowOwners.removeAll(busyOwners);
+    return hasMoves;
+  }
+
+  /** Takes the replica that would be fastest with one more bucket, if it stays below the owner. */
+  private boolean planMove(
+      String owner,
+      List<String> owners,
+      List<List<String>> replicas,
+      Map<String, Long> medians,
+      Set<String> busyOwners) {
+    if (Collections.frequency(owners, owner) == 1) {
+      return false;
+    }
+    double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * owners.size() / Set.copyOf(owners).size());
+    double bestNanos = medians.getOrDefault(owner, 0L) / MAX_SHARE_FACTOR;
+    Map.Entry<Integer, String> best = null;
+    for (int bucket = 0; bucket < owners.size(); bucket++) {
+      for (String target : owners.get(bucket).equals(owner) ? replicas.get(bucket) : List.<String>of()) {
+        Long medianNanos = medians.get(target);
+        int bucketCount = Collections.frequency(owners, target);
+        if (medianNanos != null && !busyOwners.contains(target) && bucketCount < maxBucketCount) {
+          double expectedNanos = medianNanos * (bucketCount + 1.0) / bucketCount;
+          if (expectedNanos < bestNanos) {
+            bestNanos = expectedNanos;
+            best = Map.entry(bucket, target);
+          }
+        }
+      }
+    }
+    if (best != null) {
+      chosenOwners.put(best.getKey(), best.getValue());
+      busyOwners.addAll(List.of(owner, best.getValue()));
+    }
+    return best != null;
+  }
+
+  private static long computeMedian(List<Long> values) {
+    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+  }
+}
