@@ -1,5 +1,7 @@
 package io.foldlake.benchmarks;
 
+import java.util.EnumMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.driver.Connections;
@@ -60,10 +62,10 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private @Nullable List<String> endpoints;
 
   @Option(
-      names = "--pin-endpoints",
-      description =
-          "Writers, live readers and lookups use only these gateways. Scans and the preload use all.")
-  private boolean pinEndpoints;
+      names = "--pin",
+      paramLabel = "TRAFFIC=URI,...",
+      description = "The only gateways of WRITERS, READERS, PAUSED_READER or LOOKUPS. Repeatable.")
+  private Map<Connections.Traffic, String> pins = new EnumMap<>(Connections.Traffic.class);
 
   @Option(names = "--nodes", paramLabel = "N", description = "Nodes of the local cluster.")
   private @Nullable Integer nodeCount;
@@ -285,7 +287,9 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throws IOException, InterruptedException {
     Driver.Options options =
         new Driver.Options(keepTable, preloadByBucket, sideTableCount, runDirectory);
-    try (Connections connections = new Connections(gateways, pinEndpoints)) {
+    Map<Connections.Traffic, List<String>> pinnedEndpoints = new EnumMap<>(Connections.Traffic.class);
+    pins.forEach((traffic, uris) -> pinnedEndpoints.put(traffic, List.of(uris.split(","))));
+    try (Connections connections = new Connections(gateways, pinnedEndpoints)) {
       if (workloadOptions.getProfile() == Profile.SHAPES) {
         return new ShapeBenchmark(connections, workload, nodeControl, this)
             .runShapes(

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -64,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
             LocalCluster.startCluster(
                 new LocalCluster.Options(
                     DEMO_NODE_COUNT, DEMO_NODE_COUNT, NODE_MEMORY, basePort, null));
-        Connections connections = new Connections(cluster.listEndpoints(), false)) {
+        Connections connections = new Connections(cluster.listEndpoints(), Map.of())) {
       report =
           new Driver(
                   connections,

@@ -1,5 +1,7 @@
 package io.foldlake.benchmarks.driver;
 
+import java.util.Collections;
+import java.util.Map;
 import io.foldlake.client.ClientOptions;
 import io.foldlake.client.FoldlakeClient;
 import java.util.List;
@@ -15,19 +17,41 @@ import org.slf4j.LoggerFactory;
 public final class Connections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
 
-  private final List<String> endpoints;
-  private final boolean isPinned;
-  private final List<FoldlakeClient> clients = new CopyOnWriteArrayList<>();
-
-  /** With {@code isPinned}, writers, live readers and lookups use only {@code endpoints}. */
-  public Connections(List<String> endpoints, boolean isPinned) {
-    this.endpoints = endpoints;
-    this.isPinned = isPinned;
+  /** The kinds of traffic that can have gateways of their own. */
+  public enum Traffic {
+    WRITERS,
+    READERS,
+    PAUSED_READER,
+    LOOKUPS
   }
 
-  /** Opens a client for writers or live readers. */
-  FoldlakeClient openTrafficClient() {
-    return openClient(ClientOptions.forEndpoints(endpoints).withDiscovery(!isPinned));
+  private final List<String> endpoints;
+  private final Map<Traffic, List<String>> pinnedEndpoints;
+  private final List<FoldlakeClient> clients = new CopyOnWriteArrayList<>();
+
+  /** Traffic that {@code pinnedEndpoints} lacks uses all gateways of the cluster. */
+  public Connections(List<String> endpoints, Map<Traffic, List<String>> pinnedEndpoints) {
+    this.endpoints = endpoints;
+    this.pinnedEndpoints = pinnedEndpoints;
+  }
+
+  FoldlakeClient openTrafficClient(Traffic traffic) {
+    List<String> pinned = pinnedEndpoints.get(traffic);
+    return pinned == null
+        ? openClient()
+        : openClient(ClientOptions.forEndpoints(pinned).withDiscovery(false));
+  }
+
+  /** Returns the client of each live reader. Pinned readers are divided evenly, by their index. */
+  List<FoldlakeClient> openReaderClients(List<Integer> readerIndexes) {
+    List<String> pinned = pinnedEndpoints.get(Traffic.READERS);
+    if (pinned == null) {
+      return Collections.nCopies(readerIndexes.size(), openClient());
+    }
+    List<FoldlakeClient> readerClients =
+        readerIndexes.stream().map(index -> connectToGateway(pinned, index)).toList();
+    clients.addAll(readerClients);
+    return readerClients;
   }
 
   /** Opens a client that spreads its streams over the cluster's gateways. */
@@ -37,7 +61,7 @@ public final class Connections implements AutoCloseable {
 
   /** Opens a client for one stream, which knows only three gateways, from {@code firstIndex}. */
   FoldlakeClient openSmallClient(List<String> clusterGateways, int firstIndex) {
-    List<String> gateways = isPinned ? endpoints : clusterGateways;
+    List<String> gateways = pinnedEndpoints.getOrDefault(Traffic.LOOKUPS, clusterGateways);
     List<String> selected =
         IntStream.range(firstIndex, firstIndex + 3)
             .mapToObj(index -> gateways.get(index % gateways.size()))

@@ -48,7 +48,8 @@ final class TrafficRun implements AutoCloseable {
   private final Map<String, List<StreamReader>> consumers = new LinkedHashMap<>();
   private final Map<Integer, FoldlakeClient> analystClients = new HashMap<>();
   private final FoldlakeClient writerClient;
-  private final FoldlakeClient readerClient;
+  private final List<FoldlakeClient> readerClients;
+ private final FoldlakeClient pausedReaderClient;
   private final FoldlakeClient scanClient;
   private final TaskGroup tasks = new TaskGroup();
   private final List<CompletableFuture<Void>> requestTasks = new ArrayList<>();
@@ -87,7 +88,8 @@ final class TrafficRun implements AutoCloseable {
     analysts = new Analysts(context);
     Workload.Readers readers = workload.readers();
     int liveCount = readers.fullRowCount() + readers.billingCount();
-    for (int index : driverId.selectIndexes(liveCount)) {
+    List<Integer> readerIndexes = selectReaders(liveCount, readers.pauseSeconds() > 0);
+ for (int index : readerIndexes) {
       liveReaders.add(
           new StreamReader(
               context,
@@ -103,8 +105,9 @@ final class TrafficRun implements AutoCloseable {
     consumers.put("paused_reader", pausedReaders);
     consumers.values().removeIf(List::isEmpty);
     consumers.keySet().forEach(name -> table.setConsumer(name, context.baseSnapshotId()));
-    writerClient = connections.openTrafficClient();
-    readerClient = connections.openTrafficClient();
+    writerClient = connections.openTrafficClient(Connections.Traffic.WRITERS);
+    readerClients = connections.openReaderClients(readerIndexes);
+    pausedReaderClient = connections.openTrafficClient(Connections.Traffic.PAUSED_READER);
     scanClient = connections.openClient();
     for (int index :
         driverId.selectIndexes(
@@ -113,11 +116,23 @@ final class TrafficRun implements AutoCloseable {
     }
   }
 
+  /** Driver 0 has the audited reader, and beside a paused one no other. */
+  private List<Integer> selectReaders(int liveCount, boolean hasPausedReader) {
+    if (!hasPausedReader || driverId.count() == 1) {
+      return driverId.selectIndexes(liveCount);
+    }
+    return IntStream.range(0, liveCount)
+        .filter(index -> driverId.index() == (index == 0 ? 0 : 1 + index % (driverId.count() - 1)))
+        .boxed()
+        .toList();
+  }
+
   /** Starts every thread. {@code monitor} is null except in driver 0. */
   void startTraffic(RunClock clock, @Nullable ClusterMonitor monitor, RunListener listener) {
     Table writerTable = writerClient.openTable(table.getName());
-    Table readerTable = readerClient.openTable(table.getName());
-    for (StreamReader reader : liveReaders) {
+    for (int index = 0; index < liveReaders.size(); index++) {
+      StreamReader reader = liveReaders.get(index);
+      Table readerTable = readerClients.get(index).openTable(table.getName());
       readerTasks.add(tasks.startTask("reader", () -> reader.readChanges(readerTable, clock)));
     }
     for (StreamReader reader : pausedReaders) {
@@ -126,7 +141,7 @@ final class TrafficRun implements AutoCloseable {
               "paused-reader",
               () -> {
                 clock.waitUntil(workload.readers().pauseSeconds() * 1_000_000L);
-                reader.readChanges(scanClient.openTable(table.getName()), clock);
+                reader.readChanges(pausedReaderClient.openTable(table.getName()), clock);
               }));
     }
     for (ChangeWriter writer : writers) {
