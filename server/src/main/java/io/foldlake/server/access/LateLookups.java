@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 final class LateLookups {
   /** Owners that answer within this time share one wake-up of the batch's thread. */
-  private static final Duration COLLECTION_TIMEOUT = Duration.ofMillis(5);
+  private static final Duration COLLECTION_TIMEOUT = Duration.ofMillis(8);
 
   /** With more batches waiting for late owners, the next one holds up its own task. */
   private static final int MAX_TASK_COUNT = 64;
@@ -89,6 +89,7 @@ final class LateLookups {
   private void awaitLateReplies(Replies first) {
     try {
       for (Replies replies = first; !replies.late.isEmpty(); completeRequests(replies)) {
+        scheduler.await(CompletableFuture.allOf(replies.lookup.listPendingResponses()), COLLECTION_TIMEOUT);
         CompletableFuture<?>[] responses = replies.lookup.listPendingResponses();
         if (responses.length > 0 && !hasAnswers(replies)) {
           router.awaitResponses(replies.lookup, CompletableFuture.anyOf(responses));

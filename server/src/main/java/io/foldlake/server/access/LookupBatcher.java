@@ -37,6 +37,11 @@ final class LookupBatcher {
   /** This many requests end a pause. */
   private static final int SUFFICIENT_REQUEST_COUNT = 32;
 
+  /** A batch for many owners needs more requests before its calls carry several keys each. */
+  private static final int REQUESTS_PER_OWNER = 4;
+
+  private static final long PAUSE_NANOS_PER_OWNER = 400_000;
+
   /** Small requests wait this long, or three typical batches, before another task serves them. */
   private static final long SLOW_BATCH_NANOS = 5_000_000;
 
@@ -47,6 +52,7 @@ final class LookupBatcher {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
+ private volatile int calledOwnerCount;
   private long lastArrivalNanos;
   private long lastBatchNanos;
   private long pauseNanos;
@@ -102,7 +108,7 @@ final class LookupBatcher {
   }
 
   private boolean hasSufficientRequests() {
-    return requests.size() >= SUFFICIENT_REQUEST_COUNT || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
+    return requests.size() >= Math.max(SUFFICIENT_REQUEST_COUNT, REQUESTS_PER_OWNER * calledOwnerCount) || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
   }
 
   private void runBatches() {
@@ -149,7 +155,7 @@ final class LookupBatcher {
       synchronized (this) {
         pauseSignal = null;
         if (lastArrivalNanos - startNanos > durationNanos / 2) {
-          pauseNanos = Math.min(2 * durationNanos, Math.max(PAUSE_LIMIT_NANOS, typicalBatchNanos));
+          pauseNanos = Math.min(2 * durationNanos, Math.max(Math.max(PAUSE_LIMIT_NANOS, PAUSE_NANOS_PER_OWNER * calledOwnerCount), typicalBatchNanos));
         } else {
           pauseNanos = durationNanos / 2 < MIN_PAUSE_NANOS ? 0 : durationNanos / 2;
         }
@@ -194,7 +200,9 @@ final class LookupBatcher {
       adaptPause(batch, scheduler.getNanoTime() - startNanos);
     }
 
-    lateLookups.sendReplies(replies);
+    calledOwnerCount = replies.lookup().calls().size();
+ lateLookups.sendReplies(replies);
+
     return keyRows.rowCount();
   }
 
@@ -234,6 +242,6 @@ final class LookupBatcher {
         speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
             ? speculative
             : router.startLookup(head.snapshot(), snapshot, keyRows);
-    return lateLookups.collectReplies(lookup, batch, keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
+    return lateLookups.collectReplies(lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
   }
 }
