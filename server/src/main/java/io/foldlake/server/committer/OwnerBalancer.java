@@ -21,12 +21,15 @@ final class OwnerBalancer {
   private static final int MIN_SAMPLE_COUNT = 5;
 
   /** An owner is slow if its median exceeds the typical owner's by this factor and this time. */
-  private static final double SLOW_FACTOR = 1.5;
+  private static final double SLOW_FACTOR = 1.3;
 
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(75).toNanos();
 
   /** Bounds a fast owner's share, since its memory and disk are no larger than the others'. */
   private static final double MAX_SHARE_FACTOR = 1.25;
+
+  /** A move must promise at most this fraction of the slow owner's time. */
+  private static final double MAX_TIME_FRACTION = 0.85;
 
   private final SortedMap<String, List<Long>> samples = new TreeMap<>();
   private final SortedMap<Integer, String> chosenOwners = new TreeMap<>();
@@ -109,7 +112,7 @@ final class OwnerBalancer {
       return false;
     }
     double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * owners.size() / Set.copyOf(owners).size());
-    double bestNanos = medians.getOrDefault(owner, 0L) / MAX_SHARE_FACTOR;
+    double bestNanos = medians.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
     Map.Entry<Integer, String> best = null;
     for (int bucket = 0; bucket < owners.size(); bucket++) {
       for (String target : owners.get(bucket).equals(owner) ? replicas.get(bucket) : List.<String>of()) {
