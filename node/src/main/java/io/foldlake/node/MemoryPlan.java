@@ -9,10 +9,11 @@ import java.util.List;
  *
  * @param hasTableRole whether the node is a worker or a gateway, and so caches table content
  * @param gatewayBytes the part of {@code directBytes} for Flight messages and the changelog cache
+ * @param changelogCacheBytes the cache's part of {@code gatewayBytes}
  * @param sqlBytes DuckDB's memory, which is allocated only while queries run
  */
 record MemoryPlan(
-    boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long sqlBytes) {
+    boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long changelogCacheBytes, long sqlBytes) {
   private static final long MIB = 1 << 20;
 
   /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
@@ -27,15 +28,24 @@ record MemoryPlan(
           "memory=%dm is less than the %dm that roles=%s need",
           limitBytes / MIB, minLimitBytes / MIB, roles);
     }
-    long gatewayBytes =
+    long messageBytes =
         roles.contains(NodeRole.GATEWAY)
             ? Math.clamp(limitBytes * 15 / 100, 128 * MIB, 4096 * MIB)
             : 0;
+    // Without buckets to cache, memory serves stream readers: each one that falls out of the
+    // changelog cache fetches every file again. See journal/fan-out.md.
+    long extraCacheBytes =
+        roles.contains(NodeRole.GATEWAY) && !roles.contains(NodeRole.WORKER)
+            ? (limitBytes - minLimitBytes) / 4
+            : 0;
+    long gatewayBytes = messageBytes + extraCacheBytes;
+    // Pooled buffers are up to a quarter larger than their content.
+    long changelogCacheBytes = Math.min(messageBytes / 4, 512 * MIB) + extraCacheBytes * 4 / 5;
     long socketAndDiskBytes = Math.clamp(limitBytes / 10, 32 * MIB, 512 * MIB);
     // Classes, compiled code, compiler arenas, thread stacks and native compression state.
     long nativeBytes = (hasTableRole ? 240 : 120) * MIB + limitBytes / 50;
     long directBytes = gatewayBytes + socketAndDiskBytes;
-    int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 35;
+    int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 20;
     long sqlBytes =
         roles.contains(NodeRole.GATEWAY)
             ? 32 * MIB + (limitBytes - minLimitBytes) * sqlPercent / 100
@@ -44,6 +54,6 @@ record MemoryPlan(
         (limitBytes - directBytes - nativeBytes - sqlBytes)
             * 100
             / (100 + COLLECTOR_OVERHEAD_PERCENT);
-    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes, sqlBytes);
+    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes, changelogCacheBytes, sqlBytes);
   }
 }

@@ -188,7 +188,7 @@ public final class Node implements AutoCloseable {
                   tableServer.getTableService(),
                   context.scheduler(),
                   bindAddress,
-                  plan.gatewayBytes(),
+                  plan.gatewayBytes(), plan.changelogCacheBytes(),
                   SqlLimits.deriveLimits(
                       plan.sqlBytes(),
                       runtime.availableProcessors(),
