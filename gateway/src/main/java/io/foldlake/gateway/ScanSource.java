@@ -73,7 +73,7 @@ final class ScanSource implements MessageSource {
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
     boolean isCompressed = request.getFlag("compressed");
-    this.snapshot = table.openSnapshot(request.findSnapshotId("snapshot_id"));
+    this.snapshot = table.openSnapshotLazily(request.findSnapshotId("snapshot_id"));
     try {
       TableDefinition stored = snapshot.getSnapshot().getDefinition();
       TableDefinition naming = ColumnBinding.findNamingDefinition(table, stored, request, null);

@@ -1,5 +1,6 @@
 package io.foldlake.server;
 
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.manifest.SnapshotLog;
@@ -24,6 +25,12 @@ public final class BucketStateCache {
   private static final int STATES_PER_BUCKET = 6;
   private static final int CACHED_DEFINITION_COUNT = 4;
 
+  private static final int OWNED_SNAPSHOT_COUNT = 16;
+
+  /** The buckets that this node owned in one published snapshot. */
+  public record OwnedBuckets(TableDefinition definition, SortedMap<Integer, BucketState> states) {}
+
+  private final TreeMap<Long, OwnedBuckets> ownedBySnapshotId = new TreeMap<>();
   private final SnapshotLog snapshotLog;
   private final Map<Integer, ArrayDeque<BucketState>> statesByBucket = new HashMap<>();
   private volatile List<TableDefinition> definitions;
@@ -58,6 +65,7 @@ public final class BucketStateCache {
     return states;
   }
 
+
   /** Returns the definition of the named snapshot, loading that snapshot if it is not cached. */
   public TableDefinition resolveDefinition(BucketVersions versions) {
     List<TableDefinition> cached = definitions;
@@ -76,6 +84,23 @@ public final class BucketStateCache {
     NonBlocking.checkBlockingAllowed();
     return snapshotLog.loadEarlierSnapshot(
         snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());
+}
+
+  /** Resolves the buckets of a published snapshot, and keeps them for scans of that snapshot. */
+  public OwnedBuckets resolveOwnedBuckets(BucketVersions versions) {
+    OwnedBuckets buckets = new OwnedBuckets(resolveDefinition(versions), resolveStates(versions));
+    synchronized (this) {
+      ownedBySnapshotId.put(versions.snapshotId(), buckets);
+      if (ownedBySnapshotId.size() > OWNED_SNAPSHOT_COUNT) {
+        ownedBySnapshotId.pollFirstEntry();
+      }
+    }
+    return buckets;
+  }
+
+  public synchronized @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
+    return ownedBySnapshotId.get(snapshotId);
+
   }
 
   public synchronized void addState(BucketState state) {

@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import io.foldlake.server.BucketStateCache;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -109,11 +111,30 @@ final class ClusterTable implements TableHandle {
         : openReader(snapshotId);
   }
 
+  @Override
+  public SnapshotReader openSnapshotLazily(@Nullable Long snapshotId) {
+    return snapshotId == null
+        ? resolver.retryLatest(() -> openLazyReader(null))
+        : openLazyReader(snapshotId);
+  }
+
+  private SnapshotReader openLazyReader(@Nullable Long requestedId) {
+    TableState state = resolver.readState();
+    long snapshotId = requestedId == null ? state.headSnapshotId() : requestedId;
+    resolver.checkSnapshotRetained(state, snapshotId);
+    BucketStateCache.OwnedBuckets owned = table.bucketStates().findOwnedBuckets(snapshotId);
+    Supplier<Snapshot> loader = () -> resolver.resolveSnapshot(resolver.readHead(), snapshotId);
+    return pinSnapshot(state, owned == null ? loader.get() : new LazySnapshot(snapshotId, owned, loader));
+  }
+
   private SnapshotReader openReader(@Nullable Long requestedId) {
     TableHead head = resolver.readHead();
-    Snapshot snapshot = resolver.resolveSnapshot(head, requestedId);
+    return pinSnapshot(head.state(), resolver.resolveSnapshot(head, requestedId));
+  }
+
+  private SnapshotReader pinSnapshot(TableState state, Snapshot snapshot) {
     long snapshotId = snapshot.getSnapshotId();
-    if (head.state().tags().containsValue(snapshotId)) {
+    if (state.tags().containsValue(snapshotId)) {
       return new PinnedSnapshotReader(table.engine(), resolver, snapshot, () -> {});
     }
     pins.pinSnapshot(snapshotId);

@@ -124,7 +124,7 @@ final class SnapshotResolver {
     }
   }
 
-  private void checkSnapshotRetained(TableState state, long snapshotId) {
+  void checkSnapshotRetained(TableState state, long snapshotId) {
     if (snapshotId < 0) {
       throw FoldlakeException.invalidArgument("snapshot_id=%d is negative", snapshotId);
     }

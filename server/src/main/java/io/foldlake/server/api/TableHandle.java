@@ -70,6 +70,9 @@ public interface TableHandle {
   /** Opens a retained snapshot, or the latest for null. */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 
+  /** As {@link #openSnapshot}, but usually reads no manifest to scan the buckets of this node. */
+  SnapshotReader openSnapshotLazily(@Nullable Long snapshotId);
+
   /** The result of a lookup and the snapshot that it read. */
   record LookupResponse(long snapshotId, TableSchema schema, TableEngine.LookupResult result) {}
 

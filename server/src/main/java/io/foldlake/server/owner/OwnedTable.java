@@ -1,5 +1,6 @@
 package io.foldlake.server.owner;
 
+import io.foldlake.server.BucketStateCache;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.server.LocalTable;
@@ -65,13 +66,13 @@ final class OwnedTable {
   }
 
   private void planCompactions(OwnerProtocol.AssignRequest request) {
-    List<BucketState> states =
-        List.copyOf(table.bucketStates().resolveStates(request.buckets()).values());
+    BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.buckets());
+ List<BucketState> states = List.copyOf(owned.states().values());
     for (TableEngine.CompactionTask task :
         table
             .engine()
             .planCompactions(
-                table.bucketStates().resolveDefinition(request.buckets()),
+                owned.definition(),
                 states,
                 request.epoch(),
                 request.orphanFloor(),

@@ -1,5 +1,6 @@
 package io.foldlake.server.owner;
 
+import io.foldlake.server.BucketStateCache;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -97,11 +98,11 @@ final class Preparer {
               + context.getLocalNodeId()
               + " writes to are at the reserve for compaction");
     }
-    SortedMap<Integer, BucketState> states = table.bucketStates().resolveStates(request.base());
+    BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.base());
+ SortedMap<Integer, BucketState> states = owned.states();
     TableEngine.PrepareBase base =
         new TableEngine.PrepareBase(
-            table.bucketStates().resolveDefinition(request.base()),
-            request.base().snapshotId() + 1,
+            owned.definition(), request.base().snapshotId() + 1,
             request.epoch(),
             states);
     TableEngine.PrepareResult result;
