@@ -1,5 +1,6 @@
 package io.foldlake.storage;
 
+import java.util.Collections;
 import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -70,6 +71,8 @@ final class ReplicaReader {
       }
       PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
       List<String> holderIds = new ArrayList<>(group.holderIds());
+      // Many nodes read a new manifest or changelog file at once, so each starts at its own replica.
+      Collections.rotate(holderIds.subList(0, group.replicas().size()), cluster.getLocalNodeId().hashCode());
       if (extraHolderId != null && !holderIds.contains(extraHolderId)) {
         holderIds.add(extraHolderId);
       }
