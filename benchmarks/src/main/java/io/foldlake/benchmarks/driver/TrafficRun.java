@@ -88,7 +88,7 @@ final class TrafficRun implements AutoCloseable {
     analysts = new Analysts(context);
     Workload.Readers readers = workload.readers();
     int liveCount = readers.fullRowCount() + readers.billingCount();
-    List<Integer> readerIndexes = selectReaders(liveCount, readers.pauseSeconds() > 0);
+    List<Integer> readerIndexes = selectStreams(liveCount);
  for (int index : readerIndexes) {
       liveReaders.add(
           new StreamReader(
@@ -110,18 +110,17 @@ final class TrafficRun implements AutoCloseable {
     pausedReaderClient = connections.openTrafficClient(Connections.Traffic.PAUSED_READER);
     scanClient = connections.openClient();
     for (int index :
-        driverId.selectIndexes(
-            workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
+        selectStreams(workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
       analystClients.put(index, connections.openSmallClient(gateways, index));
     }
   }
 
-  /** Driver 0 has the audited reader, and beside a paused one no other. */
-  private List<Integer> selectReaders(int liveCount, boolean hasPausedReader) {
-    if (!hasPausedReader || driverId.count() == 1) {
-      return driverId.selectIndexes(liveCount);
+  /** Selects readers or lookup connections. Beside a paused reader, driver 0 has only the first. */
+  private List<Integer> selectStreams(int streamCount) {
+    if (workload.readers().pauseSeconds() == 0 || driverId.count() == 1) {
+      return driverId.selectIndexes(streamCount);
     }
-    return IntStream.range(0, liveCount)
+    return IntStream.range(0, streamCount)
         .filter(index -> driverId.index() == (index == 0 ? 0 : 1 + index % (driverId.count() - 1)))
         .boxed()
         .toList();
