@@ -1,5 +1,6 @@
 package io.foldlake.server.access;
 
+import java.util.concurrent.Semaphore;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.NonBlocking;
@@ -36,6 +37,15 @@ final class LookupRouter {
   private static final long LARGE_BUCKET_ROW_COUNT = 1_000_000;
   private static final Duration SUSPICION_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final long OWNER_NANOS_PER_KEY = 200_000;
+
+  /** A large bucket's lookup waits this long for a new owner before the gateway reads the files. */
+  private static final Duration REROUTE_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration REROUTE_INTERVAL = Duration.ofMillis(100);
+  private static final String NO_OWNER = "";
+
+  /** Reads of large buckets without an owner would otherwise starve the node's other roles. */
+  private final Semaphore coldReadPermits = new Semaphore(2, true);
 
   private final ServerContext context;
   private final LocalTable table;
@@ -84,7 +94,7 @@ final class LookupRouter {
   }
 
   /** A lookup whose calls to other nodes are sent. It can be abandoned. */
-  record StartedLookup(Snapshot snapshot, int keyCount, List<Call> calls) {
+  record StartedLookup(Snapshot head, Snapshot snapshot, long startNanos, int keyCount, List<Call> calls) {
     /** Returns the keys whose owner has not answered yet. */
     BitSet findPendingKeys() {
       BitSet keys = new BitSet();
@@ -96,9 +106,7 @@ final class LookupRouter {
 
     /** Returns the part of this lookup that answers {@code keys}. */
     StartedLookup selectCalls(BitSet keys) {
-      return new StartedLookup(
-          snapshot,
-          keyCount,
+      return new StartedLookup(head, snapshot, startNanos, keyCount,
           calls.stream()
               .filter(call -> Arrays.stream(call.keyIndexes()).anyMatch(keys::get))
               .toList());
@@ -120,18 +128,26 @@ final class LookupRouter {
 
   /** Does not block. */
   StartedLookup startLookup(Snapshot head, Snapshot snapshot, RowBatch keyRows) {
+    return startLookup(head, snapshot, context.scheduler().getNanoTime(), keyRows);
+  }
+
+  private static boolean hasLargeBuckets(Snapshot snapshot) {
+    return snapshot.getBuckets().getFirst().liveRowCount() >= LARGE_BUCKET_ROW_COUNT;
+  }
+
+  private StartedLookup startLookup(Snapshot head, Snapshot snapshot, long startNanos, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
     Duration timeout =
-        snapshot.getBuckets().getFirst().liveRowCount() < LARGE_BUCKET_ROW_COUNT
-            ? OWNER_TIMEOUT
-            : LARGE_BUCKET_OWNER_TIMEOUT;
+        hasLargeBuckets(snapshot) ? LARGE_BUCKET_OWNER_TIMEOUT : OWNER_TIMEOUT;
     partitionKeys(snapshot.getDefinition(), keyRows)
         .forEach((nodeId, part) -> {
           int[] keyIndexes = part.keyIndexes.build().toArray();
           RowBatch partKeys = keyRows.selectRows(keyIndexes, 0, keyIndexes.length);
-          if (nodeId.equals(context.getLocalNodeId()) || context.isSuspected(nodeId)) {
-            calls.addFirst(new Call(nodeId, keyIndexes, partKeys, null));
-          } else {
+          if (nodeId.equals(context.getLocalNodeId())) {
+        calls.addFirst(new Call(nodeId, keyIndexes, partKeys, null));
+      } else if (nodeId.equals(NO_OWNER) || context.isSuspected(nodeId)) {
+        calls.addFirst(new Call(nodeId, keyIndexes, partKeys, delayFailure(snapshot, startNanos)));
+      } else {
             OwnerProtocol.LookupRequest request =
                 new OwnerProtocol.LookupRequest(
                     table.tableId(),
@@ -148,10 +164,41 @@ final class LookupRouter {
                             ? OwnerProtocol.LOOK_UP_INLINE
                             : OwnerProtocol.LOOK_UP,
                         request,
-                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))));
+                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY)).exceptionallyCompose(_ -> delayFailure(snapshot, startNanos))));
           }
         });
-    return new StartedLookup(snapshot, keyRows.rowCount(), calls);
+    return new StartedLookup(head, snapshot, startNanos, keyRows.rowCount(), calls);
+  }
+
+  private boolean shouldAwaitOwner(Snapshot snapshot, long startNanos) {
+    return hasLargeBuckets(snapshot) && context.scheduler().getNanoTime() - startNanos < REROUTE_TIMEOUT.toNanos();
+  }
+
+  /** Fails at once, or where a lookup waits for an owner, when it is time to look for one again. */
+  private CompletableFuture<TableEngine.LookupResult> delayFailure(Snapshot snapshot, long startNanos) {
+    CompletableFuture<TableEngine.LookupResult> failure = new CompletableFuture<>();
+    if (shouldAwaitOwner(snapshot, startNanos)) {
+      context.scheduler().schedule(REROUTE_INTERVAL, () -> failure.cancel(false));
+    } else {
+      failure.cancel(false);
+    }
+    return failure;
+  }
+
+  private TableEngine.LookupResult lookUpWithoutOwner(StartedLookup lookup, RowBatch keyRows) {
+    if (shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
+      return awaitRows(startLookup(lookup.head(), lookup.snapshot(), lookup.startNanos(), keyRows))
+          .selectKeys(0, keyRows.rowCount());
+    }
+    if (!hasLargeBuckets(lookup.snapshot())) {
+      return lookUpLocally(lookup.snapshot(), keyRows);
+    }
+    coldReadPermits.acquireUninterruptibly();
+    try {
+      return lookUpLocally(lookup.snapshot(), keyRows);
+    } finally {
+      coldReadPermits.release();
+    }
   }
 
   FoundRows awaitRows(StartedLookup lookup) {
@@ -168,9 +215,7 @@ final class LookupRouter {
         awaitResponses(lookup, CompletableFuture.allOf(lookup.listPendingResponses()));
       }
       TableEngine.LookupResult result =
-          call.response() != null && call.response().state() == Future.State.SUCCESS
-              ? call.response().resultNow()
-              : lookUpLocally(lookup.snapshot(), call.keyRows());
+          call.response() == null ? lookUpLocally(lookup.snapshot(), call.keyRows()) : call.response().state() == Future.State.SUCCESS ? call.response().resultNow() : lookUpWithoutOwner(lookup, call.keyRows());
       for (int row = 0; row < result.rows().rowCount(); row++) {
         int key = call.keyIndexes()[result.requestIndexes()[row]];
         found.sourceIndexes()[key] = found.sources().size();
@@ -221,7 +266,7 @@ final class LookupRouter {
       if (part == null) {
         part =
             parts.computeIfAbsent(
-                owners.isEmpty() ? context.getLocalNodeId() : owners.get(bucket), _ -> new Part());
+                owners.isEmpty() ? NO_OWNER : owners.get(bucket), _ -> new Part());
         part.buckets.set(bucket);
         partsByBucket[bucket] = part;
       }
