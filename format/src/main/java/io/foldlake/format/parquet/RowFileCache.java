@@ -224,6 +224,9 @@ final class RowFileCache {
     synchronized (this) {
       isBelowFileLimit = builtEntries.size() < MAX_FILE_COUNT;
     }
+    if (readSpareBytes(1.1) <= entry.store.directory.decodedSizeBytes()) {
+      files.deleteUnclaimedFiles();
+    }
     // The margin keeps a copy from being deleted as soon as the disk's other content grows.
     boolean hasSpace =
         isBelowFileLimit && readSpareBytes(1.1) > entry.store.directory.decodedSizeBytes();
