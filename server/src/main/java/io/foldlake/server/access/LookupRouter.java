@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import java.util.concurrent.Semaphore;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
@@ -164,10 +166,15 @@ final class LookupRouter {
                             ? OwnerProtocol.LOOK_UP_INLINE
                             : OwnerProtocol.LOOK_UP,
                         request,
-                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY)).exceptionallyCompose(_ -> delayFailure(snapshot, startNanos))));
+                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY)).exceptionallyCompose(failure -> isRefusal(failure) ? CompletableFuture.failedFuture(failure) : delayFailure(snapshot, startNanos))));
           }
         });
     return new StartedLookup(head, snapshot, startNanos, keyRows.rowCount(), calls);
+  }
+
+  /** An owner that answers with an error is alive, and would give that error again. */
+  private static boolean isRefusal(Throwable failure) {
+    return Futures.unwrapFailure(failure) instanceof FoldlakeException;
   }
 
   private boolean shouldAwaitOwner(Snapshot snapshot, long startNanos) {
@@ -185,8 +192,17 @@ final class LookupRouter {
     return failure;
   }
 
-  private TableEngine.LookupResult lookUpWithoutOwner(StartedLookup lookup, RowBatch keyRows) {
-    if (shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
+  /** Returns the owner's answer, or else that of its successor or of the files. */
+  private TableEngine.LookupResult readResult(StartedLookup lookup, Call call) {
+    CompletableFuture<TableEngine.LookupResult> response = call.response();
+    RowBatch keyRows = call.keyRows();
+    if (response == null) {
+      return lookUpLocally(lookup.snapshot(), keyRows);
+    }
+    if (response.state() == Future.State.SUCCESS) {
+      return response.resultNow();
+    }
+    if ((response.isCancelled() || !isRefusal(response.exceptionNow())) && shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
       return awaitRows(startLookup(lookup.head(), lookup.snapshot(), lookup.startNanos(), keyRows))
           .selectKeys(0, keyRows.rowCount());
     }
@@ -215,7 +231,7 @@ final class LookupRouter {
         awaitResponses(lookup, CompletableFuture.allOf(lookup.listPendingResponses()));
       }
       TableEngine.LookupResult result =
-          call.response() == null ? lookUpLocally(lookup.snapshot(), call.keyRows()) : call.response().state() == Future.State.SUCCESS ? call.response().resultNow() : lookUpWithoutOwner(lookup, call.keyRows());
+          readResult(lookup, call);
       for (int row = 0; row < result.rows().rowCount(); row++) {
         int key = call.keyIndexes()[result.requestIndexes()[row]];
         found.sourceIndexes()[key] = found.sources().size();
