@@ -1,7 +1,5 @@
 package io.foldlake.benchmarks;
 
-import java.util.EnumMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.benchmarks.driver.Connections;
@@ -23,10 +21,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -287,7 +287,8 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throws IOException, InterruptedException {
     Driver.Options options =
         new Driver.Options(keepTable, preloadByBucket, sideTableCount, runDirectory);
-    Map<Connections.Traffic, List<String>> pinnedEndpoints = new EnumMap<>(Connections.Traffic.class);
+    Map<Connections.Traffic, List<String>> pinnedEndpoints =
+        new EnumMap<>(Connections.Traffic.class);
     pins.forEach((traffic, uris) -> pinnedEndpoints.put(traffic, List.of(uris.split(","))));
     try (Connections connections = new Connections(gateways, pinnedEndpoints)) {
       if (workloadOptions.getProfile() == Profile.SHAPES) {

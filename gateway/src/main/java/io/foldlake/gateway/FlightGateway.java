@@ -46,7 +46,6 @@ public final class FlightGateway implements AutoCloseable {
   private static final int MAX_PENDING_CONNECTION_COUNT = 256;
   private static final int BYTES_PER_CONNECTION = 128 << 10;
   private static final int BYTES_PER_CALL = 32 << 10;
-  
 
   /** Held strongly, because the filter would be collected with its logger. */
   private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -81,7 +80,9 @@ public final class FlightGateway implements AutoCloseable {
       TableService tables,
       Scheduler scheduler,
       InetSocketAddress bindAddress,
-      long memoryBytes, long cacheBytes, SqlLimits sqlLimits,
+      long memoryBytes,
+      long cacheBytes,
+      SqlLimits sqlLimits,
       NodeDescriber nodes,
       @Nullable GatewaySecurity security) {
     SslContext tlsContext = security == null ? null : createTlsContext(security);
@@ -89,7 +90,7 @@ public final class FlightGateway implements AutoCloseable {
         new ConnectionLimiter(
             MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes / BYTES_PER_CONNECTION));
     sqlEngine = new SqlEngine(FlightSqlService::readChanges, scheduler, sqlLimits);
-    
+
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
     context =

@@ -52,7 +52,9 @@ class FlightGatewayTest {
           table.createService(),
           scheduler,
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-          MEMORY_BYTES, MEMORY_BYTES / 4, SqlLimits.deriveLimits(MEMORY_BYTES, 1, ProcessMemory.UNLIMITED),
+          MEMORY_BYTES,
+          MEMORY_BYTES / 4,
+          SqlLimits.deriveLimits(MEMORY_BYTES, 1, ProcessMemory.UNLIMITED),
           FakeTable.createStub(NodeDescriber.class, Map.of()),
           null);
   private final RootAllocator allocator = new RootAllocator();

@@ -13,7 +13,12 @@ import java.util.List;
  * @param sqlBytes DuckDB's memory, which is allocated only while queries run
  */
 record MemoryPlan(
-    boolean hasTableRole, long heapBytes, long directBytes, long gatewayBytes, long changelogCacheBytes, long sqlBytes) {
+    boolean hasTableRole,
+    long heapBytes,
+    long directBytes,
+    long gatewayBytes,
+    long changelogCacheBytes,
+    long sqlBytes) {
   private static final long MIB = 1 << 20;
 
   /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
@@ -36,7 +41,7 @@ record MemoryPlan(
     // changelog cache fetches every file again. See journal/fan-out.md.
     long extraCacheBytes =
         roles.contains(NodeRole.GATEWAY) && !roles.contains(NodeRole.WORKER)
-            ? (limitBytes - minLimitBytes) / 4
+            ? (limitBytes - minLimitBytes) / 5
             : 0;
     long gatewayBytes = messageBytes + extraCacheBytes;
     // Pooled buffers are up to a quarter larger than their content.
@@ -45,7 +50,7 @@ record MemoryPlan(
     // Classes, compiled code, compiler arenas, thread stacks and native compression state.
     long nativeBytes = (hasTableRole ? 240 : 120) * MIB + limitBytes / 50;
     long directBytes = gatewayBytes + socketAndDiskBytes;
-    int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 20;
+    int sqlPercent = roles.contains(NodeRole.WORKER) ? 5 : 15;
     long sqlBytes =
         roles.contains(NodeRole.GATEWAY)
             ? 32 * MIB + (limitBytes - minLimitBytes) * sqlPercent / 100
@@ -54,6 +59,7 @@ record MemoryPlan(
         (limitBytes - directBytes - nativeBytes - sqlBytes)
             * 100
             / (100 + COLLECTOR_OVERHEAD_PERCENT);
-    return new MemoryPlan(hasTableRole, heapBytes, directBytes, gatewayBytes, changelogCacheBytes, sqlBytes);
+    return new MemoryPlan(
+        hasTableRole, heapBytes, directBytes, gatewayBytes, changelogCacheBytes, sqlBytes);
   }
 }

@@ -188,7 +188,8 @@ public final class Node implements AutoCloseable {
                   tableServer.getTableService(),
                   context.scheduler(),
                   bindAddress,
-                  plan.gatewayBytes(), plan.changelogCacheBytes(),
+                  plan.gatewayBytes(),
+                  plan.changelogCacheBytes(),
                   SqlLimits.deriveLimits(
                       plan.sqlBytes(),
                       runtime.availableProcessors(),

@@ -1,6 +1,5 @@
 package io.foldlake.server;
 
-import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.table.manifest.SnapshotLog;
@@ -65,7 +64,6 @@ public final class BucketStateCache {
     return states;
   }
 
-
   /** Returns the definition of the named snapshot, loading that snapshot if it is not cached. */
   public TableDefinition resolveDefinition(BucketVersions versions) {
     List<TableDefinition> cached = definitions;
@@ -84,7 +82,7 @@ public final class BucketStateCache {
     NonBlocking.checkBlockingAllowed();
     return snapshotLog.loadEarlierSnapshot(
         snapshotLog.loadSnapshot(versions.headManifest()), versions.snapshotId());
-}
+  }
 
   /** Resolves the buckets of a published snapshot, and keeps them for scans of that snapshot. */
   public OwnedBuckets resolveOwnedBuckets(BucketVersions versions) {
@@ -100,7 +98,6 @@ public final class BucketStateCache {
 
   public synchronized @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
     return ownedBySnapshotId.get(snapshotId);
-
   }
 
   public synchronized void addState(BucketState state) {

@@ -1,6 +1,5 @@
 package io.foldlake.storage;
 
-import java.util.Collections;
 import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -12,6 +11,7 @@ import io.foldlake.storage.StorageProtocol.ReadResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -71,8 +71,10 @@ final class ReplicaReader {
       }
       PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
       List<String> holderIds = new ArrayList<>(group.holderIds());
-      // Many nodes read a new manifest or changelog file at once, so each starts at its own replica.
-      Collections.rotate(holderIds.subList(0, group.replicas().size()), cluster.getLocalNodeId().hashCode());
+      // Many nodes read a new manifest or changelog file at once, so each starts at its own
+      // replica.
+      Collections.rotate(
+          holderIds.subList(0, group.replicas().size()), cluster.getLocalNodeId().hashCode());
       if (extraHolderId != null && !holderIds.contains(extraHolderId)) {
         holderIds.add(extraHolderId);
       }

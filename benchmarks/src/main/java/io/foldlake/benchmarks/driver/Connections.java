@@ -1,10 +1,10 @@
 package io.foldlake.benchmarks.driver;
 
-import java.util.Collections;
-import java.util.Map;
 import io.foldlake.client.ClientOptions;
 import io.foldlake.client.FoldlakeClient;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

@@ -49,7 +49,7 @@ final class TrafficRun implements AutoCloseable {
   private final Map<Integer, FoldlakeClient> analystClients = new HashMap<>();
   private final FoldlakeClient writerClient;
   private final List<FoldlakeClient> readerClients;
- private final FoldlakeClient pausedReaderClient;
+  private final FoldlakeClient pausedReaderClient;
   private final FoldlakeClient scanClient;
   private final TaskGroup tasks = new TaskGroup();
   private final List<CompletableFuture<Void>> requestTasks = new ArrayList<>();
@@ -89,7 +89,7 @@ final class TrafficRun implements AutoCloseable {
     Workload.Readers readers = workload.readers();
     int liveCount = readers.fullRowCount() + readers.billingCount();
     List<Integer> readerIndexes = selectStreams(liveCount);
- for (int index : readerIndexes) {
+    for (int index : readerIndexes) {
       liveReaders.add(
           new StreamReader(
               context,

@@ -1,7 +1,5 @@
 package io.foldlake.server.access;
 
-import io.foldlake.server.BucketStateCache;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -10,6 +8,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
+import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
@@ -30,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's handle of one table. */
@@ -124,7 +124,8 @@ final class ClusterTable implements TableHandle {
     resolver.checkSnapshotRetained(state, snapshotId);
     BucketStateCache.OwnedBuckets owned = table.bucketStates().findOwnedBuckets(snapshotId);
     Supplier<Snapshot> loader = () -> resolver.resolveSnapshot(resolver.readHead(), snapshotId);
-    return pinSnapshot(state, owned == null ? loader.get() : new LazySnapshot(snapshotId, owned, loader));
+    return pinSnapshot(
+        state, owned == null ? loader.get() : new LazySnapshot(snapshotId, owned, loader));
   }
 
   private SnapshotReader openReader(@Nullable Long requestedId) {

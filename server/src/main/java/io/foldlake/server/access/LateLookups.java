@@ -89,7 +89,8 @@ final class LateLookups {
   private void awaitLateReplies(Replies first) {
     try {
       for (Replies replies = first; !replies.late.isEmpty(); completeRequests(replies)) {
-        scheduler.await(CompletableFuture.allOf(replies.lookup.listPendingResponses()), COLLECTION_TIMEOUT);
+        scheduler.await(
+            CompletableFuture.allOf(replies.lookup.listPendingResponses()), COLLECTION_TIMEOUT);
         CompletableFuture<?>[] responses = replies.lookup.listPendingResponses();
         if (responses.length > 0 && !hasAnswers(replies)) {
           router.awaitResponses(replies.lookup, CompletableFuture.anyOf(responses));

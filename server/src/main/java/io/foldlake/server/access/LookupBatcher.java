@@ -52,7 +52,7 @@ final class LookupBatcher {
   private final ArrayDeque<Request> requests = new ArrayDeque<>();
   private int queuedKeyCount;
   private int runningCount;
- private volatile int calledOwnerCount;
+  private volatile int calledOwnerCount;
   private long lastArrivalNanos;
   private long lastBatchNanos;
   private long pauseNanos;
@@ -108,7 +108,9 @@ final class LookupBatcher {
   }
 
   private boolean hasSufficientRequests() {
-    return requests.size() >= Math.max(SUFFICIENT_REQUEST_COUNT, REQUESTS_PER_OWNER * calledOwnerCount) || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
+    return requests.size()
+            >= Math.max(SUFFICIENT_REQUEST_COUNT, REQUESTS_PER_OWNER * calledOwnerCount)
+        || queuedKeyCount >= SMALL_BATCH_KEY_COUNT;
   }
 
   private void runBatches() {
@@ -155,7 +157,12 @@ final class LookupBatcher {
       synchronized (this) {
         pauseSignal = null;
         if (lastArrivalNanos - startNanos > durationNanos / 2) {
-          pauseNanos = Math.min(2 * durationNanos, Math.max(Math.max(PAUSE_LIMIT_NANOS, PAUSE_NANOS_PER_OWNER * calledOwnerCount), typicalBatchNanos));
+          pauseNanos =
+              Math.min(
+                  2 * durationNanos,
+                  Math.max(
+                      Math.max(PAUSE_LIMIT_NANOS, PAUSE_NANOS_PER_OWNER * calledOwnerCount),
+                      typicalBatchNanos));
         } else {
           pauseNanos = durationNanos / 2 < MIN_PAUSE_NANOS ? 0 : durationNanos / 2;
         }
@@ -201,7 +208,7 @@ final class LookupBatcher {
     }
 
     calledOwnerCount = replies.lookup().calls().size();
- lateLookups.sendReplies(replies);
+    lateLookups.sendReplies(replies);
 
     return keyRows.rowCount();
   }
@@ -242,6 +249,7 @@ final class LookupBatcher {
         speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
             ? speculative
             : router.startLookup(head.snapshot(), snapshot, keyRows);
-    return lateLookups.collectReplies(lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
+    return lateLookups.collectReplies(
+        lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
   }
 }

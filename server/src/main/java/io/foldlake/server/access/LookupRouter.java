@@ -1,10 +1,9 @@
 package io.foldlake.server.access;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.runtime.Futures;
-import java.util.concurrent.Semaphore;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -22,6 +21,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,8 @@ final class LookupRouter {
   }
 
   /** A lookup whose calls to other nodes are sent. It can be abandoned. */
-  record StartedLookup(Snapshot head, Snapshot snapshot, long startNanos, int keyCount, List<Call> calls) {
+  record StartedLookup(
+      Snapshot head, Snapshot snapshot, long startNanos, int keyCount, List<Call> calls) {
     /** Returns the keys whose owner has not answered yet. */
     BitSet findPendingKeys() {
       BitSet keys = new BitSet();
@@ -108,7 +109,11 @@ final class LookupRouter {
 
     /** Returns the part of this lookup that answers {@code keys}. */
     StartedLookup selectCalls(BitSet keys) {
-      return new StartedLookup(head, snapshot, startNanos, keyCount,
+      return new StartedLookup(
+          head,
+          snapshot,
+          startNanos,
+          keyCount,
           calls.stream()
               .filter(call -> Arrays.stream(call.keyIndexes()).anyMatch(keys::get))
               .toList());
@@ -137,19 +142,20 @@ final class LookupRouter {
     return snapshot.getBuckets().getFirst().liveRowCount() >= LARGE_BUCKET_ROW_COUNT;
   }
 
-  private StartedLookup startLookup(Snapshot head, Snapshot snapshot, long startNanos, RowBatch keyRows) {
+  private StartedLookup startLookup(
+      Snapshot head, Snapshot snapshot, long startNanos, RowBatch keyRows) {
     List<Call> calls = new ArrayList<>();
-    Duration timeout =
-        hasLargeBuckets(snapshot) ? LARGE_BUCKET_OWNER_TIMEOUT : OWNER_TIMEOUT;
+    Duration timeout = hasLargeBuckets(snapshot) ? LARGE_BUCKET_OWNER_TIMEOUT : OWNER_TIMEOUT;
     partitionKeys(snapshot.getDefinition(), keyRows)
         .forEach((nodeId, part) -> {
           int[] keyIndexes = part.keyIndexes.build().toArray();
           RowBatch partKeys = keyRows.selectRows(keyIndexes, 0, keyIndexes.length);
           if (nodeId.equals(context.getLocalNodeId())) {
-        calls.addFirst(new Call(nodeId, keyIndexes, partKeys, null));
-      } else if (nodeId.equals(NO_OWNER) || context.isSuspected(nodeId)) {
-        calls.addFirst(new Call(nodeId, keyIndexes, partKeys, delayFailure(snapshot, startNanos)));
-      } else {
+            calls.addFirst(new Call(nodeId, keyIndexes, partKeys, null));
+          } else if (nodeId.equals(NO_OWNER) || context.isSuspected(nodeId)) {
+            calls.addFirst(
+                new Call(nodeId, keyIndexes, partKeys, delayFailure(snapshot, startNanos)));
+          } else {
             OwnerProtocol.LookupRequest request =
                 new OwnerProtocol.LookupRequest(
                     table.tableId(),
@@ -160,13 +166,18 @@ final class LookupRouter {
                     nodeId,
                     keyIndexes,
                     partKeys,
-                    context.callNode(
-                        nodeId,
-                        keyIndexes.length <= OwnerProtocol.MAX_INLINE_KEY_COUNT
-                            ? OwnerProtocol.LOOK_UP_INLINE
-                            : OwnerProtocol.LOOK_UP,
-                        request,
-                        timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY)).exceptionallyCompose(failure -> isRefusal(failure) ? CompletableFuture.failedFuture(failure) : delayFailure(snapshot, startNanos))));
+                    context
+                        .callNode(
+                            nodeId,
+                            keyIndexes.length <= OwnerProtocol.MAX_INLINE_KEY_COUNT
+                                ? OwnerProtocol.LOOK_UP_INLINE
+                                : OwnerProtocol.LOOK_UP,
+                            request,
+                            timeout.plusNanos(keyIndexes.length * OWNER_NANOS_PER_KEY))
+                        .exceptionallyCompose(failure ->
+                            isRefusal(failure)
+                                ? CompletableFuture.failedFuture(failure)
+                                : delayFailure(snapshot, startNanos))));
           }
         });
     return new StartedLookup(head, snapshot, startNanos, keyRows.rowCount(), calls);
@@ -178,11 +189,13 @@ final class LookupRouter {
   }
 
   private boolean shouldAwaitOwner(Snapshot snapshot, long startNanos) {
-    return hasLargeBuckets(snapshot) && context.scheduler().getNanoTime() - startNanos < REROUTE_TIMEOUT.toNanos();
+    return hasLargeBuckets(snapshot)
+        && context.scheduler().getNanoTime() - startNanos < REROUTE_TIMEOUT.toNanos();
   }
 
   /** Fails at once, or where a lookup waits for an owner, when it is time to look for one again. */
-  private CompletableFuture<TableEngine.LookupResult> delayFailure(Snapshot snapshot, long startNanos) {
+  private CompletableFuture<TableEngine.LookupResult> delayFailure(
+      Snapshot snapshot, long startNanos) {
     CompletableFuture<TableEngine.LookupResult> failure = new CompletableFuture<>();
     if (shouldAwaitOwner(snapshot, startNanos)) {
       context.scheduler().schedule(REROUTE_INTERVAL, () -> failure.cancel(false));
@@ -202,7 +215,8 @@ final class LookupRouter {
     if (response.state() == Future.State.SUCCESS) {
       return response.resultNow();
     }
-    if ((response.isCancelled() || !isRefusal(response.exceptionNow())) && shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
+    if ((response.isCancelled() || !isRefusal(response.exceptionNow()))
+        && shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {
       return awaitRows(startLookup(lookup.head(), lookup.snapshot(), lookup.startNanos(), keyRows))
           .selectKeys(0, keyRows.rowCount());
     }
@@ -230,8 +244,7 @@ final class LookupRouter {
         // Waits for all calls at once, so that the thread is woken once.
         awaitResponses(lookup, CompletableFuture.allOf(lookup.listPendingResponses()));
       }
-      TableEngine.LookupResult result =
-          readResult(lookup, call);
+      TableEngine.LookupResult result = readResult(lookup, call);
       for (int row = 0; row < result.rows().rowCount(); row++) {
         int key = call.keyIndexes()[result.requestIndexes()[row]];
         found.sourceIndexes()[key] = found.sources().size();

@@ -1,6 +1,5 @@
 package io.foldlake.server.committer;
 
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -41,7 +41,11 @@ final class BucketHandover {
    *     files
    * @param isRebalanced whether a bucket has its target for speed, whatever the bucket counts
    */
-  record Buckets(long[] sizeBytes, List<List<String>> replicas, boolean areReplicasSettled, IntPredicate isRebalanced) {}
+  record Buckets(
+      long[] sizeBytes,
+      List<List<String>> replicas,
+      boolean areReplicasSettled,
+      IntPredicate isRebalanced) {}
 
   /** Returns {@code currentOwners} with those moves towards {@code targetOwners} that are due. */
   List<String> moveBuckets(
@@ -74,8 +78,9 @@ final class BucketHandover {
         failedOwners.remove(bucket);
       } else {
         List<String> replicas = buckets.replicas().get(bucket);
-        boolean isUseful = buckets.isRebalanced().test(bucket) ||
-            bucketCounts.getOrDefault(owner, 0) > bucketCounts.getOrDefault(target, 0) + 1
+        boolean isUseful =
+            buckets.isRebalanced().test(bucket)
+                || bucketCounts.getOrDefault(owner, 0) > bucketCounts.getOrDefault(target, 0) + 1
                 || (replicas.contains(target) && !replicas.contains(owner));
         if (!isUseful || !buckets.areReplicasSettled()) {
           continue;

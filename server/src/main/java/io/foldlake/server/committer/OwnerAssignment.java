@@ -57,7 +57,7 @@ final class OwnerAssignment {
   private final SilentWorkers silentWorkers = new SilentWorkers();
   private final BucketHandover handover = new BucketHandover();
   private final OwnerBalancer balancer;
- private final long[] bucketBytes;
+  private final long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
   private List<List<String>> bucketReplicas = List.of();
@@ -81,7 +81,7 @@ final class OwnerAssignment {
     this.bytesPerOwner = bytesPerOwner;
     bucketBytes = new long[table.initialDefinition().bucketCount()];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
- balancer = new OwnerBalancer(nextSizeCheckNanos);
+    balancer = new OwnerBalancer(nextSizeCheckNanos);
   }
 
   List<String> getBucketOwners() {
@@ -137,7 +137,8 @@ final class OwnerAssignment {
             ownerCount);
     if (balancer.planMoves(bucketOwners, bucketReplicas, nowNanos) || !newInputs.equals(inputs)) {
       List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
-      if (inputs != null && !workers.equals(OwnerPlacement.rankWorkers(inputs.view(), table.tableId()))) {
+      if (inputs != null
+          && !workers.equals(OwnerPlacement.rankWorkers(inputs.view(), table.tableId()))) {
         balancer.clearMoves();
       }
       inputs = newInputs;
@@ -150,7 +151,8 @@ final class OwnerAssignment {
       targetOwners =
           ReturningWorkers.limitMoves(
               bucketOwners,
-              balancer.applyMoves(computeOwners(view), availableWorkers::contains), newInputs.returnSteps(),
+              balancer.applyMoves(computeOwners(view), availableWorkers::contains),
+              newInputs.returnSteps(),
               availableWorkers::contains);
     }
     if (!targetOwners.equals(bucketOwners)) {
@@ -158,7 +160,8 @@ final class OwnerAssignment {
           handover.moveBuckets(
               bucketOwners,
               targetOwners,
-              new BucketHandover.Buckets(bucketBytes, bucketReplicas, areReplicasSettled(view), balancer::isMoved),
+              new BucketHandover.Buckets(
+                  bucketBytes, bucketReplicas, areReplicasSettled(view), balancer::isMoved),
               availableWorkers::contains,
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }

@@ -47,7 +47,8 @@ final class OwnerBalancer {
   /** Returns {@code owners}, with the buckets that this class has moved to an available worker. */
   List<String> applyMoves(List<String> owners, Predicate<String> isAvailable) {
     List<String> result = new ArrayList<>(owners);
-    chosenOwners.forEach((bucket, owner) -> result.set(bucket, isAvailable.test(owner) ? owner : owners.get(bucket)));
+    chosenOwners.forEach((bucket, owner) ->
+        result.set(bucket, isAvailable.test(owner) ? owner : owners.get(bucket)));
     return List.copyOf(result);
   }
 
@@ -76,7 +77,8 @@ final class OwnerBalancer {
     });
     samples.clear();
     long typicalNanos = medians.isEmpty() ? 0 : computeMedian(List.copyOf(medians.values()));
-    double slowNanos = Math.max(SLOW_FACTOR * typicalNanos, typicalNanos + SLOW_MARGIN_NANOS);
+    double slowNanos =
+        Math.max(SLOW_FACTOR * typicalNanos, (double) (typicalNanos + SLOW_MARGIN_NANOS));
     List<String> slowOwners =
         medians.entrySet().stream()
             .filter(entry -> entry.getValue() > slowNanos)
@@ -115,7 +117,8 @@ final class OwnerBalancer {
     double bestNanos = medians.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
     Map.Entry<Integer, String> best = null;
     for (int bucket = 0; bucket < owners.size(); bucket++) {
-      for (String target : owners.get(bucket).equals(owner) ? replicas.get(bucket) : List.<String>of()) {
+      for (String target :
+          owners.get(bucket).equals(owner) ? replicas.get(bucket) : List.<String>of()) {
         Long medianNanos = medians.get(target);
         int bucketCount = Collections.frequency(owners, target);
         if (medianNanos != null && !busyOwners.contains(target) && bucketCount < maxBucketCount) {

@@ -76,7 +76,8 @@ final class PrepareRound {
     final CompletableFuture<OwnerProtocol.PrepareResponse> response;
     final GracePeriod gracePeriod;
     long startNanos;
- long lastProbeNanos; int probeFailureCount;
+    long lastProbeNanos;
+    int probeFailureCount;
     @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
 
     OwnerCall(
@@ -143,7 +144,8 @@ final class PrepareRound {
           calls.remove(call);
           OwnerProtocol.PrepareResponse response = Futures.join(call.response);
           assignment.recordFetch(call.nodeId, response.isGatewayUnreachable());
- assignment.recordOwnerTime(call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
+          assignment.recordOwnerTime(
+              call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
           if (!response.lostStageIds().isEmpty()) {
             return new Result(List.of(), List.of(), response.lostStageIds());
           }
@@ -281,7 +283,7 @@ final class PrepareRound {
             context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
             new GracePeriod(request.computeSizeBytes()));
     call.startNanos = context.scheduler().getNanoTime();
- call.lastProbeNanos = call.startNanos;
+    call.lastProbeNanos = call.startNanos;
     calls.add(call);
   }
 

@@ -1,8 +1,8 @@
 package io.foldlake.server.owner;
 
-import io.foldlake.server.BucketStateCache;
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.CommitterProtocol;
@@ -66,8 +66,9 @@ final class OwnedTable {
   }
 
   private void planCompactions(OwnerProtocol.AssignRequest request) {
-    BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.buckets());
- List<BucketState> states = List.copyOf(owned.states().values());
+    BucketStateCache.OwnedBuckets owned =
+        table.bucketStates().resolveOwnedBuckets(request.buckets());
+    List<BucketState> states = List.copyOf(owned.states().values());
     for (TableEngine.CompactionTask task :
         table
             .engine()

@@ -1,9 +1,9 @@
 package io.foldlake.server.owner;
 
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.NonBlocking;
@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-
 
 /**
  * The bucket owner role of a worker: it prepares, compacts and looks up whatever buckets it is
@@ -128,9 +127,7 @@ public final class OwnerService {
   private CompletableFuture<TableEngine.LookupResult> lookUpInline(
       OwnerProtocol.LookupRequest request) {
     TableEngine.LookupResult cached = NonBlocking.tryRun(() -> lookUpRows(request));
-    return cached != null
-        ? CompletableFuture.completedFuture(cached)
-        : lookUpRowsInTurn(request);
+    return cached != null ? CompletableFuture.completedFuture(cached) : lookUpRowsInTurn(request);
   }
 
   public void releaseTable(String tableId) {

@@ -1,6 +1,5 @@
 package io.foldlake.server.owner;
 
-import io.foldlake.server.BucketStateCache;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
@@ -8,6 +7,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.Futures;
+import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -99,12 +99,10 @@ final class Preparer {
               + " writes to are at the reserve for compaction");
     }
     BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.base());
- SortedMap<Integer, BucketState> states = owned.states();
+    SortedMap<Integer, BucketState> states = owned.states();
     TableEngine.PrepareBase base =
         new TableEngine.PrepareBase(
-            owned.definition(), request.base().snapshotId() + 1,
-            request.epoch(),
-            states);
+            owned.definition(), request.base().snapshotId() + 1, request.epoch(), states);
     TableEngine.PrepareResult result;
     try {
       result =

@@ -18,7 +18,8 @@ class OwnerBalancerTest {
   private List<String> runWindow(
       List<String> owners, List<List<String>> replicas, Map<String, Integer> prepareMillis) {
     for (int round = 0; round < 10; round++) {
-      prepareMillis.forEach((owner, millis) -> balancer.recordPrepareTime(owner, millis * 1_000_000L));
+      prepareMillis.forEach(
+          (owner, millis) -> balancer.recordPrepareTime(owner, millis * 1_000_000L));
     }
     nowNanos += 10_000_000_000L;
     balancer.planMoves(owners, replicas, nowNanos);
@@ -43,7 +44,8 @@ class OwnerBalancerTest {
       assertThat(runWindow(OWNERS, REPLICAS, Map.of("a", 60, "b", 15, "c", 10))).isEqualTo(OWNERS);
     }
     for (int window = 0; window < 3; window++) {
-      assertThat(runWindow(OWNERS, Collections.nCopies(6, List.of("a", "d")), SLOW_A)).isEqualTo(OWNERS);
+      assertThat(runWindow(OWNERS, Collections.nCopies(6, List.of("a", "d")), SLOW_A))
+          .isEqualTo(OWNERS);
     }
   }
 }

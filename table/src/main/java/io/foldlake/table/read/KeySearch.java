@@ -118,8 +118,8 @@ public final class KeySearch {
   private void searchRuns(List<SortedRun> runs) {
     for (int runIndex = runs.size() - 1; runIndex >= 0 && pendingCount > 0; runIndex--) {
       List<Slice> allSlices = runs.get(runIndex).slices();
- List<Slice> slices = selectSlices(allSlices);
- if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
+      List<Slice> slices = selectSlices(allSlices);
+      if (slices.size() > 1 && pendingCount > 1 && store.hasRowFiles()) {
         RowPrefetch prefetch = new RowPrefetch();
         slices.forEach(slice -> prefetchSlice(prefetch, slice));
         prefetch.loadBlocks();
@@ -140,20 +140,23 @@ public final class KeySearch {
       return slices;
     }
     List<Slice> selected = new ArrayList<>(pendingCount);
-    int low = 0;
-    int lastSelected = -1;
+    int nextSlice = 0;
     for (int index = 0; index < pendingCount; index++) {
-      for (int high = slices.size() - 1; low < high; ) {
-        int middle = (low + high + 1) >>> 1;
-        if (KeyBounds.findRangeStart(slices.get(middle), keys, pendingKeyIndexes, index, index + 1) == index) {
-          low = middle;
+      for (int high = slices.size(); nextSlice < high; ) {
+        int middle = (nextSlice + high) >>> 1;
+        if (KeyBounds.findRangeEnd(slices.get(middle), keys, pendingKeyIndexes, index, index + 1)
+            == index) {
+          nextSlice = middle + 1;
         } else {
-          high = middle - 1;
+          high = middle;
         }
       }
-      if (low != lastSelected) {
-        selected.add(slices.get(low));
-        lastSelected = low;
+      // The bounds of long keys are truncated, so those of several slices can enclose one key.
+      while (nextSlice < slices.size()
+          && KeyBounds.findRangeStart(
+                  slices.get(nextSlice), keys, pendingKeyIndexes, index, index + 1)
+              == index) {
+        selected.add(slices.get(nextSlice++));
       }
     }
     return selected;
