@@ -63,6 +63,15 @@ disk's renames showed the cause. Each seed passes with its fix applied to that c
 a copy of a live manifest after 90 s, the symptom of seed 52675. No seed lost data or gave a wrong answer. Seed 51344 passes
 on 4c32bde, which has the second fix; the whole range has not been repeated there.
 
+**61 failures in 7,000 seeds on 4c32bde**, on an overloaded machine, none of which replayed: one task in a timed JDK wait, one repair
+that never finished, and the last 59 seeds of one JVM. The first guess was static state of the product that leaks between seeds. But
+3,000 of those seeds passed on a quieter machine, and their schedules were the same in every JVM. Lowering `MaxDirectMemorySize` to 24 MiB
+gave all three symptoms, and a thread dump the cause. Direct buffers of earlier seeds are freed only by a full collection. At their limit a
+task waits for the JVM's reference handler, a real thread. The loop never ran such a task again, and a dropped task that was next in line for
+the handler's monitor blocked the handler, and so every later seed. The original logs were not kept, so that this was their cause is an
+inference from the same symptoms. The loop now collects before a seed that would inherit more than 128 MiB, and reports a waiting task that a real
+thread resumes.
+
 Before Run 3, counters showed whether the seeds reach the newest code. 80 seeds made 380 attempts to publish a large commit,
 skipped 300 changelog rows and built 228 row files, but only 17 reads used one, presumably because the small cache also
 evicted the open file. 40% of the seeds now shrink the caches of rows and pages alone, which gave 447. `SimulationTest`

@@ -236,6 +236,14 @@ class CoordinatorStateTest {
   }
 
   @Test
+  void refusesANodeWithAnotherObjectStore() {
+    var node = new NodeInfo("n0", "host:1", null, List.of(NodeRole.WORKER), "host", false);
+    assertThat(applyCommand(new Command.RegisterNode(node)).isApplied()).isTrue();
+    assertThat(applyCommand(new Command.RegisterNode(node, "s3://bucket/")).errorDetail())
+        .isEqualTo("node=n0 has object-store=s3://bucket/, but the cluster has object-store=none");
+  }
+
+  @Test
   void detectsEveryCorruptedOrTruncatedSnapshotByte() {
     byte[] snapshot = state.encodeSnapshot();
     for (int offset = 0; offset < snapshot.length; offset++) {
