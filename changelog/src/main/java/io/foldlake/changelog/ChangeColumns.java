@@ -41,13 +41,16 @@ public final class ChangeColumns {
   static byte[] decodeKinds(BytesColumn column) {
     byte[] kinds = new byte[column.rowCount()];
     for (int row = 0; row < kinds.length; row++) {
-      boolean isAddition = column.data()[2 * row] == '+';
-      if (column.data()[2 * row + 1] == 'U') {
-        kinds[row] = isAddition ? ChangelogWriter.UPDATE_AFTER : ChangelogWriter.UPDATE_BEFORE;
-      } else {
-        kinds[row] = isAddition ? ChangelogWriter.INSERT : ChangelogWriter.DELETE;
-      }
+      kinds[row] = decodeKind(column, row);
     }
     return kinds;
+  }
+
+  static byte decodeKind(BytesColumn column, int row) {
+    boolean isAddition = column.data()[2 * row] == '+';
+    if (column.data()[2 * row + 1] == 'U') {
+      return isAddition ? ChangelogWriter.UPDATE_AFTER : ChangelogWriter.UPDATE_BEFORE;
+    }
+    return isAddition ? ChangelogWriter.INSERT : ChangelogWriter.DELETE;
   }
 }

@@ -4,6 +4,7 @@ import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
 import java.util.HashMap;
 import java.util.List;
@@ -26,18 +27,21 @@ public record ChangeFilter(
     boolean skipsUnchangedUpdates) {
   /** The changes of one batch that pass, which are decoded on demand. */
   public static final class Selection {
-    private final int batchRowCount;
+    private static final int MAX_NULL_BYTES = 2 << 20;
+
+    private final ChangelogBatch batch;
     private final Function<ColumnDefinition, Column> decoder;
     private final Map<Integer, Column> decodedColumns = new HashMap<>();
     private final int[] rowIndexes;
     private int rowCount;
+    private int decodedRowCount;
 
     /** By row of the batch; null while no change has another kind than the stored one. */
     private byte @Nullable [] changedKinds;
 
     private Selection(
-        int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
-      this.batchRowCount = batchRowCount;
+        ChangelogBatch batch, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
+      this.batch = batch;
       this.decoder = decoder;
       this.rowIndexes = rowIndexes;
       this.rowCount = rowIndexes.length;
@@ -47,10 +51,40 @@ public record ChangeFilter(
       return rowCount;
     }
 
-    /** Returns the changes in {@code columns}, which can include {@link ChangeColumns}. */
-    public RowBatch decodeRows(List<ColumnDefinition> columns) {
-      RowBatch rows = new RowBatch(batchRowCount, columns.stream().map(this::getColumn).toList());
-      return rowCount == rows.rowCount() ? rows : rows.selectRows(rowIndexes, 0, rowCount);
+    public boolean hasRemainingRows() {
+      return decodedRowCount < rowCount;
+    }
+
+    /**
+     * Returns the next changes in {@code columns}, which can include {@link ChangeColumns}: all of
+     * them, unless columns that were added since would make them too large. The two images of an
+     * update stay together.
+     */
+    public RowBatch decodeNextRows(List<ColumnDefinition> columns) {
+      long absentCount = columns.stream().filter(column -> !batch.hasColumn(column)).count();
+      int from = decodedRowCount;
+      int to =
+          absentCount == 0
+              ? rowCount
+              : (int) Math.min(rowCount, from + MAX_NULL_BYTES / Long.BYTES / absentCount);
+      if (to < rowCount
+          && ChangeColumns.decodeKind((BytesColumn) getColumn(ChangeColumns.KIND), rowIndexes[to])
+              == ChangelogWriter.UPDATE_AFTER) {
+        to++;
+      }
+      decodedRowCount = to;
+      return new RowBatch(
+          to - from,
+          columns.stream().map(column -> selectRows(column, from, decodedRowCount)).toList());
+    }
+
+    private Column selectRows(ColumnDefinition column, int from, int to) {
+      if (!batch.hasColumn(column)) {
+        return Columns.createNulls(column.type(), to - from);
+      }
+      return to - from == batch.getRowCount()
+          ? getColumn(column)
+          : Columns.selectRows(getColumn(column), rowIndexes, from, to);
     }
 
     private Column getColumn(ColumnDefinition column) {
@@ -78,8 +112,8 @@ public record ChangeFilter(
    * @param decoder returns a whole column of the batch
    */
   public Selection selectChanges(
-      int batchRowCount, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
-    Selection selection = new Selection(batchRowCount, decoder, rowIndexes);
+      ChangelogBatch batch, Function<ColumnDefinition, Column> decoder, int[] rowIndexes) {
+    Selection selection = new Selection(batch, decoder, rowIndexes);
     for (int index = 0; index < filters.size() && selection.rowCount > 0; index++) {
       ColumnFilter filter = filters.get(index);
       selection.rowCount =
@@ -96,7 +130,10 @@ public record ChangeFilter(
     byte[] kinds = ChangeColumns.decodeKinds((BytesColumn) selection.getColumn(ChangeColumns.KIND));
     List<Column> comparedColumns =
         skipsUnchangedUpdates
-            ? selectedColumns.stream().map(selection::getColumn).toList()
+            ? selectedColumns.stream()
+                .filter(selection.batch::hasColumn)
+                .map(selection::getColumn)
+                .toList()
             : List.of();
     RowBatch compared = new RowBatch(kinds.length, comparedColumns);
     int[] rows = selection.rowIndexes;

@@ -70,6 +70,10 @@ public final class ChangelogBatch {
     return new RowBatch(stored.rowCount(), columns.stream().map(this::decodeColumn).toList());
   }
 
+  boolean hasColumn(ColumnDefinition column) {
+    return columnIndexesByFieldId.containsKey(column.fieldId());
+  }
+
   /** Returns the kind of each row, as a constant of {@link ChangelogWriter}. */
   public byte[] decodeKinds() {
     return ChangeColumns.decodeKinds((BytesColumn) decodeColumn(ChangeColumns.KIND));

@@ -10,6 +10,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
 import io.foldlake.runtime.Futures;
@@ -78,6 +79,9 @@ final class ChangeSource implements MessageSource {
   private long readAheadBytes;
   private int nextBatchIndex;
   private boolean isDecoding;
+
+  /** The batch that is being sent in several messages. */
+  private ChangeFilter.@Nullable Selection unsentChanges;
 
   ChangeSource(GatewayContext context, FlightCall call, JsonRequest request) {
     request.allowFields(
@@ -269,6 +273,9 @@ final class ChangeSource implements MessageSource {
         content != null
             && batchCount > 0
             && sendChanges(content, content.batches().get(nextBatchIndex), marker);
+    if (unsentChanges != null) {
+      return READY;
+    }
     if (!isSent && marker != null) {
       sender.sendMetadata(marker);
     }
@@ -298,6 +305,10 @@ final class ChangeSource implements MessageSource {
   /** Sends the selected changes of a batch, and returns false if there are none. */
   private boolean sendChanges(
       ChangelogSegment.Content content, ChangelogBatch batch, byte @Nullable [] marker) {
+    if (unsentChanges != null) {
+      sendNextRows(unsentChanges, marker);
+      return true;
+    }
     int rowCount = batch.getBucketRanges().countRows(buckets);
     ChangeFilter.Selection selection = null;
     if (rowCount > 0 && !filter.isEmpty()) {
@@ -312,11 +323,16 @@ final class ChangeSource implements MessageSource {
     if (stored != null) {
       sender.sendBatch(stored, content.memory(), marker);
     } else {
-      sender.sendUnsplitRows(
-          (selection == null ? selectChanges(batch) : selection).decodeRows(columns), marker);
+      sendNextRows(selection == null ? selectChanges(batch) : selection, marker);
     }
     context.counters().sentChanges.add(rowCount);
     return true;
+  }
+
+  private void sendNextRows(ChangeFilter.Selection selection, byte @Nullable [] marker) {
+    RowBatch rows = selection.decodeNextRows(columns);
+    unsentChanges = selection.hasRemainingRows() ? selection : null;
+    sender.sendUnsplitRows(rows, unsentChanges == null ? marker : null);
   }
 
   private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
@@ -326,7 +342,7 @@ final class ChangeSource implements MessageSource {
       decodedColumns.addReaders(1);
     }
     return filter.selectChanges(
-        batch.getRowCount(),
+        batch,
         column -> decodedColumns.decodeColumn(batch, column),
         batch.getBucketRanges().selectRows(buckets));
   }

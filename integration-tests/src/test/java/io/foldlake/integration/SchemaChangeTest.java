@@ -32,9 +32,11 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -258,6 +260,48 @@ class SchemaChangeTest extends RunningClusterTest {
     table.alterTable(List.of(dropColumn("t")));
     assertThat(commitSequence(original, 1, row))
         .isEqualTo(new CommitResult(1, snapshotId, 0, true));
+  }
+
+  /**
+   * The rows grow a hundredfold, so that batches sized by their stored form would not fit a node.
+   */
+  @Test
+  void boundsBatchesAfterManyColumnsAreAdded() {
+    Table table = createTable("grown", "id:int64; v:int64");
+    int rowCount = 6001;
+    try (TableWriter writer = table.openWriter();
+        VectorSchemaRoot rows =
+            ArrowValues.createBatch(
+                table.getSchema(),
+                IntStream.range(0, rowCount).mapToObj(id -> List.of(id, id)).toList(),
+                client.getAllocator())) {
+      commitRows(table, List.of(0, 0));
+      writer.commitRows(rows);
+      writer.commitRows(rows);
+      table.alterTable(
+          IntStream.range(0, 200).mapToObj(index -> addColumn("c" + index, "int64")).toList());
+      writer.commitRows(rows);
+    }
+
+    Map<Long, Long> folded = new HashMap<>();
+    try (ChangelogReader reader =
+        table.openChangelogReader(
+            ChangelogRequest.startAfter(0).withEndSnapshotId(table.describeTable().snapshotId()))) {
+      for (ChangelogBatch batch; (batch = reader.readBatch()) != null; ) {
+        VectorSchemaRoot changes = batch.rows();
+        assertThat(changes.getRowCount()).isLessThan(rowCount);
+        for (int row = 0; row < changes.getRowCount(); row++) {
+          String kind = (String) ArrowValues.readValue(changes.getVector("_kind"), row);
+          assertThat(kind).isNotEqualTo(row == 0 ? "+U" : "-D");
+          folded.merge(
+              (Long) ArrowValues.readValue(changes.getVector("id"), row),
+              kind.startsWith("+") ? 1L : -1L,
+              Long::sum);
+        }
+      }
+    }
+    assertThat(folded).hasSize(rowCount);
+    assertThat(Set.copyOf(folded.values())).containsExactly(1L);
   }
 
   @Test

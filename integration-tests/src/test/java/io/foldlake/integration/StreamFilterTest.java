@@ -159,29 +159,50 @@ class StreamFilterTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void foldsToFilteredScanAtEverySnapshot(int seed) {
-    Random random = new Random(new SplittableRandom(seed).nextLong());
-    ChangelogRequest request =
-        ChangelogRequest.startAfter(random.nextInt(3))
-            .withEndSnapshotId(endSnapshotId)
-            .withColumns(
-                FIELDS.stream().map(Field::getName).filter(_ -> random.nextBoolean()).toList())
-            .withBuckets(random.nextBoolean() ? null : List.of(0, 2, 3))
-            .withFilters(
-                Stream.generate(() -> generateFilter(random))
-                    .limit(chooseValue(random, List.of(0, 1, 1, 1, 2)))
-                    .toList())
-            .withSkipUnchangedUpdates(random.nextBoolean());
-    List<String> folded = scanRows(request, request.afterSnapshotId());
-
+    ChangelogRequest request = generateRequest(seed);
     try (ChangelogReader reader = table.openChangelogReader(request)) {
-      for (ChangelogBatch batch; (batch = reader.readBatch()) != null; ) {
-        foldBatch(batch.rows(), request, folded);
-        if (batch.isEndOfSnapshot()) {
-          Collections.sort(folded);
-          assertThat(folded)
-              .as("snapshotId=%d of %s", batch.snapshotId(), request)
-              .isEqualTo(scanRows(request, batch.snapshotId()));
-        }
+      checkFolds(request, reader);
+    }
+  }
+
+  /** Streams without an end stay open, so those on one gateway share its decoded columns. */
+  @Test
+  void foldsWhileStreamsShareDecodedColumns() {
+    List<ChangelogReader> readers = new ArrayList<>();
+    try {
+      for (int seed = 100; seed < 112; seed++) {
+        ChangelogRequest request = generateRequest(seed).withEndSnapshotId(null);
+        readers.add(table.openChangelogReader(request));
+        checkFolds(request, readers.getLast());
+      }
+    } finally {
+      readers.forEach(ChangelogReader::close);
+    }
+  }
+
+  private ChangelogRequest generateRequest(int seed) {
+    Random random = new Random(new SplittableRandom(seed).nextLong());
+    return ChangelogRequest.startAfter(random.nextInt(3))
+        .withEndSnapshotId(endSnapshotId)
+        .withColumns(FIELDS.stream().map(Field::getName).filter(_ -> random.nextBoolean()).toList())
+        .withBuckets(random.nextBoolean() ? null : List.of(0, 2, 3))
+        .withFilters(
+            Stream.generate(() -> generateFilter(random))
+                .limit(chooseValue(random, List.of(0, 1, 1, 1, 2)))
+                .toList())
+        .withSkipUnchangedUpdates(random.nextBoolean());
+  }
+
+  private void checkFolds(ChangelogRequest request, ChangelogReader reader) {
+    List<String> folded = scanRows(request, request.afterSnapshotId());
+    while (reader.getPosition() < endSnapshotId) {
+      ChangelogBatch batch = reader.readBatch();
+      foldBatch(batch.rows(), request, folded);
+      if (batch.isEndOfSnapshot()) {
+        Collections.sort(folded);
+        assertThat(folded)
+            .as("snapshotId=%d of %s", batch.snapshotId(), request)
+            .isEqualTo(scanRows(request, batch.snapshotId()));
       }
     }
   }

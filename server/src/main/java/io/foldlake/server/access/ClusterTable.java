@@ -94,13 +94,20 @@ final class ClusterTable implements TableHandle {
   @Override
   public CommitBuilder beginCommit(
       TableDefinition definition, @Nullable String writerId, long sequence) {
-    return new StagingCommitBuilder(commitTarget, definition, writerId, sequence, null);
+    return new StagingCommitBuilder(
+        commitTarget,
+        new StagingCommitBuilder.Definitions(definition, getDefinition()),
+        writerId,
+        sequence,
+        null);
   }
 
   @Override
   public CompletableFuture<CommitResult> alterTable(
       TableAlteration alteration, @Nullable String writerId) {
-    return new StagingCommitBuilder(commitTarget, table.initialDefinition(), writerId, 1, null)
+    TableDefinition initial = table.initialDefinition();
+    return new StagingCommitBuilder(
+            commitTarget, new StagingCommitBuilder.Definitions(initial, initial), writerId, 1, null)
         .submitAlteration(alteration);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Stages one commit and hands it to the table's channel. */
 final class StagingCommitBuilder implements CommitBuilder {
   private final Target target;
-  private final TableDefinition definition;
+  private final Definitions definitions;
   private final @Nullable String writerId;
   private final long sequence;
   private final @Nullable Long previousContentHash;
@@ -37,9 +37,12 @@ final class StagingCommitBuilder implements CommitBuilder {
       CommitterChannel channel,
       ServerCounters counters) {}
 
+  /** The definitions in which rows arrive and are staged. */
+  record Definitions(TableDefinition received, TableDefinition staged) {}
+
   StagingCommitBuilder(
       Target target,
-      TableDefinition definition,
+      Definitions definitions,
       @Nullable String writerId,
       long sequence,
       @Nullable Long previousContentHash) {
@@ -48,11 +51,11 @@ final class StagingCommitBuilder implements CommitBuilder {
           "sequence=%d of writer_id=%s must be at least 1", sequence, writerId);
     }
     this.target = target;
-    this.definition = definition;
+    this.definitions = definitions;
     this.writerId = writerId;
     this.sequence = sequence;
     this.previousContentHash = previousContentHash;
-    staged = target.stagingArea().beginCommit(definition);
+    staged = target.stagingArea().beginCommit(definitions.received(), definitions.staged());
   }
 
   @Override
@@ -127,7 +130,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   public CommitBuilder beginNextCommit() {
     return new StagingCommitBuilder(
         target,
-        definition,
+        definitions,
         requireNonNull(writerId),
         sequence + 1,
         requireNonNull(descriptor).contentHash());

@@ -57,7 +57,7 @@ public interface TableHandle {
   /**
    * Begins a commit of rows with the columns of {@code definition}, which are converted if the
    * table has a later schema when they are applied. {@code sequence} is ignored without a writer
-   * id. Does not block.
+   * id.
    */
   CommitBuilder beginCommit(TableDefinition definition, @Nullable String writerId, long sequence);
 

@@ -37,6 +37,7 @@ final class CommitGroup {
   private final Set<String> deferredWriters = new HashSet<>();
   private final Set<String> delayedWriters = new HashSet<>();
   private final List<Runnable> historyAnswers = new ArrayList<>();
+  private final Map<Long, Boolean> outgrownBySchemaId = new HashMap<>();
   private final BitSet buckets = new BitSet();
   private long sizeBytes;
   private int commitCount;
@@ -197,6 +198,14 @@ final class CommitGroup {
       hasBacklog = true;
       return false;
     }
+    if (outgrownBySchemaId.computeIfAbsent(
+        commit.getDescriptor().schemaSnapshotId(), this::isSchemaOutgrown)) {
+      commit.failCommit(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "table=%s has more than doubled its column count since the call began"
+              .formatted(tableName));
+      return false;
+    }
     if (!limits.hasDiskSpace()) {
       delayCommit(commit, "free disk space is at the reserve for compaction");
       return false;
@@ -237,6 +246,16 @@ final class CommitGroup {
     sizeBytes += commit.getDescriptor().sizeBytes();
     commitCount++;
     return true;
+  }
+
+  /**
+   * Memory is budgeted by staged size, which must stay near the converted one. A retry is staged
+   * anew.
+   */
+  private boolean isSchemaOutgrown(long schemaSnapshotId) {
+    TableDefinition latest = base.getDefinition();
+    return latest.schema().columns().size()
+        > 2 * latest.revertColumnsTo(schemaSnapshotId).schema().columns().size();
   }
 
   private void delayCommit(PendingCommit commit, String reason) {

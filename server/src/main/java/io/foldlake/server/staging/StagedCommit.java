@@ -3,6 +3,8 @@ package io.foldlake.server.staging;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
+import io.foldlake.format.SchemaConversion;
+import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.SizeSample;
@@ -23,8 +25,11 @@ import org.slf4j.LoggerFactory;
 public final class StagedCommit {
   private static final Logger LOG = LoggerFactory.getLogger(StagedCommit.class);
 
+  private static final int CONVERTED_BATCH_BYTES = 8 << 20;
+
   private final StagingArea area;
   private final long stageId;
+  private final TableSchema receivedSchema;
   private final TableDefinition definition;
   private final ContentHasher hasher;
   private final long[] bucketBits;
@@ -40,11 +45,13 @@ public final class StagedCommit {
   private long rowCount;
   private long reservedBytes;
 
-  StagedCommit(StagingArea area, long stageId, TableDefinition definition) {
+  StagedCommit(
+      StagingArea area, long stageId, TableDefinition received, TableDefinition definition) {
+    receivedSchema = received.schema();
     this.area = area;
     this.stageId = stageId;
     this.definition = definition;
-    hasher = new ContentHasher(definition);
+    hasher = new ContentHasher(received);
     bucketBits = new long[Math.ceilDiv(definition.bucketCount(), Long.SIZE)];
   }
 
@@ -74,9 +81,27 @@ public final class StagedCommit {
         isArriving = true;
         area.addArrivingCommit(this);
       }
-      appendRows(changes);
+      if (receivedSchema.equals(definition.schema())) {
+        appendRows(changes);
+      } else {
+        appendConvertedRows(changes);
+      }
+      hasher.addChanges(changes);
     } finally {
       arrivalLock.unlock();
+    }
+  }
+
+  /** Converts a part at a time, since added columns can make the rows many times larger. */
+  private void appendConvertedRows(ChangeBatch changes) {
+    int partRowCount = CONVERTED_BATCH_BYTES / Long.BYTES / definition.schema().columns().size();
+    for (int from = 0; from < changes.rows().rowCount(); from += partRowCount) {
+      int to = Math.min(changes.rows().rowCount(), from + partRowCount);
+      appendRows(
+          new ChangeBatch(
+              SchemaConversion.convertRows(
+                  changes.rows().sliceRows(from, to), receivedSchema, definition.schema()),
+              changes.deletes().get(from, to)));
     }
   }
 
@@ -135,7 +160,6 @@ public final class StagedCommit {
     for (int bucket : block.buckets()) {
       bucketBits[bucket >>> 6] |= 1L << bucket;
     }
-    hasher.addChanges(changes);
     blocks.add(block);
     rowCount += changes.rows().rowCount();
     if (reservedBytes >= area.getSettings().spillThresholdBytes()) {
@@ -144,7 +168,9 @@ public final class StagedCommit {
   }
 
   public boolean canAppendWithoutBlocking(long batchBytes) {
-    return reservedBytes + batchBytes < area.getSettings().spillThresholdBytes()
+    int growthFactor =
+        Math.ceilDiv(definition.schema().columns().size(), receivedSchema.columns().size());
+    return reservedBytes + growthFactor * batchBytes < area.getSettings().spillThresholdBytes()
         && area.isAtMostHalfFull();
   }
 

@@ -69,8 +69,11 @@ public final class StagingArea {
     context.transport().register(StagingProtocol.FETCH, this::fetchRows);
   }
 
-  public StagedCommit beginCommit(TableDefinition definition) {
-    return new StagedCommit(this, nextStageId.getAndIncrement(), definition);
+  /**
+   * Rows arrive with the columns of {@code received}, and are staged with those of {@code staged}.
+   */
+  public StagedCommit beginCommit(TableDefinition received, TableDefinition staged) {
+    return new StagedCommit(this, nextStageId.getAndIncrement(), received, staged);
   }
 
   private StagingProtocol.FetchResponse fetchRows(StagingProtocol.FetchRequest request) {

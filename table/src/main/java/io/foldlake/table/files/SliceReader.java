@@ -55,7 +55,7 @@ public final class SliceReader {
               .createReader(schema.columns(), slice.firstRow() + slice.rowCount(), false);
     }
     int firstRow = nextRow;
-    nextRow = Math.min(slice.rowCount(), firstRow + store.getBatchRowCount(slice));
+    nextRow = Math.min(slice.rowCount(), firstRow + store.getBatchRowCount(schema, slice));
     int fromRow = slice.firstRow() + firstRow;
     int toRow = slice.firstRow() + nextRow;
     RowBatch rows = reader.readRows(fromRow, toRow);

@@ -98,9 +98,13 @@ public final class SliceStore {
   }
 
   /** Returns how many rows of {@code slice} to decode at a time. */
-  public int getBatchRowCount(Slice slice) {
+  public int getBatchRowCount(TableSchema schema, Slice slice) {
+    // Columns that were added after the slice was written take memory too.
+    long minimumBytes = (long) Integer.BYTES * schema.columns().size() * slice.rowCount();
     return Math.clamp(
-        limits.getBatchBytes() * slice.rowCount() / Math.max(1, slice.decodedBytes()),
+        limits.getBatchBytes()
+            * slice.rowCount()
+            / Math.max(Math.max(1, minimumBytes), slice.decodedBytes()),
         1,
         limits.batchRowCount());
   }

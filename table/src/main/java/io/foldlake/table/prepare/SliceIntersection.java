@@ -86,7 +86,7 @@ final class SliceIntersection {
     int endRow = slice.firstRow() + slice.rowCount();
     RowReader reader =
         store.openFile(slice.file()).createReader(schema.getKeyColumns(), endRow, false);
-    int batchRowCount = store.getBatchRowCount(slice);
+    int batchRowCount = store.getBatchRowCount(schema, slice);
     for (int row = slice.firstRow(); row < endRow; row += batchRowCount) {
       visitor.accept(
           KeyColumn.encodeKeys(schema, reader.readRows(row, Math.min(endRow, row + batchRowCount))),

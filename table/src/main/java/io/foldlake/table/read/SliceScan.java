@@ -62,7 +62,7 @@ final class SliceScan {
                 ? List.of(new RowRange(slice.firstRow(), toRow))
                 : file.pruneRows(filters, slice.firstRow(), toRow))
             .iterator();
-    selectedRows = new int[Math.min(slice.rowCount(), store.getBatchRowCount(slice))];
+    selectedRows = new int[Math.min(slice.rowCount(), store.getBatchRowCount(schema, slice))];
   }
 
   /** Returns the next one or more rows, or null at the end. */
