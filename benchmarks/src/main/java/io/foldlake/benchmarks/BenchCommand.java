@@ -228,6 +228,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throw FoldlakeException.invalidArgument(
           "--phases needs --profile=reads, which allows neither --driver-count nor --keep-table");
     }
+    workloadOptions.checkMergeRule(compare);
     if (compare && workloadOptions.getProfile() != Profile.PEER) {
       throw FoldlakeException.invalidArgument(
           "--compare needs --profile=peer, not profile=%s", workloadOptions.getProfile());

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks;
 
+import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.Profile;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
@@ -82,6 +83,21 @@ final class WorkloadOptions {
       description = "Seed of the rows and the traffic. Default: a new one.")
   private @Nullable Long seed;
 
+  @Option(
+      names = "--merge-rule",
+      paramLabel = "RULE",
+      description = "last_write (the default), version, partial_update, first_row or aggregation.")
+  private MergeRule mergeRule = MergeRule.LAST_WRITE;
+
+  /** Throws INVALID_ARGUMENT if the merge rule would not apply to all that the run measures. */
+  void checkMergeRule(boolean isComparison) {
+    if (mergeRule != MergeRule.LAST_WRITE
+        && (isComparison || profile == Profile.READS || profile == Profile.SHAPES)) {
+      throw FoldlakeException.invalidArgument(
+          "--merge-rule needs --profile peer, host or dunmore, without --compare");
+    }
+  }
+
   Profile getProfile() {
     return profile;
   }
@@ -118,7 +134,7 @@ final class WorkloadOptions {
         profile.createWorkload(
             sizes, selectValue("--seed", seed, Traffic.drawSeed(), 0, Long.MAX_VALUE), warmup);
     return workload
-        .withHotBucket((int) selectValue("--hot-bucket", hotBucketPercent, 0, 0, 100))
+        .withTraffic((int) selectValue("--hot-bucket", hotBucketPercent, 0, 0, 100), mergeRule)
         .withScanInterval(
             (int)
                 selectValue(

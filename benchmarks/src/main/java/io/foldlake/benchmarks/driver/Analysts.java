@@ -32,7 +32,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +82,7 @@ final class Analysts {
     ChangeGenerator generator =
         context.createGenerator(context.workload().writerCount() + connectionIndex);
     RowChecker checker =
-        new RowChecker(
-            client.getAllocator(), context.workload().traffic().seed(), context.violations());
+        new RowChecker(client.getAllocator(), context.workload().traffic(), context.violations());
     Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
     try (LookupSession session = table.openLookupSession();
         VectorSchemaRoot keys =
@@ -151,10 +149,7 @@ final class Analysts {
       }
     }
     if (sample.containsKey(key)) {
-      long version =
-          found
-              ? ((TimeStampVector) rows.getVector(ShipmentSchema.VERSION)).get(0)
-              : KeyEvent.ABSENT;
+      long version = found ? sample.mergeRule().readState(rows, 0) : KeyEvent.ABSENT;
       sampledLookups.add(new KeyEvent(key, result.snapshotId(), KeyEvent.END_OF_SNAPSHOT, version));
     }
   }

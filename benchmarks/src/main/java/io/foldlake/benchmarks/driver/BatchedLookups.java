@@ -52,7 +52,7 @@ final class BatchedLookups {
   void runLookups(Table table, BufferAllocator allocator, int sessionIndex) {
     ChangeGenerator generator = context.createGenerator(-1 - sessionIndex);
     RowChecker checker =
-        new RowChecker(allocator, context.workload().traffic().seed(), context.violations());
+        new RowChecker(allocator, context.workload().traffic(), context.violations());
     try (LookupSession session = table.openLookupSession();
         VectorSchemaRoot request = VectorSchemaRoot.create(ShipmentSchema.KEYS, allocator)) {
       BigIntVector keys = (BigIntVector) request.getVector(0);

@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,12 +64,14 @@ final class ChangeWriter {
         long previousMicros,
         int rowCount,
         CommitResult result,
-        Map<Long, Long> sampledVersions) {
+        List<Map.Entry<Long, Long>> sampledVersions) {
       int second = Math.clamp(nowMicros / 1_000_000, 0, changeCounts.length - 1);
       changeCounts[second] += rowCount;
       gapMicros[second] = Math.max(gapMicros[second], nowMicros - previousMicros);
-      sampledVersions.forEach((key, version) ->
-          sampledWrites.add(new KeyEvent(key, result.snapshotId(), result.commitIndex(), version)));
+      sampledVersions.forEach(write ->
+          sampledWrites.add(
+              new KeyEvent(
+                  write.getKey(), result.snapshotId(), result.commitIndex(), write.getValue())));
     }
   }
 
@@ -116,18 +117,26 @@ final class ChangeWriter {
           Math.max(getSendMicros(sentCount), clock.getElapsedMicros()) < endMicros;
           sentCount++) {
         long sendMicros = getSendMicros(sentCount);
-        Map<Long, Long> sampledVersions = new HashMap<>();
+        List<Map.Entry<Long, Long>> sampledVersions = new ArrayList<>();
         for (int laterCount = commitRowCount - 1; laterCount >= 0; laterCount--) {
           generator.generateChange();
           long version =
               clock.startEpochMicros() + sendMicros - (long) (laterCount * microsPerChange);
           builder.appendChange(generator.getKey(), version, generator.isDelete());
           if (sample.containsKey(generator.getKey())) {
-            sampledVersions.put(
-                generator.getKey(), generator.isDelete() ? KeyEvent.ABSENT : version);
+            sampledVersions.add(
+                Map.entry(
+                    generator.getKey(),
+                    sample
+                        .mergeRule()
+                        .encodeWrite(
+                            workload.traffic().seed(),
+                            generator.getKey(),
+                            version,
+                            generator.isDelete())));
           }
         }
-        VectorSchemaRoot batch = builder.buildBatch();
+        VectorSchemaRoot batch = sample.mergeRule().selectSentColumns(builder.buildBatch());
         clock.waitUntil(sendMicros);
         inFlight.addLast(
             writer
@@ -163,7 +172,10 @@ final class ChangeWriter {
   }
 
   private synchronized void recordCommit(
-      long sendMicros, long nowMicros, CommitResult result, Map<Long, Long> sampledVersions) {
+      long sendMicros,
+      long nowMicros,
+      CommitResult result,
+      List<Map.Entry<Long, Long>> sampledVersions) {
     scheduledMicros.add(sendMicros);
     snapshotIds.add(result.snapshotId());
     context.acknowledgedSnapshotId().accumulate(result.snapshotId());

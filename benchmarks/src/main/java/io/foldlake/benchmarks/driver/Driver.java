@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -96,12 +97,14 @@ public final class Driver {
         client.listTables().stream()
             .anyMatch(summary -> summary.table().equals(workload.getTableName()));
     if (!exists) {
+      Map<String, String> tableOptions = new HashMap<>(TABLE_OPTIONS);
+      tableOptions.putAll(workload.traffic().mergeRule().getTableOptions());
       client.createTable(
           workload.getTableName(),
           ShipmentSchema.TABLE,
           List.of(ShipmentSchema.KEY),
           workload.bucketCount(),
-          TABLE_OPTIONS);
+          tableOptions);
     }
     return new Setup(
         workload,

@@ -78,7 +78,8 @@ record DriverResult(
           audit.getScanDigest(scan.snapshotId()),
           scan.digest());
     }
-    KeyHistory history = new KeyHistory(base.sampledVersions(), sampledWrites, found);
+    KeyHistory history =
+        new KeyHistory(base.sampledVersions(), sampledWrites, audit.getMergeRule(), found);
     history.checkChangelog(audit.getEvents());
     history.checkLookups(sampledLookups);
     history.checkFinalVersions(finalRows.sampledVersions());

@@ -12,6 +12,7 @@ import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowHasher;
 import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
+import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
@@ -136,7 +137,8 @@ public final class ReadBenchmark {
     }
     listener.reportStep("Folding the changelog to verify the reads");
     verifyObservations(table, context);
-    new KeyHistory(base.sampledVersions(), statistics.getSampledWrites(), violations)
+    new KeyHistory(
+            base.sampledVersions(), statistics.getSampledWrites(), MergeRule.LAST_WRITE, violations)
         .checkLookups(sampledLookups);
     report.putValue("checked_lookup_count", sampledLookups.size());
     report.putValue("checked_digest_count", observations.size());

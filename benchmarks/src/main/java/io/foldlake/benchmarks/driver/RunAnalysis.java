@@ -47,6 +47,7 @@ final class RunAnalysis {
       List<String> wrongAnswers) {
     Report report = Report.createReport();
     report.putValue("profile", workload.profile());
+    report.putValue("merge_rule", workload.traffic().mergeRule().getOptionValue());
     report.putValue("seed", workload.traffic().seed());
     report.putValue("rows", workload.traffic().rowCount());
     report.putValue("buckets", workload.bucketCount());

@@ -206,7 +206,7 @@ final class TableLoader {
    */
   private void scanBuckets(
       Queue<Integer> buckets, Violations violations, RowSummary.Builder summary) {
-    RowChecker checker = new RowChecker(allocator, workload.traffic().seed(), violations);
+    RowChecker checker = new RowChecker(allocator, workload.traffic(), violations);
     for (Integer bucket = buckets.poll(); bucket != null; bucket = buckets.poll()) {
       try (TableScanner scanner =
           table.openScanner(ScanRequest.ALL_ROWS.withBuckets(List.of(bucket)))) {

@@ -1,6 +1,7 @@
 package io.foldlake.benchmarks.verification;
 
 import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,10 @@ public final class ChangelogAudit {
     }
   }
 
+  public MergeRule getMergeRule() {
+    return sample.mergeRule();
+  }
+
   public void finishSnapshot(long snapshotId) {
     scanDigests.put(snapshotId, scanDigest);
   }
@@ -69,7 +73,7 @@ public final class ChangelogAudit {
 
   private void applyChange(VectorSchemaRoot batch, int row, long key) {
     boolean retraction = ((VarCharVector) batch.getVector("_kind")).get(row)[0] == '-';
-    long version = ((TimeStampVector) batch.getVector(ShipmentSchema.VERSION)).get(row);
+    long version = sample.mergeRule().readState(batch, row);
     long snapshotId = ((BaseIntVector) batch.getVector("_snapshot_id")).getValueAsLong(row);
     int commitIndex = (int) ((BaseIntVector) batch.getVector("_commit_index")).getValueAsLong(row);
     long foldedVersion = versions.getOrDefault(key, KeyEvent.ABSENT);

@@ -6,7 +6,8 @@ import java.util.Comparator;
 /**
  * The state of a sampled key at one position of the table's history.
  *
- * @param version the row's {@code updated_at}, or {@link #ABSENT}
+ * @param version the row's state, which is its {@code updated_at} under last write, or {@link
+ *     #ABSENT}
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record KeyEvent(long key, long snapshotId, int commitIndex, long version) {

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.verification;
 
+import io.foldlake.benchmarks.workload.MergeRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,11 +19,25 @@ public final class KeyHistory {
   private final Map<Long, List<KeyEvent>> transitions;
   private final Violations violations;
 
-  /** Takes each commit's last write to each sampled key, in any order. */
-  public KeyHistory(Map<Long, Long> baseVersions, List<KeyEvent> writes, Violations violations) {
+  /** Takes the writes of {@link MergeRule#encodeWrite}: commits in any order, each in its own. */
+  public KeyHistory(
+      Map<Long, Long> baseVersions, List<KeyEvent> writes, MergeRule rule, Violations violations) {
     this.baseVersions = baseVersions;
     this.violations = violations;
-    transitions = computeTransitions(writes.stream().sorted(KeyEvent.COMMIT_ORDER).toList());
+    Map<Long, Long> states = new HashMap<>(baseVersions);
+    List<KeyEvent> results = new ArrayList<>();
+    for (KeyEvent write : writes.stream().sorted(KeyEvent.COMMIT_ORDER).toList()) {
+      long state =
+          rule.applyWrite(states.getOrDefault(write.key(), KeyEvent.ABSENT), write.version());
+      states.put(write.key(), state);
+      results.add(
+          new KeyEvent(
+              write.key(),
+              write.snapshotId(),
+              write.commitIndex(),
+              Math.max(state, KeyEvent.ABSENT)));
+    }
+    transitions = computeTransitions(results);
   }
 
   /**

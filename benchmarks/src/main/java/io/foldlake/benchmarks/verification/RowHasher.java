@@ -3,6 +3,7 @@ package io.foldlake.benchmarks.verification;
 import static io.foldlake.benchmarks.workload.ShipmentBatchBuilder.viewBuffer;
 
 import io.foldlake.benchmarks.workload.Hashing;
+import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -82,7 +83,9 @@ public final class RowHasher {
     Arrays.fill(hashes, 0, rowCount, 0);
     for (String column : columns) {
       FieldVector vector = batch.getVector(column);
-      if (vector == null || vector.getNullCount() > 0) {
+      // A partial update leaves nulls, which are hashed as 0 or empty.
+      if (vector == null
+          || (vector.getNullCount() > 0 && !MergeRule.CONSTANT_COLUMNS.contains(column))) {
         throw new IllegalStateException(
             "A batch lacks values that were written: column=%s schema=%s"
                 .formatted(column, batch.getSchema()));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.arrow.vector.BigIntVector;
-import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
@@ -52,12 +51,12 @@ public record RowSummary(
       hashers.forEach((projection, hasher) ->
           digests.merge(projection, hasher.computeDigest(batch), Digest::addDigest));
       BigIntVector keys = (BigIntVector) batch.getVector(ShipmentSchema.KEY);
-      TimeStampVector versions = (TimeStampVector) batch.getVector(ShipmentSchema.VERSION);
+
       for (int row = 0; row < batch.getRowCount(); row++) {
         long key = keys.get(row);
         maxKey = Math.max(maxKey, key);
         if (sample.containsKey(key)) {
-          sampledVersions.put(key, versions.get(row));
+          sampledVersions.put(key, sample.mergeRule().readState(batch, row));
         }
       }
     }

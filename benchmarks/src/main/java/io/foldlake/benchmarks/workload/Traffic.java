@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param hotBucket null unless one bucket takes an extra share of the updates and deletes
  */
 public record Traffic(
-    long seed, long rowCount, long changesPerSecond, Skew skew, @Nullable HotBucket hotBucket) {
+    long seed,
+    long rowCount,
+    long changesPerSecond,
+    Skew skew,
+    @Nullable HotBucket hotBucket,
+    MergeRule mergeRule) {
   /** Moves {@code percent} of the drawn keys into bucket 0 of {@code bucketCount}. */
   public record HotBucket(int percent, int bucketCount) {
     /**
@@ -25,7 +30,7 @@ public record Traffic(
   }
 
   public Traffic(long seed, long rowCount, long changesPerSecond, Skew skew) {
-    this(seed, rowCount, changesPerSecond, skew, null);
+    this(seed, rowCount, changesPerSecond, skew, null, MergeRule.LAST_WRITE);
   }
 
   /** The distribution of the 80% of updates and deletes that are not uniform. */

@@ -32,14 +32,15 @@ public record Workload(
   /** The lookups, spread over connections, and the periodic scan. */
   public record Analysts(int connectionCount, int lookupsPerSecond, Projection scanProjection) {}
 
-  public Workload withHotBucket(int percent) {
+  public Workload withTraffic(int hotBucketPercent, MergeRule mergeRule) {
     Traffic skewed =
         new Traffic(
             traffic.seed(),
             traffic.rowCount(),
             traffic.changesPerSecond(),
             traffic.skew(),
-            percent == 0 ? null : new Traffic.HotBucket(percent, bucketCount));
+            hotBucketPercent == 0 ? null : new Traffic.HotBucket(hotBucketPercent, bucketCount),
+            mergeRule);
     return new Workload(
         profile, skewed, bucketCount, compactPreload, writerCount, readers, analysts, schedule);
   }
@@ -58,7 +59,11 @@ public record Workload(
 
   /** The seed is part of the name, so a run never touches a table that it did not generate. */
   public String getTableName() {
-    return "shipments_" + traffic.seed();
+    return "shipments_"
+        + traffic.seed()
+        + (traffic.mergeRule() == MergeRule.LAST_WRITE
+            ? ""
+            : "_" + traffic.mergeRule().getOptionValue());
   }
 
   /** Bounds a preload, a whole-table scan or a wait for another driver. */

@@ -14,6 +14,7 @@ import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.Shipment;
 import io.foldlake.benchmarks.workload.ShipmentBatchBuilder;
 import io.foldlake.benchmarks.workload.Traffic;
@@ -47,7 +48,8 @@ import org.junit.jupiter.api.Test;
  */
 class VerificationTest {
   private static final Traffic TRAFFIC = new Traffic(11, 2000, 1000, Traffic.Skew.ZIPF);
-  private static final KeySample SAMPLE = new KeySample(TRAFFIC.getHotKey(0), 7);
+  private static final KeySample SAMPLE =
+      new KeySample(TRAFFIC.getHotKey(0), 7, MergeRule.LAST_WRITE);
   private static final int SNAPSHOT_COUNT = 20;
   private static final Schema CHANGE_COLUMNS =
       new Schema(
@@ -163,7 +165,7 @@ class VerificationTest {
   @Test
   void rejectsARowWithOneWrongValue() {
     Violations violations = new Violations();
-    RowChecker checker = new RowChecker(allocator, TRAFFIC.seed(), violations);
+    RowChecker checker = new RowChecker(allocator, TRAFFIC, violations);
     try (VectorSchemaRoot rows = buildRows(table.entrySet())) {
       checker.checkRows("A scan", rows);
       assertThat(violations.getMessages()).isEmpty();

@@ -27,7 +27,13 @@ class PreloadPartTest {
   @Test
   void movesHotBucketsShareOfKeys() {
     Traffic traffic =
-        new Traffic(1, 10_000_000, 1000, Traffic.Skew.MOVING, new Traffic.HotBucket(30, 256));
+        new Traffic(
+            1,
+            10_000_000,
+            1000,
+            Traffic.Skew.MOVING,
+            new Traffic.HotBucket(30, 256),
+            MergeRule.LAST_WRITE);
     ChangeGenerator generator = new ChangeGenerator(traffic, traffic.rowCount(), 0, 1);
     long hotCount =
         LongStream.generate(generator::drawKey)
