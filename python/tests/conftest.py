@@ -71,3 +71,12 @@ def client(cluster):
 @pytest.fixture
 def table(client):
     return client.create_table(f"test_{uuid.uuid4().hex}", {"id": [0], "value": [""]}, "id", bucket_count=4)
+
+
+@pytest.fixture
+def run_command(cluster, tmp_path):
+    def run(*arguments):
+        command = [PROJECT_ROOT / "bin/foldlake", *arguments, "--endpoint", cluster.get_node(0)["endpoint"]]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+
+    return run

@@ -1,22 +1,11 @@
 """`foldlake import` and `export`, checked against files and tables that pyarrow writes and reads."""
 
 import datetime
-import subprocess
 from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
-from conftest import PROJECT_ROOT
-
-
-@pytest.fixture
-def run_command(cluster, tmp_path):
-    def run(*arguments):
-        command = [PROJECT_ROOT / "bin/foldlake", *arguments, "--endpoint", cluster.get_node(0)["endpoint"]]
-        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-
-    return run
 
 
 def read_rows(table):

@@ -55,6 +55,29 @@ def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
     return table.select(key_schema.names)
 
 
+def convert_versioned_keys(rows: Rows, key_schema: pa.Schema, version_column: str) -> pa.Table:
+    """Return the key columns and the version column of `rows`."""
+    names = [*key_schema.names, version_column]
+    try:
+        return convert_keys(rows, key_schema.append(pa.field(version_column, pa.null())))
+    except InvalidArgumentError as error:
+        raise InvalidArgumentError(
+            f"a delete from a table with version_column={version_column} needs rows with columns={names}"
+        ) from error
+
+
+def check_same_columns(rows: Rows) -> None:
+    """Refuse upserts given as dicts with different keys, whose missing values would be sent as nulls."""
+    if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
+        names = {name for row in rows for name in row} - {"_op"}
+        for index, row in enumerate(rows):
+            if row.get("_op") not in ("D", "-D", "-U") and not names <= row.keys():
+                raise InvalidArgumentError(
+                    f"row={index} lacks columns={sorted(names - row.keys())}; all rows of a partial update "
+                    "set the same columns, so use one commit for each set of columns"
+                )
+
+
 def split_batches(rows: pa.Table) -> list[pa.RecordBatch]:
     """Return batches of a few megabytes, which a gateway of any size accepts."""
     return [part for batch in rows.to_batches() for part in _split_batch(batch)]

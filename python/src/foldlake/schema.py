@@ -18,6 +18,8 @@ class SchemaVersion:
     snapshot_id: int
     schema: pa.Schema
     key_schema: pa.Schema
+    merge_rule: str
+    version_column: str | None
 
 
 def add_column(name: str, data_type: pa.DataType | str) -> ColumnChange:

@@ -215,7 +215,11 @@ class Table:
         snapshot_id = description["schema_snapshot_id"]
         descriptor = flight.FlightDescriptor.for_command(self.encode_request(schema_snapshot_id=snapshot_id))
         schema = self.pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
-        return SchemaVersion(snapshot_id, schema, pa.schema(map(schema.field, description["primary_key"])))
+        key_schema = pa.schema(map(schema.field, description["primary_key"]))
+        options = description["options"]
+        return SchemaVersion(
+            snapshot_id, schema, key_schema, options["merge_rule"], options.get("version_column")
+        )
 
     def _run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
         request = {"table": self.name, "table_id": self.table_id, **fields}

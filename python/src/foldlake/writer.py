@@ -11,7 +11,15 @@ from typing import TYPE_CHECKING
 import pyarrow as pa
 from pyarrow import flight
 
-from foldlake.conversion import Rows, convert_keys, convert_rows, flatten_encodings, split_batches
+from foldlake.conversion import (
+    Rows,
+    check_same_columns,
+    convert_keys,
+    convert_rows,
+    convert_versioned_keys,
+    flatten_encodings,
+    split_batches,
+)
 from foldlake.gateways import encode_request
 
 if TYPE_CHECKING:
@@ -64,11 +72,17 @@ class Writer:
 
     def upsert_rows(self, rows: Rows, *, source_position: str | None = None) -> CommitResult:
         """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
+        if self.schema_version.merge_rule == "partial_update":
+            check_same_columns(rows)
         return self._commit_rows(convert_rows(rows, self.schema_version.schema), source_position)
 
     def delete_rows(self, keys: Rows, *, source_position: str | None = None) -> CommitResult:
         """Delete keys atomically, given as rows with the key columns or as a sequence of keys."""
-        key_rows = convert_keys(keys, self.schema_version.key_schema)
+        version = self.schema_version
+        if version.version_column is None:
+            key_rows = convert_keys(keys, version.key_schema)
+        else:
+            key_rows = convert_versioned_keys(keys, version.key_schema, version.version_column)
         return self._commit_rows(
             key_rows.append_column("_op", pa.repeat("D", len(key_rows))), source_position
         )
