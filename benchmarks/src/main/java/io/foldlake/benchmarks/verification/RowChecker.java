@@ -69,7 +69,7 @@ public final class RowChecker {
           boolean isConstant = MergeRule.CONSTANT_COLUMNS.contains(field.getName());
           return IntStream.range(0, batch.getRowCount())
               .allMatch(row ->
-                  isConstant && firstConstants.isNull(row)
+                  (isConstant && firstConstants.isNull(row))
                       ? values.isNull(row)
                       : expectedValues.getObject(row).equals(values.getObject(row)));
         });
