@@ -70,9 +70,13 @@ Direct reads give up the operating system's cache, so they are used only when ro
 A row needs a page of every column, so evicting single pages leaves every file useless. The cache now ranks whole files by uses per
 byte. Its own gain was not measured apart from row files, except that it took full collections from 256 to 0 in round 1.
 
-## Left to do
+## Restarts
 
-- A node that starts under full load builds its row files at the disk's write rate, 30 to 60 s for 6.6 GB, and reads by column meanwhile.
-  At 60,000 changes a second, commits fell seconds behind. Row files that survive a restart would avoid that.
+A node that started under full load built its row files at the disk's write rate, 30 to 60 s for 6.6 GB, and read by column meanwhile. On one-core machines,
+4.4 GB took from 60 s to over 150 s. A row file now ends with its index, and the first miss after a restart opens it. It is still never synced: the footer
+and every block have checksums, so a torn file is only rebuilt. Files that nobody claims go after 10 minutes, or when space is needed. The first version
+freed them only below the reserve, while new files needed 1.1 times the reserve, so nodes with a full disk built nothing for those 10 minutes.
+
+## Left to do
 - A merged file starts without a row file. Writing it from the merge's own rows would save the misses and a read.
 - A merge reads a block for each tombstone to learn whether an older run has its key. The bloom filter alone would be safe.

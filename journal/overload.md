@@ -58,7 +58,7 @@ analysts. Two thirds of the workers were 60% idle or more. Three machines were m
 once, and every snapshot waited for them. Taking the worker role from two of the three preceded the run in docs/scale.md. Buckets are
 divided by count; dividing them by measured prepare time is the evident next step, and was not built.
 
-## What still breaks
+## Why that run collapsed
 
 The run in docs/scale.md held 200,000 changes/s until second 210, and then had gaps of 10 to 20 s. The workers' collector logs
 show why.
@@ -69,5 +69,40 @@ show why.
 - One worker with a heap of 1,696 MiB ran concurrent marking almost continuously, started by humongous allocations, with evacuation
   failures. It was given up at least seven times. Live data after a full collection was only 0.4 to 0.8 GB on all workers.
 
-Not tried, for lack of time: no forced collection for a scan while the collector is running anyway; G1 regions of 4 MiB; and a grace
-period for a suspected owner that grows with its rows, as the probe limit does.
+## The second attempt
+
+The same shape of cluster, with the table kept between experiments of two to five minutes. These skipped the verification. Every figure is from one run,
+and the hosts' speed changed from minute to minute, so a row shows an order of magnitude. [fan-out.md](fan-out.md) has the readers' side.
+
+| Evidence | Change | Effect |
+|---|---|---|
+| The full collections above | A 24th of the heap is granted whatever the old generation holds | No full collection in any sample of the workers' logs |
+| The run above lost owners for pauses of a second | The silent owner's call stays open, and wins if it answers first. The owner then returns at once, at most once in 10 s (`SilentWorkers`) | After an outage of the coordinator, 22 owners were excluded; all but two were back 0.35 s later |
+| The scan sent 375 million rows every 10 s to one client | The owners count and sum (`totals`) | 33 s before; 3 to 8 s after. The machines differed, and the next two rows contribute |
+| The disks read ahead by 8 MiB, and a scan needs 4% of a file | Stored objects are opened for random access | Not measured alone |
+| Rounds took 0.8 to 1.6 s at the start of most scans, and single one-core nodes sent 200 MB. All 48 owners loaded the head and then the scan's snapshot, from the first replica of the committer's manifests | An owner scans the bucket states that it already has (`LazySnapshot`). Remote reads start at different replicas | Slow rounds no longer follow the scans' period. Commit p99 over 10 s at 300,000/s: 1.0 to 2.8 s before, mostly 0.9 to 1.5 s after |
+| Overloaded owners failed 8 probes in a row. Each lookup that missed the cache took a thread, which then waited for a permit | A queue with two threads a core. A key finds its slice among 180 by binary search | With the kept row files, a restarted cluster needed 40 s to reach a commit p99 under 2 s, at 50,000/s |
+| After 2 s without an answer, gateways read the buckets themselves. Each built 1.3 to 3 GB of row files over the network, from the nodes that were too slow already | 10 s | No further row files on gateways under load |
+| Just after a restart, no owner was known, and a gateway read all 256 buckets. It also led the coordinator, had a load average of 32, and kept its term while answering no heartbeat for 45 s | A large bucket's lookup waits 3 s for an owner, and then at most two read the files | Not repeated from a cold start. **A starved leader can still keep its term** |
+| Every restart rebuilt 4.4 GB of row files on each worker, which took over 100 s with almost no commit | [Row files survive](cold-reads.md#restarts) | |
+
+**Lookups.** A batch waited for all its owners, and among 48 one is nearly always in a collection. Requests now complete as their own owners answer
+(`LateLookups`). The first version woke a thread for each late answer, and ended a batch at 32 requests, which is barely more than one key a call. Late answers
+are now collected for 8 ms, and a batch waits up to 0.4 ms and 4 requests for each owner. The median went from about 140 to 80 ms, together with the
+fix of the fan-out, so the gain of neither step is known. The target of 50 ms at p99 is far off: a gateway with 6,700 lookups a second used 1.7 of its 2 cores, or
+260 µs a lookup. The JVM had a third of that, and the rest was the virtual network's cost for each packet. Replies also keep their order on a connection.
+Clients that send each key to its owner would halve the packets; that was not built.
+
+**Wrong guesses.**
+
+- Larger machines were the first plan. They have no more disk than one-core ones, and the table needs that of 56.
+- The slow rounds during scans looked like contention for the core, and pausing between chunks was about to be tried. The bytes sent by single nodes showed the real cause.
+- The workers seemed to be the limit. Once warm, most were 45 to 65% idle at 400,000 changes/s.
+
+**Faults of these changes.** The stream that opens a file for random access reports a missing file with another exception, so every absent copy was logged
+as damaged. The first binary search assumed that one slice encloses a key, which is false for the truncated bounds of long keys; the simulation caught the lost
+row before the change was merged.
+
+**Still open.** The first traffic after a bulk load finds no row files. At 100,000 changes/s and 20,000 lookups/s, the cluster published two snapshots in 80 s, and
+needed about four minutes, with one restart, to work normally. Reads by column took the CPU from the builders, and slow workers were given up meanwhile. Preloading
+all owned buckets after a load is the evident fix, at the price of row files for tables that are never updated.

@@ -268,7 +268,7 @@ final class Scenario {
 
   Map<Long, String> scanRows(Long snapshotId) {
     return queryTable(table -> {
-      try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+      try (SnapshotReader reader = table.openSnapshotLazily(snapshotId)) {
         return simulatedTable.scanRows(reader);
       }
     });

@@ -93,7 +93,7 @@ final class SimulatedReaders {
     // A pin is a lease, so a scan of the latest snapshot can also expire when a clock jumps.
     return callTable(
             (_, table) -> {
-              try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+              try (SnapshotReader reader = table.openSnapshotLazily(snapshotId)) {
                 return new History.SnapshotRead(
                     reader.getSnapshot().getSnapshotId(),
                     minimumSnapshotId,

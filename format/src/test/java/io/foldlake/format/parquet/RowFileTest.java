@@ -216,6 +216,20 @@ class RowFileTest {
     return createCache();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsNoReadOfTheDataFileAfterAPreload(boolean fitsCache) {
+    DataFile file =
+        stored.openFile(
+            fitsCache ? new PageCache(64 << 20, new LocalDisk(directory), scheduler) : createCache());
+    file.preloadContent();
+    int readCount = stored.readCount;
+    var rows = readRows(file);
+    assertThat(stored.readCount).isEqualTo(readCount);
+    assertThat(rows).isEqualTo(readRows(stored.openFile(new PageCache(0))));
+    assertThat(directory.toFile().list()).hasSize(fitsCache ? 0 : 1);
+  }
+
   @Test
   void isReusedAfterARestart() {
     var expected = readRows(openCopiedFile(createCache()));

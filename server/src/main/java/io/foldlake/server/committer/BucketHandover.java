@@ -39,13 +39,13 @@ final class BucketHandover {
    *
    * @param areReplicasSettled false while the file service moves copies, when a replica may lack
    *     files
-   * @param isRebalanced whether a bucket has its target for speed, whatever the bucket counts
+   * @param mustMove whether a bucket goes to its target whatever the bucket counts
    */
   record Buckets(
       long[] sizeBytes,
       List<List<String>> replicas,
       boolean areReplicasSettled,
-      IntPredicate isRebalanced) {}
+      IntPredicate mustMove) {}
 
   /** Returns {@code currentOwners} with those moves towards {@code targetOwners} that are due. */
   List<String> moveBuckets(
@@ -79,7 +79,7 @@ final class BucketHandover {
       } else {
         List<String> replicas = buckets.replicas().get(bucket);
         boolean isUseful =
-            buckets.isRebalanced().test(bucket)
+            buckets.mustMove().test(bucket)
                 || bucketCounts.getOrDefault(owner, 0) > bucketCounts.getOrDefault(target, 0) + 1
                 || (replicas.contains(target) && !replicas.contains(owner));
         if (!isUseful || !buckets.areReplicasSettled()) {

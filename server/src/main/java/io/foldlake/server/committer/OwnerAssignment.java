@@ -3,6 +3,7 @@ package io.foldlake.server.committer;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -161,10 +162,19 @@ final class OwnerAssignment {
               bucketOwners,
               targetOwners,
               new BucketHandover.Buckets(
-                  bucketBytes, bucketReplicas, areReplicasSettled(view), balancer::isMoved),
-              availableWorkers::contains,
+                  bucketBytes,
+                  bucketReplicas,
+                  areReplicasSettled(view),
+                  bucket -> balancer.isMoved(bucket) || isDraining(view, bucketOwners.get(bucket))),
+              worker -> availableWorkers.contains(worker) || isDraining(view, worker),
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
+  }
+
+  /** A draining worker gets no buckets, but keeps its own until their new owners are ready. */
+  private boolean isDraining(ClusterView view, String nodeId) {
+    NodeInfo node = view.nodes().get(nodeId);
+    return node != null && node.isDraining() && !excludedUntilNanos.containsKey(nodeId);
   }
 
   private CompletableFuture<?> preloadBuckets(String worker, Snapshot head, BitSet buckets) {
