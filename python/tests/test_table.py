@@ -166,3 +166,16 @@ def test_repeats_a_creation_with_its_table_id_until_the_table_is_dropped(client)
     table.drop_table()
     with pytest.raises(foldlake.TableNotFoundError):
         repeat_creation()
+
+
+def test_queries_values_larger_than_a_message_to_the_sql_process(
+    client: foldlake.Client, table: foldlake.Table
+) -> None:
+    values = ["a" * 3_000_000, "short", None, "b" * 13]
+    table.upsert_rows({"id": range(len(values)), "value": values})
+
+    rows = client.run_query(f"SELECT value FROM {table.name} WHERE id != len('{'x' * 200}') ORDER BY id")
+
+    assert rows["value"].to_pylist() == values
+    with pytest.raises(foldlake.TableNotFoundError):
+        client.run_query("FROM absent")
