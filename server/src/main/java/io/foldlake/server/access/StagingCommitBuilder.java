@@ -92,6 +92,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   @Override
   public CompletableFuture<CommitResult> submitCommit() {
     checkNotFinished();
+    staged.awaitSpills();
     isFinished = true;
     descriptor = staged.sealCommit(writerId, sequence, previousContentHash, sourcePosition);
     return submitDescriptor(descriptor);

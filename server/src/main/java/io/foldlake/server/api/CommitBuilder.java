@@ -28,8 +28,8 @@ public interface CommitBuilder extends AutoCloseable {
   void setSourcePosition(String sourcePosition);
 
   /**
-   * Submits the commit without blocking. The future fails with a {@code FoldlakeException}; its
-   * stages must not block.
+   * Submits the commit, and blocks only if it has spilled. The future fails with a {@code
+   * FoldlakeException}; its stages must not block.
    */
   CompletableFuture<CommitResult> submitCommit();
 

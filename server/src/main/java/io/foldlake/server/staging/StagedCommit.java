@@ -5,14 +5,18 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.SchemaConversion;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +31,9 @@ public final class StagedCommit {
 
   private static final int CONVERTED_BATCH_BYTES = 8 << 20;
 
+  /** One spill takes several times as long as receiving its rows. */
+  private static final int MAX_STARTED_SPILL_COUNT = 3;
+
   private final StagingArea area;
   private final long stageId;
   private final TableSchema receivedSchema;
@@ -35,6 +42,7 @@ public final class StagedCommit {
   private final long[] bucketBits;
   private final List<StagedBlock> blocks = new ArrayList<>();
   private final List<SpillFile> spillFiles = new ArrayList<>();
+  private final Deque<CompletableFuture<?>> startedSpills = new ArrayDeque<>();
 
   /** Excludes {@link #trySpillForOthers} while the commit is still arriving. */
   private final ReentrantLock arrivalLock = new ReentrantLock();
@@ -163,38 +171,77 @@ public final class StagedCommit {
     blocks.add(block);
     rowCount += changes.rows().rowCount();
     if (reservedBytes >= area.getSettings().spillThresholdBytes()) {
-      spillBlocks();
+      startSpill();
     }
   }
 
   public boolean canAppendWithoutBlocking(long batchBytes) {
     int growthFactor =
         Math.ceilDiv(definition.schema().columns().size(), receivedSchema.columns().size());
-    return reservedBytes + growthFactor * batchBytes < area.getSettings().spillThresholdBytes()
+    return startedSpills.isEmpty()
+        && reservedBytes + growthFactor * batchBytes < area.getSettings().spillThresholdBytes()
         && area.isAtMostHalfFull();
+  }
+
+  /** Spills in a task of its own, which holds the blocks' memory until it ends. */
+  private void startSpill() {
+    if (startedSpills.size() == MAX_STARTED_SPILL_COUNT) {
+      awaitOldestSpill();
+    }
+    SpillFile file = addSpillFile();
+    List<StagedBlock> spilledBlocks = List.copyOf(blocks);
+    long spilledBytes = reservedBytes;
+    blocks.clear();
+    reservedBytes = 0;
+    startedSpills.add(
+        CompletableFuture.runAsync(
+                () -> writeSpillFile(file, spilledBlocks), area.getScheduler()::execute)
+            .whenComplete((_, _) -> area.releaseMemory(spilledBytes)));
+    // Where memory is short, the other commits need it more than this one needs speed.
+    if (!area.isAtMostHalfFull()) {
+      awaitSpills();
+    }
+  }
+
+  /** Waits for the spill files to be written. Throws BACKPRESSURE, also in later calls. */
+  public void awaitSpills() {
+    while (!startedSpills.isEmpty()) {
+      awaitOldestSpill();
+    }
+  }
+
+  private void awaitOldestSpill() {
+    Futures.join(startedSpills.getFirst());
+    startedSpills.removeFirst();
   }
 
   private void spillBlocks() {
     if (blocks.isEmpty()) {
       return;
     }
-    SpillFile file =
-        area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes);
-    spillFiles.add(file);
-    try {
-      file.writeBlocks(area.getScheduler(), blocks, writeMode, area.getSettings().maxChunkBytes());
-    } catch (IOException e) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE,
-          "cannot spill a commit of size=%d bytes: %s".formatted(sizeBytes, e),
-          e);
-    }
+    writeSpillFile(addSpillFile(), blocks);
     blocks.clear();
     area.releaseMemory(reservedBytes);
     reservedBytes = 0;
   }
 
-  /** Makes the commit available to owners and describes it. */
+  private SpillFile addSpillFile() {
+    spillFiles.add(
+        area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes));
+    return spillFiles.getLast();
+  }
+
+  private void writeSpillFile(SpillFile file, List<StagedBlock> spilledBlocks) {
+    try {
+      file.writeBlocks(
+          area.getScheduler(), spilledBlocks, writeMode, area.getSettings().maxChunkBytes());
+    } catch (IOException e) {
+      throw new FoldlakeException(
+          ErrorCode.BACKPRESSURE, "cannot spill the rows of a large commit: " + e, e);
+    }
+  }
+
+  /** Makes the commit available to owners and describes it. Follows {@link #awaitSpills}. */
   public CommitterProtocol.CommitDescriptor sealCommit(
       @Nullable String writerId,
       long sequence,
@@ -253,7 +300,11 @@ public final class StagedCommit {
     area.unregisterCommit(stageId);
     area.releaseMemory(reservedBytes);
     if (!spillFiles.isEmpty()) {
-      area.getScheduler().execute(() -> spillFiles.forEach(this::deleteSpillFile));
+      var _ =
+          CompletableFuture.allOf(startedSpills.toArray(CompletableFuture[]::new))
+              .whenCompleteAsync(
+                  (_, _) -> spillFiles.forEach(this::deleteSpillFile),
+                  area.getScheduler()::execute);
     }
   }
 
