@@ -70,6 +70,36 @@ dictionary vectors is the next thing to try.
 The benchmark also showed that Flight's buffers are unaligned, for which pyarrow logged thousands of warnings when DuckDB read
 a scanned table. The Python client now has pyarrow align them, which needs version 21.
 
+## Second round
+
+These ran on 32 cores that other work saturated, with four nodes of 7 GiB, 4 million rows and no load on the cluster. A run of
+the whole benchmark met a load average of 150 and outlasted its traffic, so it says nothing.
+
+**Spills beside the upload.** Spilling was still 81% of the receiving thread's time. Up to three spills of a commit now run in
+tasks of their own, while staging memory is at most half full. Old and new ran one after the other, not alternately.
+
+| | Before, load average 30 to 50 | After, load average 70 |
+|---|---|---|
+| One commit, million rows/s | 1.27, 1.35 | 2.03, 2.05 |
+| Commits of 500,000 rows | 1.14, 1.15 | 1.39, 1.23 |
+| Upload of the one commit, s | 1.92, 1.74 | 0.98, 0.81 |
+
+**Parallel CSV parsing.** The main thread spent 42% of an import in the parser and 16% in sending. It now only cuts the text at row
+ends, which is about 7% of the process's CPU time. Import took 7.5 and 10.9 s before and 7.0 to 8.6 s after; with type inference,
+18.6 s and 10.9 s. The machine had no idle cores to give it, so this shows no gain beyond the noise. A third of its 30 CPU-seconds is
+JIT compilation, and no option helped:
+
+| JVM options, two runs each | Seconds | CPU-seconds |
+|---|---|---|
+| Default | 7.3, 7.0 | 30, 28 |
+| C1 only | 9.5, 9.5 | 40, 41 |
+| Less inlining | 6.5, 8.3 | 28, 28 |
+| Four compiler threads and huge pages | 7.6, 7.8 | 31, 32 |
+
+**Variants of a small CSV file.** Spaces after separators were kept in strings and broke quoted fields. Trimming always would change
+values that an export wrote, so only a header with such spaces turns it on. A total row, full-width digits or a spreadsheet error still
+make a new column a string, and a date serial makes it an integer. Nothing is lost then, and the import now prints the types.
+
 ## Memory of queries
 
 This is the first answer, which [sql-process.md](sql-process.md) replaced.

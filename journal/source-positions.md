@@ -39,3 +39,11 @@ expired, an older segment would bring the previous position back, so a writer wi
 - The initial scan can exceed one commit. Its position is a row count, since a snapshot's row order is fixed, and a tag keeps the
   snapshot across a crash.
 - The job asks for the source's head after each commit and reads up to it, which batches without a second thread.
+
+## Measurements
+
+Four nodes of 7 GiB on a shared machine took `host` traffic of 200,000 changes a second on 16 million rows, with one reader and no
+lookups. The job was killed during its initial scan, paused while a second instance started, and killed again; two nodes were killed in
+turn, one of them during the initial scan. The paused instance ended with `SEQUENCE_REUSED`. All five verifications, of 2.1 to 2.3
+million alerts, agreed, and so did the load's own. In three windows of 20 s afterwards, the lag was 82, 77 and 78 ms at the median and
+237, 164 and 115 ms at p99. It starts at the snapshot's timestamp, so it leaves out the source commit's own wait and prepare.
