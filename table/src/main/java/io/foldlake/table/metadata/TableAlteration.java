@@ -79,7 +79,8 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
         revisions.add(new DefinitionHistory.Revision(snapshotId, index, before, after));
         List<ColumnDefinition> columns = new ArrayList<>(schema.columns());
         revisions.getLast().applyTo(columns);
-        schema = schema.withColumns(columns);
+        TableDefinition.checkColumnCount(columns.size());
+schema = schema.withColumns(columns);
       }
     }
     TableOptions baseOptions = base.options().followColumns(base.schema(), schema);

@@ -98,12 +98,12 @@ public record TableDefinition(
             history.snapshotId(), history.writerCutoffMillis(), revisions.subList(0, keptCount)));
   }
 
-  private static void validateColumns(List<ColumnDefinition> columns) {
-    if (columns.size() > MAX_COLUMN_COUNT) {
-      throw new FoldlakeException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "column_count=%d exceeds limit=%d".formatted(columns.size(), MAX_COLUMN_COUNT));
-    }
+  static void checkColumnCount(int columnCount) {
+if (columnCount > MAX_COLUMN_COUNT) { throw FoldlakeException.limitExceeded("column_count=%d exceeds limit=%d", columnCount, MAX_COLUMN_COUNT); }
+}
+
+private static void validateColumns(List<ColumnDefinition> columns) {
+checkColumnCount(columns.size());
     Set<String> names = new HashSet<>();
     Set<Integer> fieldIds = new HashSet<>();
     for (ColumnDefinition column : columns) {
