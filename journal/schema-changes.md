@@ -18,8 +18,8 @@ files already had field ids. The alternatives below were rejected by reasoning, 
 
 - The content hash depended on the schema, so a job that restarted after an added column would have got `SEQUENCE_REUSED` for
   its replay. It now skips nulls of added columns, and hashes floats as doubles and wide decimals like narrow ones.
-- Raising `writer_retention` would have revived expired commits that were still in a segment, beside the writer's new
-  ones with the same sequences. The definition keeps the cutoff at its alteration.
+- Raising `writer_retention` would have revived expired writers that were still in a segment, and refused their restart
+  at sequence 1. The definition keeps the cutoff at its alteration.
 - Every memory budget went by stored or staged size, which added columns multiply: a commit of 16 MB in 2 columns is 8 GB in 1,000.
   The first version converted only at the fetch. Now staging converts in parts, the committer refuses a call that began before the
   columns doubled, and scans, merges and streams size their batches by the current column count.
@@ -28,6 +28,11 @@ files already had field ids. The alternatives below were rejected by reasoning, 
   statistics" (https://github.com/trinodb/trino/issues/30544). A full compaction did not cure it, because it keeps large slices and
   single runs, which also kept dropped values on disk for ever. Slices now record their schema, and a full compaction rewrites
   outdated ones. The silent Bloom filter error in the same report does not arise: files offer no filter for 32-bit keys.
+
+**Checks.** 220 simulation seeds with 5,663 column changes under faults had no failure. Four planted defects are each
+detected: no conversion at the fetch, no restart of a large commit, no writer cutoff, and no change of kind in a filter. The second
+and third passed their first tests, which were then corrected: the small commit shared no key with the large one, and the
+writer restarted before the alteration.
 
 **Cost.** `benchmarks/stream_filters.py`, 2 million rows of 20 columns, commits of 20,000 rows from a writer of the earlier
 schema, on three shared cores. Twelve alterations took 14 to 57 ms each. The first commit after one took 1.3 to 3.4 times

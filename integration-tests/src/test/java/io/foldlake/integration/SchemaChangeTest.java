@@ -361,8 +361,13 @@ class SchemaChangeTest extends RunningClusterTest {
             .hasMessageStartingWith("INVALID_ARGUMENT")
             .hasMessageContaining(error));
 
-    assertThatThrownBy(() -> table.alterTable(IntStream.range(0, 2000).mapToObj(index -> addColumn("c" + index, "bool")).toList())).hasMessageContaining("column_count=1025 exceeds limit=1024");
-assertThat(table.describeTable().snapshotId()).isZero();
+    assertThatThrownBy(() ->
+            table.alterTable(
+                IntStream.range(0, 2000)
+                    .mapToObj(index -> addColumn("c" + index, "bool"))
+                    .toList()))
+        .hasMessageContaining("column_count=1025 exceeds limit=1024");
+    assertThat(table.describeTable().snapshotId()).isZero();
     assertThatThrownBy(() -> commitRows(table.withSchemaOf(0), Arrays.asList(1, null, null)))
         .hasMessageContaining("not nullable");
     table.alterTable(List.of(makeNullable("n")));

@@ -82,10 +82,11 @@ class SchemaScenarioTest {
               TableAlteration.of(
                   ColumnChange.widenColumn("weight", ColumnType.of(ColumnType.Kind.DOUBLE)),
                   ColumnChange.addColumn("note", ColumnType.of(ColumnType.Kind.STRING))));
-          scenario.commitRows(put(2000, "small"));
+          scenario.commitRows(put(1, "small"));
           write.release().complete(null);
 
-          assertThat(scenario.scanRows(large.join().snapshotId())).hasSize(1001);
+          assertThat(scenario.scanRows(large.join().snapshotId())).hasSize(1000);
+          assertThat(scenario.readChanges()).contains("-U 1=small");
         });
   }
 
@@ -149,12 +150,10 @@ class SchemaScenarioTest {
           scenario.commitSequence(2, put(1, "b"));
           scenario.sleepSeconds(3);
           scenario.commitRows(put(2, "a"));
-          CommitResult restarted = scenario.commitSequence(1, put(1, "c"));
 
           alterTable(scenario, setOption("writer_retention", "1h"));
 
-          assertThat(scenario.commitSequence(1, put(1, "c")))
-              .isEqualTo(new CommitResult(restarted.snapshotId(), 0, true));
+          assertThat(scenario.commitSequence(1, put(1, "c")).isDuplicate()).isFalse();
         });
   }
 

@@ -80,7 +80,7 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
         List<ColumnDefinition> columns = new ArrayList<>(schema.columns());
         revisions.getLast().applyTo(columns);
         TableDefinition.checkColumnCount(columns.size());
-schema = schema.withColumns(columns);
+        schema = schema.withColumns(columns);
       }
     }
     TableOptions baseOptions = base.options().followColumns(base.schema(), schema);

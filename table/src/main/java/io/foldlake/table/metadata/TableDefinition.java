@@ -99,11 +99,14 @@ public record TableDefinition(
   }
 
   static void checkColumnCount(int columnCount) {
-if (columnCount > MAX_COLUMN_COUNT) { throw FoldlakeException.limitExceeded("column_count=%d exceeds limit=%d", columnCount, MAX_COLUMN_COUNT); }
-}
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw FoldlakeException.limitExceeded(
+          "column_count=%d exceeds limit=%d", columnCount, MAX_COLUMN_COUNT);
+    }
+  }
 
-private static void validateColumns(List<ColumnDefinition> columns) {
-checkColumnCount(columns.size());
+  private static void validateColumns(List<ColumnDefinition> columns) {
+    checkColumnCount(columns.size());
     Set<String> names = new HashSet<>();
     Set<Integer> fieldIds = new HashSet<>();
     for (ColumnDefinition column : columns) {
