@@ -119,9 +119,11 @@ final class ArrowRows {
                 && Objects.equals(getText("payload", row), Traffic.getPayload(version)));
     for (FieldVector extra : extraVectors) {
       isIntact &=
-          extra.isNull(row)
-              || ((FloatingPointVector) extra).getValueAsDouble(row)
-                  == SchemaClient.computeValue(extra.getName(), version);
+          SchemaClient.hasValue(extra.getName(), version)
+              ? !extra.isNull(row)
+                  && ((FloatingPointVector) extra).getValueAsDouble(row)
+                      == SchemaClient.computeValue(extra.getName(), version)
+              : extra.isNull(row);
     }
     long rowId =
         Traffic.identifyRow(

@@ -80,6 +80,28 @@ sealed interface Event {
   record Described(long startMicros, long endMicros, long snapshotId, int maxSortedRunCount)
       implements Read {}
 
+  /** The last published commit of a writer that sends source positions. */
+  record WriterDescribed(
+      long startMicros,
+      long endMicros,
+      long snapshotId,
+      long commitId,
+      @Nullable String sourcePosition)
+      implements Observation {}
+
+  /** An alteration made {@code lastColumn} the name of the last column. */
+  record Altered(long endMicros, long snapshotId, String lastColumn) implements Observation {}
+
+  /** The name of the last column in a scan of all columns. */
+  record SchemaScanned(long snapshotId, String lastColumn) implements Event {}
+
+  /** A commit in {@code snapshotId} wrote the keys that differ between the target and the base. */
+  record Restored(long endMicros, long snapshotId, long targetSnapshotId, long baseSnapshotId)
+      implements Observation {}
+
+  /** A call began {@code ageMicros} after the revocation of its token was acknowledged. */
+  record RevokedTokenUsed(long ageMicros, boolean isAccepted) implements Event {}
+
   /** An error that faults explain, with its code. */
   record Unavailable(String client, long timeMicros, String code) implements Event {}
 

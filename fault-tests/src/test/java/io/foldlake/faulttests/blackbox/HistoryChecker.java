@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -31,6 +32,10 @@ final class HistoryChecker {
     }
   }
 
+  /** A gateway serves for 15 s without the coordinator, and a call can take 1 s to reach it. */
+  private static final long MAX_REVOCATION_DELAY_MICROS = 16_000_000;
+
+  private final Restores restores;
   private final List<Event> events;
   private final Event.Started start;
   private final List<Violation> violations = new ArrayList<>();
@@ -38,7 +43,8 @@ final class HistoryChecker {
   private final Map<Long, SortedMap<Integer, Long>> commitIdsBySnapshotId = new HashMap<>();
 
   private HistoryChecker(List<Event> events) {
-    this.events = events;
+    this.restores = new Restores(events);
+    this.events = restores.removeRestoredMarkers(events);
     this.start = (Event.Started) events.getFirst();
   }
 
@@ -53,6 +59,7 @@ final class HistoryChecker {
     checker.checkRealTimeOrder(isComplete);
     checker.checkStreams(isComplete);
     checker.checkContent();
+    checker.checkSchemas(isComplete);
     checker.checkErrorsAndBounds();
     return checker.violations;
   }
@@ -107,6 +114,15 @@ final class HistoryChecker {
           Kind.LOST_COMMIT,
           () -> delivery + " lacks some of commit_ids=" + getCommitIds(delivery.snapshotId()));
     }
+    Map<Long, Long> snapshotIdByBase = new HashMap<>();
+    for (Event.Restored restore : selectEvents(Event.Restored.class)) {
+      long first =
+          snapshotIdByBase.computeIfAbsent(restore.baseSnapshotId(), _ -> restore.snapshotId());
+      checkRule(
+          first == restore.snapshotId(),
+          Kind.DUPLICATE_COMMIT,
+          () -> restore + " was also in snapshot_id=" + first);
+    }
     // Later commits of a writer can be acknowledged before the changelog shows an unanswered one.
     long lastSnapshotId = getLastDeliveredSnapshotId();
     positionByCommitId.forEach((commitId, position) -> {
@@ -154,6 +170,10 @@ final class HistoryChecker {
           Kind.STALE_READ,
           () -> read + " began after snapshot_id=" + seen + " was seen");
     }
+    for (Event.WriterDescribed writer : selectEvents(Event.WriterDescribed.class)) {
+      checkSourcePosition(
+          writer, seenSnapshotIdByTime.lowerEntry(writer.startMicros()).getValue(), isComplete);
+    }
     // The first attempt of a commit can be recorded after its retry.
     if (isComplete) {
       startMicrosByCommitId.forEach((commitId, startMicros) -> {
@@ -170,6 +190,45 @@ final class HistoryChecker {
                     + seen
                     + " was seen");
       });
+    }
+  }
+
+  private void checkSourcePosition(
+      Event.WriterDescribed writer, long seenSnapshotId, boolean isComplete) {
+    Position position = positionByCommitId.get(writer.commitId());
+    Position next = positionByCommitId.get(writer.commitId() + 1);
+    boolean isPublished =
+        position == null
+            ? !isComplete || Traffic.getSequence(writer.commitId()) == 0
+            : position.snapshotId == writer.snapshotId();
+    checkRule(
+        isPublished
+            && (next == null || next.snapshotId > Math.max(seenSnapshotId, writer.snapshotId()))
+            && Objects.equals(
+                writer.sourcePosition(), Traffic.getSourcePosition(writer.commitId())),
+        Kind.WRONG_SOURCE_POSITION,
+        () ->
+            "%s has %s, its successor %s, and began after snapshot_id=%d was seen"
+                .formatted(writer, position, next, seenSnapshotId));
+  }
+
+  /** Needs the snapshot of every alteration, so it is skipped if one has an unknown outcome. */
+  private void checkSchemas(boolean isComplete) {
+    if (!isComplete
+        || selectEvents(Event.Unavailable.class).stream()
+            .anyMatch(error -> error.client().equals(SchemaClient.NAME))) {
+      return;
+    }
+    NavigableMap<Long, String> lastColumns =
+        new TreeMap<>(Map.of(0L, ArrowRows.TABLE_SCHEMA.getFields().getLast().getName()));
+    selectEvents(Event.Altered.class)
+        .forEach(alteration -> lastColumns.put(alteration.snapshotId(), alteration.lastColumn()));
+    for (Event.SchemaScanned scan : selectEvents(Event.SchemaScanned.class)) {
+      String expected = lastColumns.floorEntry(scan.snapshotId()).getValue();
+      checkRule(
+          scan.lastColumn().equals(expected),
+          Kind.WRONG_SCHEMA,
+          () -> scan + ": expected=" + expected);
     }
   }
 
@@ -219,7 +278,10 @@ final class HistoryChecker {
     TableModel model = new TableModel(start.traffic());
     long lastSnapshotId = getLastDeliveredSnapshotId();
     for (long snapshotId = 0; snapshotId <= lastSnapshotId; snapshotId++) {
-      Digest changes = model.applySnapshot(snapshotId, getCommitIds(snapshotId));
+      Digest changes =
+          model.applySnapshot(
+              snapshotId, getCommitIds(snapshotId), restores.findRestore(snapshotId));
+      restores.saveState(snapshotId, model);
       Map<String, Map<Event.ReaderId, Digest>> splitDigestsByName = new HashMap<>();
       for (Event.Observation observation : observations.getOrDefault(snapshotId, List.of())) {
         switch (observation) {
@@ -267,6 +329,11 @@ final class HistoryChecker {
                 description.maxSortedRunCount() <= start.maxSortedRuns(),
                 Kind.RUN_BOUND,
                 description::toString);
+        case Event.RevokedTokenUsed use ->
+            checkRule(
+                !use.isAccepted() || use.ageMicros() <= MAX_REVOCATION_DELAY_MICROS,
+                Kind.REVOKED_TOKEN_ACCEPTED,
+                use::toString);
         case Event.Failed failure ->
             violations.add(new Violation(Kind.FAILURE, failure.toString()));
         default -> {}

@@ -11,7 +11,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +28,7 @@ class HistoryCheckerTest {
   private static final Traffic TRAFFIC = new Traffic(1, 500, Rule.LAST_WRITE);
   private static final int SNAPSHOT_COUNT = 6;
   private static final int DEFECTIVE_SNAPSHOT_ID = 4;
+  private static final int WRITER_INDEX = 2;
   private static final int RAW_WRITER_INDEX = Traffic.FIRST_RAW_WRITER_INDEX;
   private static final Event.ReaderId FOLLOWER =
       new Event.ReaderId(Workload.FOLLOWING_READER, 0, 1);
@@ -52,7 +58,13 @@ class HistoryCheckerTest {
     EXPIRES_CONSUMER(Kind.WRONG_EXPIRY),
     EXPIRES_RETAINED_SNAPSHOT(Kind.WRONG_EXPIRY),
     OPENS_EXPIRED_POSITION(Kind.WRONG_EXPIRY),
-    EXCEEDS_RUN_BOUND(Kind.RUN_BOUND);
+    EXCEEDS_RUN_BOUND(Kind.RUN_BOUND),
+    DESCRIBES_OLD_WRITER_COMMIT(Kind.WRONG_SOURCE_POSITION),
+    KEEPS_OLD_SOURCE_POSITION(Kind.WRONG_SOURCE_POSITION),
+    SCANS_OLD_SCHEMA(Kind.WRONG_SCHEMA),
+    ACCEPTS_REVOKED_TOKEN(Kind.REVOKED_TOKEN_ACCEPTED),
+    RESTORES_NO_DELETES(Kind.WRONG_CHANGES),
+    RESTORES_TWICE(Kind.DUPLICATE_COMMIT);
 
     final Kind expectedKind;
 
@@ -95,13 +107,40 @@ class HistoryCheckerTest {
     }
   }
 
+  @Test
+  void detectsLostAndUnwrittenValuesOfAddedColumn() {
+    Field extra = Field.nullable(SchemaClient.PREFIX + "A3", ArrowType.Null.INSTANCE);
+    Schema schema =
+        new Schema(
+            Stream.concat(ArrowRows.TABLE_SCHEMA.getFields().stream(), Stream.of(extra)).toList());
+    long written =
+        Traffic.createCommitId(RAW_WRITER_INDEX, SchemaClient.encodeSequence(1, schema)) << 16;
+    long unwritten = Traffic.createCommitId(RAW_WRITER_INDEX, 2) << 16;
+    long[] versions = {written, written, unwritten, unwritten};
+    try (var allocator = new RootAllocator();
+        var batch =
+            ArrowRows.addExtraColumns(
+                ArrowRows.encodeCommit(
+                    new Traffic.Commit(new int[4], versions, new long[4]), allocator),
+                schema,
+                allocator)) {
+      batch.getVector(extra.getName()).setNull(1);
+      batch.getVector(extra.getName()).setNull(3);
+      assertThat(Stream.of(0, 1, 2, 3).map(new ArrowRows(batch, false)::getVersion))
+          .containsExactly(written, -written, -unwritten, unwritten);
+    }
+  }
+
   private List<Violation> recordAndCheckHistory() throws IOException {
     events.add(new Event.Started(0, TRAFFIC, 32));
     READERS.forEach(reader -> events.add(new Event.StreamOpened(reader, 0, 0)));
     for (snapshotId = 1; snapshotId <= SNAPSHOT_COUNT; snapshotId++) {
       deliverChanges(applyCommits(acceptCommits()));
       serveReads();
+      serveMetadata();
     }
+    deliverChanges(restoreSnapshot());
+    serveReads();
     Path file = directory.resolve("history.jsonl");
     try (History history = new History(file)) {
       events.forEach(history::recordEvent);
@@ -115,7 +154,7 @@ class HistoryCheckerTest {
 
   /** Answers two pipelined commits, a retry, an unanswered and a refused commit. */
   private List<Long> acceptCommits() {
-    long first = Traffic.createCommitId(1, 2L * snapshotId - 1);
+    long first = Traffic.createCommitId(WRITER_INDEX, 2L * snapshotId - 1);
     long unanswered = Traffic.createCommitId(RAW_WRITER_INDEX, snapshotId);
     long refused = Traffic.createCommitId(RAW_WRITER_INDEX + 1, snapshotId);
     List<Long> commitIds =
@@ -163,23 +202,70 @@ class HistoryCheckerTest {
         long version = commit.versions()[row];
         rows.compute(commit.keys()[row], (_, _) -> version == Traffic.ABSENT ? null : version);
       }
-      for (int key = 0; key < TRAFFIC.keyCount(); key++) {
-        Long before = previousRows.get(key);
-        Long after = rows.get(key);
-        if (before != null && !before.equals(after)) {
-          long image =
-              isActive(Defect.EMITS_STALE_BEFORE_IMAGE)
-                  ? snapshots.getLast().getOrDefault(key, before)
-                  : before;
-          changes.add(new Change(after == null ? "-D" : "-U", key, image, index));
-        }
-        if (after != null && !after.equals(before)) {
-          changes.add(new Change(before == null ? "+I" : "+U", key, after, index));
-        }
-      }
+      changes.addAll(computeChanges(previousRows, rows, index));
     }
     snapshots.add(rows);
     return changes;
+  }
+
+  /** Restores snapshot 1 from a base that is one snapshot old, whose successor's writes stay. */
+  private List<Change> restoreSnapshot() {
+    Map<Integer, Long> target = snapshots.get(1);
+    Map<Integer, Long> base = snapshots.get(snapshotId - 2);
+    Map<Integer, Long> rows = new HashMap<>(snapshots.getLast());
+    for (int key = 0; key < TRAFFIC.keyCount(); key++) {
+      Long version = target.get(key);
+      if (!Objects.equals(version, base.get(key))
+          && (version != null || plantedDefect != Defect.RESTORES_NO_DELETES)) {
+        rows.compute(key, (_, _) -> version);
+      }
+    }
+    if (plantedDefect == Defect.RESTORES_TWICE) {
+      events.add(new Event.Restored(++timeMicros, snapshotId - 1, 1, snapshotId - 2));
+    }
+    events.add(new Event.Restored(++timeMicros, snapshotId, 1, snapshotId - 2));
+    List<Change> changes = computeChanges(snapshots.getLast(), rows, 0);
+    snapshots.add(rows);
+    return changes;
+  }
+
+  private List<Change> computeChanges(
+      Map<Integer, Long> previousRows, Map<Integer, Long> rows, int commitIndex) {
+    List<Change> changes = new ArrayList<>();
+    for (int key = 0; key < TRAFFIC.keyCount(); key++) {
+      Long before = previousRows.get(key);
+      Long after = rows.get(key);
+      if (before != null && !before.equals(after)) {
+        long image =
+            isActive(Defect.EMITS_STALE_BEFORE_IMAGE)
+                ? snapshots.getLast().getOrDefault(key, before)
+                : before;
+        changes.add(new Change(after == null ? "-D" : "-U", key, image, commitIndex));
+      }
+      if (after != null && !after.equals(before)) {
+        changes.add(new Change(before == null ? "+I" : "+U", key, after, commitIndex));
+      }
+    }
+    return changes;
+  }
+
+  private void serveMetadata() {
+    int describedId = snapshotId - (isActive(Defect.DESCRIBES_OLD_WRITER_COMMIT) ? 1 : 0);
+    long commitId = Traffic.createCommitId(WRITER_INDEX, 2L * describedId);
+    events.add(
+        new Event.WriterDescribed(
+            ++timeMicros,
+            ++timeMicros,
+            describedId,
+            commitId,
+            Traffic.getSourcePosition(
+                commitId - (isActive(Defect.KEEPS_OLD_SOURCE_POSITION) ? 1 : 0))));
+    events.add(new Event.Altered(++timeMicros, snapshotId, "column" + snapshotId));
+    events.add(
+        new Event.SchemaScanned(
+            snapshotId, "column" + (snapshotId - (isActive(Defect.SCANS_OLD_SCHEMA) ? 1 : 0))));
+    events.add(new Event.RevokedTokenUsed(500_000, true));
+    events.add(new Event.RevokedTokenUsed(17_000_000, isActive(Defect.ACCEPTS_REVOKED_TOKEN)));
   }
 
   private void deliverChanges(List<Change> changes) {
@@ -226,7 +312,7 @@ class HistoryCheckerTest {
     Digest scan = Digest.EMPTY;
     for (Map.Entry<Integer, Long> row : rows.entrySet()) {
       scan = scan.addRow(row.getKey(), row.getValue());
-      if (row.getKey() == 1 && isActive(Defect.SCANS_KEY_TWICE)) {
+      if (row.getKey() == WRITER_INDEX && isActive(Defect.SCANS_KEY_TWICE)) {
         scan = scan.addRow(row.getKey(), row.getValue());
       }
     }

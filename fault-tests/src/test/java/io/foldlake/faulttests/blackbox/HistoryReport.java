@@ -45,6 +45,7 @@ final class HistoryReport {
             case Event.Refused refusal -> " " + refusal.reason();
             case Event.Expired expiry -> " " + expiry.read();
             case Event.Unavailable error -> " " + error.code();
+            case Event.RevokedTokenUsed use -> use.isAccepted() ? " accepted" : " denied";
             case Event.StreamOpened opening -> " " + opening.reader().name();
             case Event.Delivered delivery -> " " + delivery.reader().name();
             default -> "";

@@ -127,6 +127,7 @@ class ProcessFaultTest {
           WorkloadOptions options = createOptions(nodes);
           options.mergeRule = rule;
           options.consumerLagSeconds = 1;
+          options.hasRestores = true;
           Path historyFile = directory.resolve(rule + ".jsonl");
           workloads.put(historyFile, new Workload(options, historyFile));
         }

@@ -65,7 +65,7 @@ final class RawWriter {
           pacer.awaitCommitTime();
           int draw = random.nextInt(30);
           Mode mode = draw < Mode.values().length ? Mode.values()[draw] : Mode.COMPLETE;
-          commitRows(client, Traffic.createCommitId(writerIndex, ++sequence), mode);
+          commitRows(client, ++sequence, mode);
         }
       } catch (InterruptedException e) {
         throw new IllegalStateException(e);
@@ -73,12 +73,15 @@ final class RawWriter {
     }
   }
 
-  private void commitRows(FlightClient client, long commitId, Mode mode) {
+  private void commitRows(FlightClient client, long sequence, Mode mode) {
     History history = context.history;
     long startMicros = history.getTimeMicros();
     // Under other rules, a row can combine the columns of several versions.
     Table table =
         context.options.mergeRule == Rule.LAST_WRITE ? context.getLatestTable() : context.table;
+    long commitId =
+        Traffic.createCommitId(
+            writerIndex, SchemaClient.encodeSequence(sequence, table.getSchema()));
     try (VectorSchemaRoot rows =
         ArrowRows.addExtraColumns(
             ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator),

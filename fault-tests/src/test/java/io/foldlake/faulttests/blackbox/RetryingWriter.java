@@ -4,6 +4,7 @@ import io.foldlake.client.ClientOptions;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.TableWriter;
+import io.foldlake.client.WriterDescription;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
@@ -57,6 +58,19 @@ final class RetryingWriter {
     }
   }
 
+  /** Records the last published commit. Any thread can call this. */
+  void describeWriter() {
+    long startMicros = context.history.getTimeMicros();
+    WriterDescription description = context.table.describeWriter(writerId);
+    context.history.recordEvent(
+        new Event.WriterDescribed(
+            startMicros,
+            context.history.getTimeMicros(),
+            description.snapshotId(),
+            Traffic.createCommitId(writerIndex, description.sequence()),
+            description.sourcePosition()));
+  }
+
   private void runSession() {
     try (FoldlakeClient client =
         FoldlakeClient.connectTo(ClientOptions.forEndpoints(context.options.endpoints))) {
@@ -99,8 +113,10 @@ final class RetryingWriter {
     try (VectorSchemaRoot rows =
         ArrowRows.encodeCommit(context.traffic.generateCommit(commitId), context.allocator)) {
       long startMicros = context.history.getTimeMicros();
-      return writer
-          .commitRowsAsync(rows)
+      String sourcePosition = Traffic.getSourcePosition(commitId);
+      return (sourcePosition == null
+              ? writer.commitRowsAsync(rows)
+              : writer.commitRowsAsync(rows, sourcePosition))
           .whenComplete((result, _) -> {
             if (result != null) {
               context.recordAcknowledgement(

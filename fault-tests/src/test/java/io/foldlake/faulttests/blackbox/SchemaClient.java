@@ -7,13 +7,20 @@ import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
  * Takes one column after another through its life: added as a float, widened, renamed and dropped.
- * Its value follows from its number and the row's version, or is null.
+ * Its value follows from its number and the row's version. It is null unless the row's commit id
+ * has that number in the high bits of its sequence.
  */
 final class SchemaClient {
+  static final String NAME = "alter";
   static final String PREFIX = "extra";
+  private static final int COLUMN_NUMBER_SHIFT = 20;
+
+  /** Fits the sequence, and keeps the table below its limit of 10,000 column changes. */
+  private static final int MAX_COLUMN_NUMBER = 2047;
 
   private final ClientContext context;
   private int columnNumber;
@@ -24,8 +31,24 @@ final class SchemaClient {
   }
 
   /** A column is named by the prefix, one letter that a rename changes, and its number. */
+  private static int getColumnNumber(String column) {
+    return column.startsWith(PREFIX) ? Integer.parseInt(column.substring(PREFIX.length() + 1)) : 0;
+  }
+
   static float computeValue(String column, long version) {
-    return Traffic.mixBits(version + Integer.parseInt(column.substring(PREFIX.length() + 1))) / 3f;
+    return Traffic.mixBits(version + getColumnNumber(column)) / 3f;
+  }
+
+  /** Returns the sequence for a commit that writes every column of {@code schema}. */
+  static long encodeSequence(long sequence, Schema schema) {
+    return sequence
+        | (long) getColumnNumber(schema.getFields().getLast().getName()) << COLUMN_NUMBER_SHIFT;
+  }
+
+  /** Returns whether the commit of {@code version} wrote the added {@code column}. */
+  static boolean hasValue(String column, long version) {
+    return Traffic.getSequence(Traffic.getCommitId(version)) >>> COLUMN_NUMBER_SHIFT
+        == getColumnNumber(column);
   }
 
   /**
@@ -39,18 +62,26 @@ final class SchemaClient {
     context.setLatestTable(published);
 
     String name = last.getName();
+    if (columnNumber == MAX_COLUMN_NUMBER) {
+      return;
+    }
+    String newName;
     List<TableChange> changes = new ArrayList<>();
     if (name.startsWith(PREFIX + "A")) {
+      newName = name.replace("A", "B");
       changes.add(TableChange.widenColumn(name, "double"));
-      changes.add(TableChange.renameColumn(name, name.replace("A", "B")));
+      changes.add(TableChange.renameColumn(name, newName));
     } else {
       if (name.startsWith(PREFIX)) {
         changes.add(TableChange.dropColumn(name));
       }
-      changes.add(TableChange.addColumn(PREFIX + "A" + ++columnNumber, "float"));
+      newName = PREFIX + "A" + ++columnNumber;
+      changes.add(TableChange.addColumn(newName, "float"));
     }
     try {
-      table.alterTable(changes);
+      long snapshotId = table.alterTable(changes);
+      context.history.recordEvent(
+          new Event.Altered(context.history.getTimeMicros(), snapshotId, newName));
     } catch (FoldlakeException e) {
       hasUnknownOutcome |= e.getCode() == ErrorCode.COMMIT_UNKNOWN;
       if (!hasUnknownOutcome || e.getCode() != ErrorCode.INVALID_ARGUMENT) {

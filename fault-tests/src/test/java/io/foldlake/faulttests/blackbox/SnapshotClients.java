@@ -62,6 +62,11 @@ final class SnapshotClients {
               scanner.getSnapshotId(),
               amountBound,
               digest));
+      if (!isProjected) {
+        history.recordEvent(
+            new Event.SchemaScanned(
+                scanner.getSnapshotId(), scanner.getSchema().getFields().getLast().getName()));
+      }
     }
   }
 

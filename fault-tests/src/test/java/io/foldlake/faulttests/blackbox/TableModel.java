@@ -7,9 +7,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The state that a sequence of commits must produce, and the answers that it must give. */
 final class TableModel {
+  /** The states whose difference a restore commits. */
+  record Restore(TableModel target, TableModel base) {}
+
   private final Traffic traffic;
   private final long[] versionByKey;
 
@@ -23,19 +29,31 @@ final class TableModel {
     Arrays.fill(numberByKey, -1);
   }
 
-  /** Applies the commits of a snapshot, keyed by commit index, and returns their changes. */
-  Digest applySnapshot(long snapshotId, SortedMap<Integer, Long> commitIds) {
-    ChangeDigester changes = new ChangeDigester();
-    commitIds.forEach((commitIndex, commitId) -> {
-      Traffic.Commit commit = traffic.generateCommit(commitId);
-      Map<Integer, Long> oldRowIds = new HashMap<>();
-      for (int row = 0; row < commit.keys().length; row++) {
-        if (!isIgnored(commit, row)) {
-          oldRowIds.putIfAbsent(commit.keys()[row], getRowId(commit.keys()[row]));
-          applyRow(commit, row);
-        }
+  TableModel copyModel() {
+    TableModel copy = new TableModel(traffic);
+    System.arraycopy(versionByKey, 0, copy.versionByKey, 0, versionByKey.length);
+    System.arraycopy(numberByKey, 0, copy.numberByKey, 0, numberByKey.length);
+    return copy;
+  }
+
+  /**
+   * Applies the commits of a snapshot, keyed by commit index, and returns their changes. A restore
+   * has the first index that no other commit has.
+   */
+  Digest applySnapshot(
+      long snapshotId, SortedMap<Integer, Long> commitIds, @Nullable Restore restore) {
+    SortedMap<Integer, Supplier<Map<Integer, Long>>> commits = new TreeMap<>();
+    commitIds.forEach((index, commitId) -> commits.put(index, () -> applyCommit(commitId)));
+    if (restore != null) {
+      int index = 0;
+      while (commits.containsKey(index)) {
+        index++;
       }
-      oldRowIds.forEach((key, before) -> {
+      commits.put(index, () -> applyRestore(restore));
+    }
+    ChangeDigester changes = new ChangeDigester();
+    commits.forEach((commitIndex, commit) -> {
+      commit.get().forEach((key, before) -> {
         long after = getRowId(key);
         if (before != Traffic.ABSENT) {
           changes.addChange(
@@ -48,6 +66,34 @@ final class TableModel {
       });
     });
     return changes.getDigest();
+  }
+
+  /** Returns the previous row id of each written key. */
+  private Map<Integer, Long> applyCommit(long commitId) {
+    Traffic.Commit commit = traffic.generateCommit(commitId);
+    Map<Integer, Long> oldRowIds = new HashMap<>();
+    for (int row = 0; row < commit.keys().length; row++) {
+      if (!isIgnored(commit, row)) {
+        oldRowIds.putIfAbsent(commit.keys()[row], getRowId(commit.keys()[row]));
+        applyRow(commit, row);
+      }
+    }
+    return oldRowIds;
+  }
+
+  /** Returns the previous row id of each written key. The version rule also restores deletes. */
+  private Map<Integer, Long> applyRestore(Restore restore) {
+    Map<Integer, Long> oldRowIds = new HashMap<>();
+    for (int key = 0; key < versionByKey.length; key++) {
+      if (restore.target.getRowId(key) != restore.base.getRowId(key)
+          || (traffic.rule() == Rule.VERSION
+              && restore.target.numberByKey[key] != restore.base.numberByKey[key])) {
+        oldRowIds.put(key, getRowId(key));
+        versionByKey[key] = restore.target.versionByKey[key];
+        numberByKey[key] = restore.target.numberByKey[key];
+      }
+    }
+    return oldRowIds;
   }
 
   private boolean isIgnored(Traffic.Commit commit, int row) {

@@ -68,6 +68,13 @@ record Traffic(long seed, int keyCount, Rule rule) {
     return (int) commitId;
   }
 
+  /** Returns the source position of a commit. Only the even Java writers send one. */
+  static @Nullable String getSourcePosition(long commitId) {
+    return getWriterIndex(commitId) % 2 == 0 && getSequence(commitId) > 0
+        ? "offset " + getSequence(commitId)
+        : null;
+  }
+
   static String formatCommitId(long commitId) {
     return "writer=%d sequence=%d".formatted(getWriterIndex(commitId), getSequence(commitId));
   }

@@ -23,6 +23,11 @@ record Violation(Kind kind, String description) {
     /** A retained position got SNAPSHOT_EXPIRED, or an expired one did not. */
     WRONG_EXPIRY,
     RUN_BOUND,
+    /** A writer's source position is not that of its last published commit. */
+    WRONG_SOURCE_POSITION,
+    /** A scan has other columns than the last alteration before its snapshot. */
+    WRONG_SCHEMA,
+    REVOKED_TOKEN_ACCEPTED,
     /** An error that no fault explains, or no recovery after the faults. */
     FAILURE
   }

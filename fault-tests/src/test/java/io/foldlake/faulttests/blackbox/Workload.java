@@ -142,20 +142,25 @@ final class Workload implements AutoCloseable {
           startThread(
               "steady writer", new RetryingWriter(context, steadyIndex, 0.25, false)::runWriter));
     }
-    trafficThreads.add(
-        startThread(
-            "crashing writer",
-            new RetryingWriter(context, CRASHING_WRITER_INDEX, 0.15, true)::runWriter));
+    RetryingWriter crashingWriter = new RetryingWriter(context, CRASHING_WRITER_INDEX, 0.15, true);
+    trafficThreads.add(startThread("crashing writer", crashingWriter::runWriter));
+    startLoop("describe writer", 100, crashingWriter::describeWriter);
     for (int count = 0; count < 4; count++) {
       trafficThreads.add(
           startThread(
               "raw writer",
               new RawWriter(context, Traffic.FIRST_RAW_WRITER_INDEX + count, 0.025)::runWriter));
     }
-    startLoop("alter", 700, new SchemaClient(context)::alterTable);
+    startLoop(SchemaClient.NAME, 700, new SchemaClient(context)::alterTable);
     startLoop("scan", 300, new SnapshotClients(context, "scan")::runRandomScan);
     startLoop("lookup", 0, new SnapshotClients(context, "lookup")::runRandomLookups);
     startLoop("describe", 50, new SnapshotClients(context, "describe")::describeTable);
+    if (context.options.hasRestores) {
+      startLoop("restore", 0, new RestoreClient(context)::restoreTable);
+    }
+    if (context.options.endpoints.getFirst().startsWith("grpc+tls:")) {
+      startLoop("token", 1000, new TokenClient(context, client)::cycleToken);
+    }
     if (context.options.hasMaintenance) {
       startLoop("expire", 1000, context.table::expireSnapshots);
       startLoop("compact", 13_000, context.table::compactTable);

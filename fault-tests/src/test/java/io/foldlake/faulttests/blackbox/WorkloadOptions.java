@@ -48,6 +48,11 @@ final class WorkloadOptions {
       description = "Whether a client requests full compactions and expiry")
   boolean hasMaintenance = true;
 
+  @Option(
+      names = "--restore",
+      description = "Restores the table to tags repeatedly; check needs the complete history")
+  boolean hasRestores;
+
   Traffic createTraffic() {
     return new Traffic(seed, keyCount, mergeRule);
   }
