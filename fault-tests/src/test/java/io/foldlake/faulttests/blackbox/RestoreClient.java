@@ -44,10 +44,14 @@ final class RestoreClient {
     long baseSnapshotId = tagLatestSnapshot();
     Map<String, Object> request =
         Map.of(
-            "table", context.table.getName(),
-            "snapshot_id", targetSnapshotId,
-            "base_snapshot_id", baseSnapshotId,
-            "writer_id", NAME + "-" + tagCount);
+            "table",
+            context.table.getName(),
+            "snapshot_id",
+            targetSnapshotId,
+            "base_snapshot_id",
+            baseSnapshotId,
+            "writer_id",
+            NAME + "-" + tagCount);
     // The second request is a duplicate, which must get the first one's snapshot.
     for (int count = 0; count < 2; count++) {
       long snapshotId = sendUntilAnswered(request).required("snapshot_id").asLong();

@@ -33,7 +33,8 @@ final class Restores {
     return events.stream()
         .map(event -> {
           if (event instanceof Event.Delivered delivery
-              && restoreBySnapshotId.get(delivery.snapshotId()) instanceof Event.Restored restore) {
+              && restoreBySnapshotId.containsKey(delivery.snapshotId())) {
+            Event.Restored restore = restoreBySnapshotId.get(delivery.snapshotId());
             Map<Integer, Long> commitIds = new HashMap<>(delivery.commitIds());
             commitIds
                 .values()

@@ -53,17 +53,19 @@ final class TableModel {
     }
     ChangeDigester changes = new ChangeDigester();
     commits.forEach((commitIndex, commit) -> {
-      commit.get().forEach((key, before) -> {
-        long after = getRowId(key);
-        if (before != Traffic.ABSENT) {
-          changes.addChange(
-              after == Traffic.ABSENT ? "-D" : "-U", key, before, snapshotId, commitIndex);
-        }
-        if (after != Traffic.ABSENT) {
-          changes.addChange(
-              before == Traffic.ABSENT ? "+I" : "+U", key, after, snapshotId, commitIndex);
-        }
-      });
+      commit
+          .get()
+          .forEach((key, before) -> {
+            long after = getRowId(key);
+            if (before != Traffic.ABSENT) {
+              changes.addChange(
+                  after == Traffic.ABSENT ? "-D" : "-U", key, before, snapshotId, commitIndex);
+            }
+            if (after != Traffic.ABSENT) {
+              changes.addChange(
+                  before == Traffic.ABSENT ? "+I" : "+U", key, after, snapshotId, commitIndex);
+            }
+          });
     });
     return changes.getDigest();
   }
