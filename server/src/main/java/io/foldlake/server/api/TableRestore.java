@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * other.
  */
 public final class TableRestore {
+  private static final int TOMBSTONE_BATCH_BYTES = 256 << 10;
+
   private final TableHandle table;
   private final TableSchema schema;
   private final CommitBuilder commit;
@@ -107,13 +109,32 @@ public final class TableRestore {
           deleteCount += keys.rowCount();
         });
     if (versionIndex >= 0) {
-      for (SnapshotReader snapshot : List.of(target, base)) {
-        snapshot.visitTombstoneKeys(
-            bucket,
-            keyRows ->
-                restoreTombstones(
-                    bucket, removeLiveKeys(removeLiveKeys(keyRows, target), base), target, base));
-      }
+      restoreTombstones(bucket, target, base);
+    }
+  }
+
+  /** Joins the tombstones of many runs, because each lookup searches every run of the bucket. */
+  private void restoreTombstones(int bucket, SnapshotReader target, SnapshotReader base) {
+    List<RowBatch> batches = new ArrayList<>();
+    Runnable restoreBatches =
+        () -> {
+          RowBatch keys = RowBatch.concatenateBatches(batches);
+          restoreDeleteVersions(
+              bucket, removeLiveKeys(removeLiveKeys(keys, target), base), target, base);
+          batches.clear();
+        };
+    for (SnapshotReader snapshot : List.of(target, base)) {
+      snapshot.visitTombstoneKeys(
+          bucket,
+          keyRows -> {
+            batches.add(keyRows);
+            if (batches.stream().mapToLong(RowBatch::getSizeBytes).sum() >= TOMBSTONE_BATCH_BYTES) {
+              restoreBatches.run();
+            }
+          });
+    }
+    if (!batches.isEmpty()) {
+      restoreBatches.run();
     }
   }
 
@@ -132,7 +153,7 @@ public final class TableRestore {
   }
 
   /** Gives keys that have a row in neither snapshot the delete version of {@code target}. */
-  private void restoreTombstones(
+  private void restoreDeleteVersions(
       int bucket, RowBatch keys, SnapshotReader target, SnapshotReader base) {
     LongColumn versions = readDeleteVersions(bucket, target, keys);
     long[] baseVersions = readDeleteVersions(bucket, base, keys).values();
