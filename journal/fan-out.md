@@ -24,7 +24,7 @@ were further apart than that. Each reader then fetched every file for itself, th
 20 to 30 MB/s from every worker, which doubled the commit rounds. No reader could return from that state.
 
 A gateway that is not a worker has no buckets to cache, so a fifth of its memory now goes to the changelog cache, mostly from SQL's share. The runs had
-`--memory 7g` and a cache of 1.8 GB, of which 30 s were for live readers; the merged rule gives that node 1.3 GB. This moves the threshold and does not remove it.
+`--memory 7g` and a cache of 1.8 GB, of which 30 s were for live readers; the merged rule gives that node 1.4 GB. This moves the threshold and does not remove it.
 
 | Not built | Assessment |
 |---|---|

@@ -77,10 +77,10 @@ and the hosts' speed changed from minute to minute, so a row shows an order of m
 | Evidence | Change | Effect |
 |---|---|---|
 | The full collections above | A 24th of the heap is granted whatever the old generation holds | No full collection in any sample of the workers' logs |
-| The run above lost owners for pauses of a second | The silent owner's call stays open, and wins if it answers first. The owner then returns at once, at most once in 10 s (`SilentWorkers`) | After an outage of the coordinator, 22 owners were excluded; all but two were back 0.35 s later |
+| The run above lost owners for pauses of a second | The silent owner's call stays open, and wins if it answers first. The owner then returns at once, at most once in 10 s (`SilentWorkers`) | After an outage of the coordinator, 20 owners were excluded; all but two were back 0.35 s later. In the hour, wrongly suspected owners returned after 0.4 to 1.0 s |
 | The scan sent 375 million rows every 10 s to one client | The owners count and sum (`totals`) | 33 s before; 3 to 8 s after. The machines differed, and the next two rows contribute |
 | The disks read ahead by 8 MiB, and a scan needs 4% of a file | Stored objects are opened for random access | Not measured alone |
-| Rounds took 0.8 to 1.6 s at the start of most scans, and single one-core nodes sent 200 MB. All 48 owners loaded the head and then the scan's snapshot, from the first replica of the committer's manifests | An owner scans the bucket states that it already has (`LazySnapshot`). Remote reads start at different replicas | Slow rounds no longer follow the scans' period. Commit p99 over 10 s at 300,000/s: 1.0 to 2.8 s before, mostly 0.9 to 1.5 s after |
+| Rounds took 0.8 to 1.6 s at the start of most scans, and single one-core nodes sent 200 MB. All 48 owners loaded the head and then the scan's snapshot, from the first replica of the committer's manifests | An owner scans the bucket states that it already has (`LazySnapshot`). Remote reads start at different replicas | Rounds at a scan's start now take 15% longer than the others. Commit p99 over 10 s at 300,000/s: 1.0 to 2.8 s before, mostly 0.9 to 1.5 s after |
 | Overloaded owners failed 8 probes in a row. Each lookup that missed the cache took a thread, which then waited for a permit | A queue with two threads a core. A key finds its slice among 180 by binary search | With the kept row files, a restarted cluster needed 40 s to reach a commit p99 under 2 s, at 50,000/s |
 | After 2 s without an answer, gateways read the buckets themselves. Each built 1.3 to 3 GB of row files over the network, from the nodes that were too slow already | 10 s | No further row files on gateways under load |
 | Just after a restart, no owner was known, and a gateway read all 256 buckets. It also led the coordinator, had a load average of 32, and kept its term while answering no heartbeat for 45 s | A large bucket's lookup waits 3 s for an owner, and then at most two read the files | Not repeated from a cold start. **A starved leader can still keep its term** |
