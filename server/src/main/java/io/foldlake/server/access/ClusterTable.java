@@ -96,7 +96,8 @@ final class ClusterTable implements TableHandle {
       TableDefinition definition, @Nullable String writerId, long sequence) {
     return new StagingCommitBuilder(
         commitTarget,
-        new StagingCommitBuilder.Definitions(definition, getDefinition()),
+        new StagingCommitBuilder.Definitions(
+            definition, TableHandle.readCommitDefinition(this::getDefinition)),
         writerId,
         sequence,
         null);
