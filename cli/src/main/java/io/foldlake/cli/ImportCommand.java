@@ -1,6 +1,5 @@
 package io.foldlake.cli;
 
-import java.util.stream.Collectors;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IParameterPreprocessor;
@@ -156,7 +156,8 @@ final class ImportCommand extends ClientCommand {
     printer.printResult(
         result,
         result.created()
-            ? "Imported %d rows into the new table %s%nColumn types: %s".formatted(result.rowCount(), tableName, columnTypes)
+            ? "Imported %d rows into the new table %s%nColumn types: %s"
+                .formatted(result.rowCount(), tableName, columnTypes)
             : "Imported %d rows into table %s".formatted(result.rowCount(), tableName));
     return 0;
   }

@@ -221,7 +221,9 @@ class RowFileTest {
   void needsNoReadOfTheDataFileAfterAPreload(boolean fitsCache) {
     DataFile file =
         stored.openFile(
-            fitsCache ? new PageCache(64 << 20, new LocalDisk(directory), scheduler) : createCache());
+            fitsCache
+                ? new PageCache(64 << 20, new LocalDisk(directory), scheduler)
+                : createCache());
     file.preloadContent();
     int readCount = stored.readCount;
     var rows = readRows(file);
