@@ -55,6 +55,9 @@
               <artifactSet>
                 <excludes>
                   <exclude>org.slf4j:*</exclude>
+                  <exclude>*:lz4-java</exclude>
+                  <exclude>javax.annotation:*</exclude>
+                  <exclude>org.codehaus.mojo:*</exclude>
                   <exclude>com.google.code.findbugs:*</exclude>
                   <!-- Netty finds native libraries by package name; it then uses the JDK's sockets and TLS. -->
                   <exclude>io.netty:netty-tcnative-boringssl-static</exclude>

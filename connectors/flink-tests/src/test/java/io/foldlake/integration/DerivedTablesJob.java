@@ -48,10 +48,14 @@ final class DerivedTablesJob implements AutoCloseable {
   private final TableWriter writer;
   private final Random random = new Random(7);
   private final long loadedSnapshotId;
-  private boolean isCopyOnly;
+  private final boolean isCopyOnly;
   private JobClient running;
 
-  DerivedTablesJob(FlinkTestCluster cluster, String prefix) {
+  /**
+   * @param isCopyOnly whether the job writes only the copy, whose sink then allows replays
+   */
+  DerivedTablesJob(FlinkTestCluster cluster, String prefix, boolean isCopyOnly) {
+    this.isCopyOnly = isCopyOnly;
     this.cluster = cluster;
     this.prefix = prefix;
     StreamTableEnvironment tables = cluster.createEnvironment("batch", Map.of());
@@ -92,11 +96,6 @@ final class DerivedTablesJob implements AutoCloseable {
             .toList());
   }
 
-  /** Leaves out the tables other than the copy, whose sink then allows replays. */
-  void enableReplayOfCopy() {
-    isCopyOnly = true;
-  }
-
   void startJob(int parallelism, @Nullable String restorePath) {
     Map<String, String> settings = new HashMap<>();
     settings.put("parallelism.default", "" + parallelism);
@@ -110,27 +109,34 @@ final class DerivedTablesJob implements AutoCloseable {
       settings.put("execution.state-recovery.path", restorePath);
     }
     StreamTableEnvironment tables = cluster.createEnvironment("streaming", settings);
-    tables.executeSql(
-        ("CREATE TEMPORARY VIEW input AS SELECT * FROM %ssource"
-                + " /*+ OPTIONS('scan.snapshot-id' = '%d', 'scan.consumer' = 'job') */")
-            .formatted(prefix, loadedSnapshotId));
+    for (String consumer : listConsumers()) {
+      tables.executeSql(
+          ("CREATE TEMPORARY VIEW %s_input AS SELECT * FROM %ssource"
+                  + " /*+ OPTIONS('scan.snapshot-id' = '%d', 'scan.consumer' = '%s') */")
+              .formatted(consumer, prefix, loadedSnapshotId, consumer));
+    }
     var statements = tables.createStatementSet();
     statements.addInsertSql(
-        "INSERT INTO %scopy /*+ OPTIONS('sink.allow-replay' = '%b') */ SELECT * FROM input"
+        "INSERT INTO %scopy /*+ OPTIONS('sink.allow-replay' = '%b') */ SELECT * FROM copy_input"
             .formatted(prefix, isCopyOnly));
     if (!isCopyOnly) {
       tables.createTemporaryView(
           "changes",
           tables
-              .toChangelogStream(tables.from("input"))
+              .toChangelogStream(tables.from("counts_input"))
               .map(DerivedTablesJob::countChange, Types.ROW(Types.INT, Types.LONG)));
       statements
           .addInsertSql("INSERT INTO " + prefix + "counts SELECT * FROM changes")
           .addInsertSql(
-              "INSERT INTO %stotals SELECT MOD(id, 5000), SUM(amount) FROM input GROUP BY MOD(id, 5000)"
+              "INSERT INTO %stotals SELECT MOD(id, 5000), SUM(amount) FROM totals_input GROUP BY MOD(id, 5000)"
                   .formatted(prefix));
     }
     running = statements.execute().getJobClient().orElseThrow();
+  }
+
+  /** Each derived table has its own source, and so its own failover regions. */
+  private List<String> listConsumers() {
+    return isCopyOnly ? List.of("copy") : List.of("copy", "totals", "counts");
   }
 
   private static Row countChange(Row change) throws InterruptedException {
@@ -148,7 +154,10 @@ final class DerivedTablesJob implements AutoCloseable {
     long snapshotId = commitRandomChanges();
     ProcessCluster.waitUntil(() -> {
       checkRunning();
-      return source.findConsumer("job").filter(job -> job.snapshotId() >= snapshotId).isPresent();
+      return source.listConsumers().stream()
+              .filter(consumer -> consumer.snapshotId() >= snapshotId)
+              .count()
+          == listConsumers().size();
     });
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription.ColumnDescription;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,6 +19,7 @@ import org.apache.flink.util.CollectionUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The catalog, and bounded reads and writes. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -180,6 +182,26 @@ class FlinkBatchTest {
         .hasStackTraceContaining("INVALID_ARGUMENT");
     tables.executeSql("DROP TABLE altered");
     assertThat(tables.listTables()).doesNotContain("altered");
+  }
+
+  @Test
+  void connectsWithTokenAndCertificateFiles(@TempDir Path directory) throws Exception {
+    try (ProcessCluster secured = new ProcessCluster(directory)) {
+      secured.startSecuredNodes(1, "1g");
+      Path credentials = Path.of(secured.getDataDirectory(), "credentials");
+      String definition =
+          "CREATE CATALOG %s WITH ('type' = 'foldlake', 'endpoint' = 'grpc+tls://127.0.0.1:%d', 'ca-file' = '%s'%s)";
+      Path caFile = credentials.resolve("ca.crt");
+      String token = ", 'token-file' = '" + credentials.resolve("admin.token") + "'";
+      tables.executeSql(definition.formatted("anonymous", secured.getBasePort(), caFile, ""));
+      tables.executeSql(definition.formatted("secured", secured.getBasePort(), caFile, token));
+      tables.useCatalog("secured");
+      createTable("secret", "weight INT", "");
+      tables.executeSql("INSERT INTO secret VALUES (1, 2)").await();
+      assertThat(runQuery("SELECT weight FROM secret")).containsExactly(Row.of(2));
+      assertThatThrownBy(() -> runQuery("SELECT * FROM anonymous.`default`.secret"))
+          .hasStackTraceContaining("UNAUTHENTICATED");
+    }
   }
 
   @Test

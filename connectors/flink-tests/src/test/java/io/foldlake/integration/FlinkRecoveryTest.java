@@ -3,13 +3,11 @@ package io.foldlake.integration;
 import static io.foldlake.integration.DerivedTablesJob.ROWS_UNTIL_FAILURE;
 import static io.foldlake.integration.DerivedTablesJob.ROWS_UNTIL_SLOWDOWN;
 import static io.foldlake.integration.ProcessCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -38,7 +36,7 @@ class FlinkRecoveryTest {
 
   @Test
   void staysExactWhileTasksAndNodesAreKilledAndJobIsRescaled() throws Exception {
-    try (DerivedTablesJob job = new DerivedTablesJob(cluster, "killed_")) {
+    try (DerivedTablesJob job = new DerivedTablesJob(cluster, "killed_", /* isCopyOnly= */ false)) {
       AtomicBoolean isWriting = new AtomicBoolean(true);
       CompletableFuture<Void> traffic =
           CompletableFuture.runAsync(() -> {
@@ -85,7 +83,7 @@ class FlinkRecoveryTest {
 
   @Test
   void refusesOlderCheckpointWithoutChangingTables() throws Exception {
-    try (DerivedTablesJob job = new DerivedTablesJob(cluster, "older_")) {
+    try (DerivedTablesJob job = new DerivedTablesJob(cluster, "older_", /* isCopyOnly= */ false)) {
       job.startJob(1, null);
       job.awaitCheckpointedChanges();
       job.commitRandomChanges();
@@ -95,14 +93,13 @@ class FlinkRecoveryTest {
       String olderSavepoint = job.triggerSavepoint();
       job.awaitCheckpointedChanges();
       String latestSavepoint = job.stopWithSavepoint();
-      List<Long> snapshotIds = listSnapshotIds(job);
 
       for (String path : List.of(olderCheckpoint, olderSavepoint)) {
         job.startJob(2, path);
         assertThatThrownBy(job::awaitResult)
             .hasStackTraceContaining("does not match the restored checkpoint");
       }
-      assertThat(listSnapshotIds(job)).isEqualTo(snapshotIds);
+      job.verifyTables();
 
       job.startJob(2, latestSavepoint);
       job.awaitCheckpointedChanges();
@@ -111,16 +108,10 @@ class FlinkRecoveryTest {
     }
   }
 
-  private static List<Long> listSnapshotIds(DerivedTablesJob job) {
-    return Stream.of("copy", "totals", "counts")
-        .map(suffix -> job.openTable(suffix).describeTable().snapshotId())
-        .toList();
-  }
-
   @Test
   void convergesFromOlderCheckpointWhenReplayIsAllowed() throws Exception {
-    try (DerivedTablesJob job = new DerivedTablesJob(cluster, "replayed_")) {
-      job.enableReplayOfCopy();
+    try (DerivedTablesJob job =
+        new DerivedTablesJob(cluster, "replayed_", /* isCopyOnly= */ true)) {
       job.startJob(3, null);
       job.awaitCheckpointedChanges();
       String olderSavepoint = job.triggerSavepoint();

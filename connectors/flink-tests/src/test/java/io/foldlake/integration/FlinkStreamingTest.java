@@ -56,6 +56,20 @@ class FlinkStreamingTest {
   }
 
   @Test
+  void skipsUpdatesOfOtherColumnsOnRequest() throws Exception {
+    createTable("skipping");
+    cluster.commitRows("skipping", List.of(1, "sent", 1));
+    String query =
+        "SELECT weight FROM skipping /*+ OPTIONS('scan.skip-unchanged-updates' = 'true') */";
+    try (var changes = tables.executeSql(query).collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[1]");
+      cluster.commitRows("skipping", List.of(1, "lost", 1));
+      cluster.commitRows("skipping", List.of(1, "lost", 2));
+      assertThat(readChanges(changes, 2)).containsExactly("-U[1]", "+U[2]");
+    }
+  }
+
+  @Test
   void startsFromConsumerAndAdvancesItToStopSnapshot() throws Exception {
     Table table = createTable("consumed");
     table.setConsumer("job", cluster.commitRows("consumed", List.of(1, "before", 1)));

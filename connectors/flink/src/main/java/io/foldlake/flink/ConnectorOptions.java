@@ -36,6 +36,14 @@ public final class ConnectorOptions {
       key("scan.stop-snapshot-id").longType().noDefaultValue();
   public static final ConfigOption<String> SCAN_CONSUMER =
       key("scan.consumer").stringType().noDefaultValue();
+
+  /**
+   * Off by default, because the gateway then decodes the changelog for this reader. Turn it on when
+   * most updates change none of the job's columns; see journal/flink-connector.md.
+   */
+  public static final ConfigOption<Boolean> SCAN_SKIP_UNCHANGED_UPDATES =
+      key("scan.skip-unchanged-updates").booleanType().defaultValue(false);
+
   public static final ConfigOption<Boolean> SINK_ALLOW_REPLAY =
       key("sink.allow-replay").booleanType().defaultValue(false);
 

@@ -51,6 +51,7 @@ public final class FoldlakeTableFactory
             ConnectorOptions.SCAN_SNAPSHOT_ID,
             ConnectorOptions.SCAN_STOP_SNAPSHOT_ID,
             ConnectorOptions.SCAN_CONSUMER,
+            ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,
             ConnectorOptions.SINK_ALLOW_REPLAY,
             LookupOptions.CACHE_TYPE,
             LookupOptions.PARTIAL_CACHE_MAX_ROWS,

@@ -49,7 +49,8 @@ final class TableDefinitions {
         || table.getOptions().containsKey("connector")) {
       throw new ValidationException(
           ("name=%s: the catalog stores no view, partitioning, distribution, watermark or"
-                  + " connector; create a TEMPORARY view or table for those")
+                  + " connector; create a TEMPORARY view or table for those, or use LIKE with"
+                  + " (EXCLUDING OPTIONS)")
               .formatted(name));
     }
     ResolvedSchema schema = table.getResolvedSchema();

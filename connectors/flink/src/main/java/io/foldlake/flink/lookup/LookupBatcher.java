@@ -7,6 +7,7 @@ import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.rows.BatchBuilder;
+import io.foldlake.flink.rows.BinaryRows;
 import io.foldlake.flink.rows.RowReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,10 +94,10 @@ final class LookupBatcher {
     batch.forEach(request -> keys.appendRow(request.key()));
     try (LookupResult result = session.lookUpRows(keys.getBatch())) {
       VectorSchemaRoot found = result.rows();
-      RowData[] rows = rowReader.readRows(found);
+      BinaryRows rows = rowReader.readRows(found);
       IntVector requestIndexes = (IntVector) found.getVector("_request_index");
-      for (int index = 0; index < rows.length; index++) {
-        batch.get(requestIndexes.get(index)).future().complete(Optional.of(rows[index]));
+      for (int index = 0; index < rows.getRowCount(); index++) {
+        batch.get(requestIndexes.get(index)).future().complete(Optional.of(rows.getRow(index)));
       }
     }
     batch.forEach(request -> request.future().complete(Optional.empty()));

@@ -1,60 +1,51 @@
 package io.foldlake.flink.rows;
 
 import io.foldlake.flink.UnrecoverableException;
-import java.util.List;
-import org.apache.arrow.memory.ArrowBuf;
-import org.apache.arrow.vector.BitVectorHelper;
-import org.apache.arrow.vector.DecimalVector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.flink.table.data.DecimalData;
-import org.apache.flink.table.data.RowData;
+import org.apache.flink.core.memory.MemorySegment;
+import org.apache.flink.core.memory.MemorySegmentFactory;
 import org.apache.flink.table.data.binary.BinaryRowData;
-import org.apache.flink.table.data.writer.BinaryRowWriter;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
-import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
+import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /** Converts Arrow batches to Flink rows. Columns are matched by index, so a rename is harmless. */
 public final class RowReader {
-  private interface ValueCopier {
-    void copyValue(int rowIndex);
-  }
-
   private final RowType rowType;
-  private final BinaryRowData row;
-  private final BinaryRowWriter writer;
+  private final int fixedBytes;
 
   public RowReader(RowType rowType) {
     this.rowType = rowType;
-    row = new BinaryRowData(rowType.getFieldCount());
-    writer = new BinaryRowWriter(row);
+    fixedBytes = BinaryRowData.calculateFixPartSizeInBytes(rowType.getFieldCount());
   }
 
-  /** Returns rows that do not refer to the vectors, of which the first are the row's fields. */
-  public RowData[] readRows(List<FieldVector> vectors, int rowCount) {
-    RowData[] rows = new RowData[rowCount];
-    if (rowCount == 0) {
-      return rows;
+  /** Copies the leading columns, and takes the kind of a row from {@code _kind} if there is one. */
+  public BinaryRows readRows(VectorSchemaRoot batch) {
+    int rowCount = batch.getRowCount();
+    int fieldCount = rowType.getFieldCount();
+    ColumnEncoder[] encoders = new ColumnEncoder[rowCount == 0 ? 0 : fieldCount];
+    for (int column = 0; column < encoders.length; column++) {
+      checkType(batch.getVector(column), rowType.getTypeAt(column));
+      encoders[column] =
+          new ColumnEncoder(batch.getVector(column), rowType.getTypeAt(column), column, fieldCount);
     }
-    ValueCopier[] copiers = new ValueCopier[rowType.getFieldCount()];
-    for (int column = 0; column < copiers.length; column++) {
-      checkType(vectors.get(column), rowType.getTypeAt(column));
-      copiers[column] = createNullableCopier(vectors.get(column), column);
+    int blockRowCount = BinaryRows.BLOCK_ROW_COUNT;
+    BinaryRows.Block[] blocks =
+        new BinaryRows.Block[(rowCount + blockRowCount - 1) / blockRowCount];
+    for (int index = 0; index < blocks.length; index++) {
+      int firstRow = index * blockRowCount;
+      blocks[index] =
+          encodeBlock(
+              encoders,
+              batch.getVector("_kind"),
+              firstRow,
+              Math.min(blockRowCount, rowCount - firstRow));
     }
-    for (int index = 0; index < rowCount; index++) {
-      writer.reset();
-      for (ValueCopier copier : copiers) {
-        copier.copyValue(index);
-      }
-      writer.complete();
-      rows[index] = row.copy();
-    }
-    return rows;
-  }
-
-  public RowData[] readRows(VectorSchemaRoot batch) {
-    return readRows(batch.getFieldVectors(), batch.getRowCount());
+    return new BinaryRows(fieldCount, rowCount, blocks);
   }
 
   private static void checkType(FieldVector vector, LogicalType plannedType) {
@@ -67,59 +58,38 @@ public final class RowReader {
     }
   }
 
-  private ValueCopier createNullableCopier(FieldVector vector, int column) {
-    ValueCopier copier = createCopier(vector, column);
-    if (vector.getNullCount() == 0) {
-      return copier;
+  private BinaryRows.Block encodeBlock(
+      ColumnEncoder[] encoders, @Nullable FieldVector kinds, int firstRow, int rowCount) {
+    int[] rowBytes = new int[rowCount];
+    Arrays.fill(rowBytes, fixedBytes);
+    for (ColumnEncoder encoder : encoders) {
+      encoder.addVariableBytes(firstRow, rowBytes);
     }
-    ArrowBuf validity = vector.getValidityBuffer();
-    return index -> {
-      if (BitVectorHelper.get(validity, index) == 0) {
-        writer.setNullAt(column);
-      } else {
-        copier.copyValue(index);
+    int[] offsets = new int[rowCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row + 1] = Math.addExact(offsets[row], rowBytes[row]);
+    }
+    byte[] bytes = new byte[offsets[rowCount]];
+    Arrays.fill(rowBytes, fixedBytes);
+    for (ColumnEncoder encoder : encoders) {
+      encoder.encodeValues(firstRow, bytes, offsets, rowBytes);
+    }
+    if (kinds != null) {
+      // Every kind has two characters.
+      ByteBuffer text = ColumnEncoder.viewBuffer(kinds.getDataBuffer());
+      int start = kinds.getOffsetBuffer().getInt(4L * firstRow);
+      for (int row = 0; row < rowCount; row++) {
+        bytes[offsets[row]] =
+            parseKind(text.get(start + 2 * row), text.get(start + 2 * row + 1)).toByteValue();
       }
-    };
+    }
+    return new BinaryRows.Block(new MemorySegment[] {MemorySegmentFactory.wrap(bytes)}, offsets);
   }
 
-  private ValueCopier createCopier(FieldVector vector, int column) {
-    LogicalType type = rowType.getTypeAt(column);
-    ArrowBuf data = vector.getDataBuffer();
-    return switch (type.getTypeRoot()) {
-      case BOOLEAN -> index -> writer.writeBoolean(column, BitVectorHelper.get(data, index) != 0);
-      case TINYINT -> index -> writer.writeByte(column, data.getByte(index));
-      case SMALLINT -> index -> writer.writeShort(column, data.getShort(2L * index));
-      case INTEGER, DATE, FLOAT -> index -> writer.writeInt(column, data.getInt(4L * index));
-      case BIGINT, DOUBLE -> index -> writer.writeLong(column, data.getLong(8L * index));
-      case DECIMAL -> {
-        int precision = LogicalTypeChecks.getPrecision(type);
-        int scale = LogicalTypeChecks.getScale(type);
-        yield DecimalData.isCompact(precision)
-            ? index -> writer.writeLong(column, data.getLong(16L * index))
-            : index ->
-                writer.writeDecimal(
-                    column,
-                    DecimalData.fromBigDecimal(
-                        ((DecimalVector) vector).getObject(index), precision, scale),
-                    precision);
-      }
-      case VARCHAR, VARBINARY -> {
-        ArrowBuf offsets = vector.getOffsetBuffer();
-        yield index -> {
-          int start = offsets.getInt(4L * index);
-          byte[] bytes = new byte[offsets.getInt(4L * index + 4) - start];
-          data.getBytes(start, bytes);
-          // Flink's binary rows store strings and binary values alike.
-          writer.writeBinary(column, bytes);
-        };
-      }
-      case TIMESTAMP_WITHOUT_TIME_ZONE, TIMESTAMP_WITH_LOCAL_TIME_ZONE -> {
-        int precision = LogicalTypeChecks.getPrecision(type);
-        yield index ->
-            writer.writeTimestamp(
-                column, Timestamps.decodeTimestamp(data.getLong(8L * index), precision), precision);
-      }
-      default -> throw new IllegalArgumentException("Unsupported type=" + type);
-    };
+  private static RowKind parseKind(byte sign, byte letter) {
+    if (letter == 'U') {
+      return sign == '+' ? RowKind.UPDATE_AFTER : RowKind.UPDATE_BEFORE;
+    }
+    return sign == '+' ? RowKind.INSERT : RowKind.DELETE;
   }
 }

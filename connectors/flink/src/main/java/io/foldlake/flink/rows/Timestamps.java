@@ -6,17 +6,18 @@ import org.apache.flink.table.data.TimestampData;
 final class Timestamps {
   private Timestamps() {}
 
-  static TimestampData decodeTimestamp(long value, int precision) {
+  static long getMillis(long value, int precision) {
     return switch (precision) {
-      case 0 -> TimestampData.fromEpochMillis(Math.multiplyExact(value, 1000));
-      case 3 -> TimestampData.fromEpochMillis(value);
-      case 6 ->
-          TimestampData.fromEpochMillis(
-              Math.floorDiv(value, 1000), 1000 * Math.floorMod(value, 1000));
-      default ->
-          TimestampData.fromEpochMillis(
-              Math.floorDiv(value, 1_000_000), Math.floorMod(value, 1_000_000));
+      case 0 -> Math.multiplyExact(value, 1000);
+      case 3 -> value;
+      case 6 -> Math.floorDiv(value, 1000);
+      default -> Math.floorDiv(value, 1_000_000);
     };
+  }
+
+  /** For a precision of 6 or 9. */
+  static int getNanoOfMilli(long value, int precision) {
+    return precision == 6 ? 1000 * Math.floorMod(value, 1000) : Math.floorMod(value, 1_000_000);
   }
 
   /** Throws {@link ArithmeticException} if the count exceeds 64 bits. */

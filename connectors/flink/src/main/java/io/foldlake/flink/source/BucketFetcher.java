@@ -14,15 +14,11 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.flink.UnrecoverableException;
 import io.foldlake.flink.rows.RowReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.flink.table.data.RowData;
-import org.apache.flink.types.RowKind;
 import org.apache.flink.util.function.ThrowingConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -115,10 +111,8 @@ final class BucketFetcher implements Runnable {
         int skippedCount = (int) Math.min(skipRowCount, batch.getRowCount());
         skipRowCount -= skippedCount;
         if (skippedCount < batch.getRowCount()) {
-          RowData[] rows = rowReader.readRows(batch);
           output.accept(
-              new FetchedRows.ScanBatch(
-                  split.bucket(), Arrays.copyOfRange(rows, skippedCount, rows.length)));
+              new FetchedRows.ScanBatch(split.bucket(), rowReader.readRows(batch), skippedCount));
         }
       }
     }
@@ -133,34 +127,19 @@ final class BucketFetcher implements Runnable {
             .withSchemaSnapshotId(source.table().schemaSnapshotId())
             .withColumns(source.rowType().getFieldNames())
             .withFilters(filters)
+            .withSkipUnchangedUpdates(source.settings().skipsUnchangedUpdates())
             .withBuckets(buckets);
     // The request has no end, since a stop snapshot need not exist yet.
     try (ChangelogReader reader = table.openChangelogReader(request)) {
       while (endSnapshotId == null || reader.getPosition() < endSnapshotId) {
         ChangelogBatch batch = requireNonNull(reader.readBatch());
         if (batch.rows().getRowCount() > 0) {
-          output.accept(new FetchedRows.ChangeBatch(convertChanges(batch.rows())));
+          output.accept(new FetchedRows.ChangeBatch(rowReader.readRows(batch.rows())));
         }
         if (batch.isEndOfSnapshot()) {
           output.accept(new FetchedRows.SnapshotEnd(buckets, batch.snapshotId()));
         }
       }
     }
-  }
-
-  private RowData[] convertChanges(VectorSchemaRoot batch) {
-    RowData[] rows = rowReader.readRows(batch);
-    ArrowBuf offsets = batch.getVector("_kind").getOffsetBuffer();
-    ArrowBuf kinds = batch.getVector("_kind").getDataBuffer();
-    for (int index = 0; index < rows.length; index++) {
-      int offset = offsets.getInt(4L * index);
-      boolean isAddition = kinds.getByte(offset) == '+';
-      if (kinds.getByte(offset + 1L) == 'U') {
-        rows[index].setRowKind(isAddition ? RowKind.UPDATE_AFTER : RowKind.UPDATE_BEFORE);
-      } else {
-        rows[index].setRowKind(isAddition ? RowKind.INSERT : RowKind.DELETE);
-      }
-    }
-    return rows;
   }
 }

@@ -3,6 +3,7 @@ package io.foldlake.flink.source;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.foldlake.flink.rows.BinaryRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       return InputStatus.NOTHING_AVAILABLE;
     }
     while (fetched instanceof FetchedRows.ChangeBatch changes) {
-      emitRows(changes.rows(), 0, changes.rows().length, output);
+      emitRows(changes.rows(), 0, changes.rows().getRowCount(), output);
       fetched = queue.take();
     }
     if (fetched instanceof FetchedRows.SnapshotEnd end) {
@@ -109,7 +110,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       }
     } else if (fetched instanceof FetchedRows.ScanBatch batch) {
       scanBatch = batch;
-      scanRowIndex = 0;
+      scanRowIndex = batch.firstRowIndex();
     } else if (fetched instanceof FetchedRows.Failure failure) {
       ExceptionUtils.rethrowException(failure.error());
     } else {
@@ -119,18 +120,18 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
   }
 
   private void emitScanStep(FetchedRows.ScanBatch batch, ReaderOutput<RowData> output) {
-    int rowCount = Math.min(SCAN_STEP_ROW_COUNT, batch.rows().length - scanRowIndex);
+    int rowCount = Math.min(SCAN_STEP_ROW_COUNT, batch.rows().getRowCount() - scanRowIndex);
     emitRows(batch.rows(), scanRowIndex, scanRowIndex + rowCount, output);
     splits.put(batch.bucket(), requireNonNull(splits.get(batch.bucket())).addScannedRows(rowCount));
     scanRowIndex += rowCount;
-    if (scanRowIndex == batch.rows().length) {
+    if (scanRowIndex == batch.rows().getRowCount()) {
       scanBatch = null;
     }
   }
 
-  private void emitRows(RowData[] rows, int start, int end, ReaderOutput<RowData> output) {
+  private void emitRows(BinaryRows rows, int start, int end, ReaderOutput<RowData> output) {
     for (int index = start; index < end; index++) {
-      output.collect(rows[index]);
+      output.collect(rows.getRow(index));
     }
     rowCounter.inc(end - start);
   }

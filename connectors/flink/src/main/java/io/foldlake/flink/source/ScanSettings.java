@@ -13,7 +13,8 @@ record ScanSettings(
     ScanMode mode,
     @Nullable Long snapshotId,
     @Nullable Long stopSnapshotId,
-    @Nullable String consumer)
+    @Nullable String consumer,
+    boolean skipsUnchangedUpdates)
     implements Serializable {
 
   static ScanSettings parseOptions(ReadableConfig options, boolean isBatch) {
@@ -23,7 +24,8 @@ record ScanSettings(
             options.get(ConnectorOptions.SCAN_MODE),
             options.get(ConnectorOptions.SCAN_SNAPSHOT_ID),
             options.get(ConnectorOptions.SCAN_STOP_SNAPSHOT_ID),
-            options.get(ConnectorOptions.SCAN_CONSUMER));
+            options.get(ConnectorOptions.SCAN_CONSUMER),
+            options.get(ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES));
     if (isBatch
         && (settings.mode != ScanMode.SNAPSHOT
             || settings.stopSnapshotId != null
