@@ -28,7 +28,8 @@ record DebeziumChange(
   }
 
   /** Returns the values followed by the {@code _op} column. */
-  TextRecord buildRecord(TextRecord.Builder builder) {
+  TextRecord buildRecord() {
+    TextRecord.Builder builder = new TextRecord.Builder();
     for (String value : values) {
       builder.addValue(value);
     }

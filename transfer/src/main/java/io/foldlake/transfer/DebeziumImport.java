@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VarCharVector;
@@ -31,7 +31,7 @@ final class DebeziumImport {
   private final List<String> recordNames;
   private final int[] keyIndexes;
   private final List<DebeziumValues> decoders;
-  private final Map<String, Integer> indexesByField = new HashMap<>();
+  private final Map<String, Integer> indexesByField = new ConcurrentHashMap<>();
   private final UnavailableValues unavailableValues;
   private final List<DebeziumChange> changes = new ArrayList<>();
   private @Nullable DebeziumEvent previousEvent;
@@ -79,10 +79,12 @@ final class DebeziumImport {
 
   void importEvents(DebeziumReader reader, ProgressListener progress) throws IOException {
     for (var events = reader.readEvents(); events != null; events = reader.readEvents()) {
+      List<@Nullable String @Nullable []> newRows =
+          events.parallelStream().map(this::tryDecodeNewRow).toList();
       try {
-        for (DebeziumEvent event : events) {
-          applyEvent(event);
-          previousEvent = event;
+        for (int index = 0; index < events.size(); index++) {
+          applyEvent(events.get(index), newRows.get(index));
+          previousEvent = events.get(index);
         }
       } finally {
         // A pipe cannot be read again, so the events before an invalid one are committed.
@@ -93,7 +95,16 @@ final class DebeziumImport {
     }
   }
 
-  private void applyEvent(DebeziumEvent event) {
+  /** Returns null for an invalid row, which is decoded again in order, when more is evident. */
+  private @Nullable String @Nullable [] tryDecodeNewRow(DebeziumEvent event) {
+    try {
+      return decodeRow(event, false);
+    } catch (FoldlakeException e) {
+      return null;
+    }
+  }
+
+  private void applyEvent(DebeziumEvent event, @Nullable String @Nullable [] newRow) {
     if (event.operation() == 't') {
       truncateTable(event.lineNumber());
     } else if (event.operation() == 'd') {
@@ -106,7 +117,11 @@ final class DebeziumImport {
               && previousEvent.operation() == 'd'
               && previousEvent.source().path("lsn").equals(event.source().path("lsn"));
       DebeziumChange upsert =
-          new DebeziumChange(event.lineNumber(), decodeRow(event, false), false, followsDelete);
+          new DebeziumChange(
+              event.lineNumber(),
+              newRow != null ? newRow : decodeRow(event, false),
+              false,
+              followsDelete);
       if (event.operation() == 'u' && event.before().isObject()) {
         DebeziumChange delete =
             new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false);
@@ -146,6 +161,11 @@ final class DebeziumImport {
 
   private int findColumnIndex(String field, long lineNumber) {
     Integer index = indexesByField.get(field);
+    return index != null ? index : matchField(field, lineNumber);
+  }
+
+  private synchronized int matchField(String field, long lineNumber) {
+    Integer index = indexesByField.get(field);
     if (index == null) {
       index =
           ColumnNames.findName(field, columnNames)
@@ -174,9 +194,9 @@ final class DebeziumImport {
   }
 
   private VectorSchemaRoot convertChanges(List<DebeziumChange> converted) {
-    TextRecord.Builder builder = new TextRecord.Builder();
+
     return converter.convertRecords(
-        recordNames, converted.stream().map(change -> change.buildRecord(builder)).toList());
+        recordNames, converted.parallelStream().map(DebeziumChange::buildRecord).toList());
   }
 
   private List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> requests) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns Debezium's encoding of one column's values into the text that {@link ValueParser} reads.
  * Without a schema, the column's type gives the scale of a decimal and the unit of a timestamp.
+ * Thread-safe.
  */
 final class DebeziumValues {
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
@@ -64,8 +65,8 @@ final class DebeziumValues {
   private static final Instant MAX_EVIDENT_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
 
   private final ArrowType type;
-  private @Nullable DecimalMode decimalMode;
-  private boolean isUnitEvident;
+  private volatile @Nullable DecimalMode decimalMode;
+  private volatile boolean isUnitEvident;
 
   DebeziumValues(ArrowType type, @Nullable DecimalMode decimalMode) {
     this.type = type;
@@ -163,6 +164,7 @@ final class DebeziumValues {
         throw new IllegalArgumentException(
             "it can be base64 or a number; give --decimal-mode precise or string");
       }
+
       decimalMode = isNumber ? DecimalMode.STRING : DecimalMode.PRECISE;
     }
     return decimalMode == DecimalMode.STRING ? text : decodeDecimal(text, scale);
