@@ -28,7 +28,9 @@ def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
     assert capsys.readouterr().out.splitlines() == re.findall(r"# prints (.*)", source)
 
 
-@pytest.mark.parametrize("page", ["import-export.md", "merge-rules.md", "schema-changes.md", "tags-and-restore.md"])
+@pytest.mark.parametrize(
+    "page", ["import-export.md", "merge-rules.md", "schema-changes.md", "tags-and-restore.md"]
+)
 def test_runs_a_command_line_guide(cluster, tmp_path, page):
     source = read_examples(page, "sh")
     environment = {

@@ -10,8 +10,12 @@ import io.foldlake.table.ModelTable.Attempt;
 import io.foldlake.table.ModelTable.Write;
 import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.prepare.CommitRefusedException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -181,5 +185,30 @@ final class TableEngineScenarioTest {
     assertThat(table.prepareAttempt(engine, List.of(), 1, 1).result().buckets()).isEmpty();
     assertThat(table.planCompactions(engine, false)).isEmpty();
     assertThat(engine.hasPendingCompactions()).isFalse();
+  }
+
+  @Test
+  void dividesAttemptWhoseCommitsCopyLargeRowTooOften() {
+    ModelTable partial =
+        new ModelTable(
+            KeyShape.INT64,
+            2,
+            1,
+            4,
+            false,
+            new MergeModel(MergeModel.Variant.PARTIAL_UPDATE, new SplittableRandom(1)));
+    TableEngine partialEngine =
+        new TableEngine(ModelTable.TABLE_ID, partial.store, new TableMemory(64 << 20), scheduler);
+    partial.commitWrites(
+        partialEngine, new Write(1, -1_000_000L, new MergeModel.Input(0, WriteMode.DEFAULT)));
+    Write update = new Write(1, 1L, new MergeModel.Input(1, new WriteMode(false, List.of(1, 2))));
+
+    assertThatThrownBy(() ->
+            partial.prepareAttempt(
+                partialEngine, Collections.nCopies(5000, List.of(update)), 1, 5000))
+        .isInstanceOfSatisfying(
+            CommitRefusedException.class,
+            refusal -> assertThat(refusal.getCommitIndex()).isBetween(1, 100));
+    assertThat(partial.commitWrites(partialEngine, update).get(1)).hasSize(2);
   }
 }
