@@ -58,7 +58,7 @@ public record ServerSettings(
         spillThresholdBytes,
         maxChunkBytes,
         Long.getLong("foldlake.largeCommitBytes", largeCommitBytes),
-        bytesPerOwner,
+        Long.getLong("foldlake.bytesPerOwner", bytesPerOwner),
         sizeLimits,
         orphanCollectionInterval,
         Duration.ofMillis(
