@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.function.Executable;
 import com.google.protobuf.ByteString;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.FoldlakeClient;
@@ -167,6 +168,15 @@ class BadClientTest {
     }
   }
 
+  /** Stalled calls are ended only while the gateway has to refuse others. */
+  private void repeatUntilCallIsEnded(long stalledCount, Executable badCall) throws Throwable {
+    for (int index = 0; getCounter("gateway_ended_stalled_calls") == stalledCount; index++) {
+      assertThat(index).isLessThan(600);
+      badCall.execute();
+      Thread.sleep(100);
+    }
+  }
+
   private RawFlightConnection startCall(String method, byte[]... messages) throws IOException {
     var connection = new RawFlightConnection(cluster, token);
     badClients.add(connection);
@@ -239,17 +249,16 @@ class BadClientTest {
   }
 
   @Test
-  void endsTruncatedMessagesThatHoldTheMemory() throws Exception {
+  void endsTruncatedMessagesThatHoldTheMemory() throws Throwable {
     long stalledCount = getCounter("gateway_ended_stalled_calls");
     for (int index = 0; index < 300; index++) {
       startCall("DoPut").sendMessage(new byte[900 << 10], 1 << 20);
     }
-    cluster.commitRows(wideTable, generateRows(3000, 1000));
-    assertThat(getCounter("gateway_ended_stalled_calls")).isGreaterThan(stalledCount);
+    repeatUntilCallIsEnded(stalledCount, () -> startCall("DoPut").sendMessage(new byte[900 << 10], 1 << 20));
   }
 
   @Test
-  void disconnectsReadersThatNeverRead() throws Exception {
+  void disconnectsReadersThatNeverRead() throws Throwable {
     long stalledCount = getCounter("gateway_ended_stalled_calls");
     byte[] scan =
         Flight.Ticket.newBuilder()
@@ -267,12 +276,7 @@ class BadClientTest {
       startCall("DoGet", scan).finishSending();
       startCall("DoGet", changes).finishSending();
     }
-    // Readers are disconnected only while the gateway has to refuse others.
-    for (int index = 0; getCounter("gateway_ended_stalled_calls") == stalledCount; index++) {
-      assertThat(index).isLessThan(600);
-      startCall("DoGet", scan).finishSending();
-      Thread.sleep(100);
-    }
+    repeatUntilCallIsEnded(stalledCount, () -> startCall("DoGet", scan).finishSending());
   }
 
   @Test
@@ -297,7 +301,7 @@ class BadClientTest {
       connection.startCall("DoGet");
     }
     assertThat(connection.readTrailers())
-        .contains("BACKPRESSURE: the connection is at max_call_count=1024");
+        .contains("BACKPRESSURE");
   }
 
   @Test

@@ -1,0 +1,44 @@
+# Bounding bad clients
+
+## Problem
+
+Each stream was bounded, and so were the bytes of messages in transit. That was assumed to be nearly enough. It was not: a node with `--memory 768m` (260 MiB of heap)
+was run against each of these clients, with another client trying to work meanwhile. `BadClientTest` now holds them.
+
+| Client | Before | Cause | Change |
+|---|---|---|---|
+| 30 each of: a 20 MiB dictionary, 2 million lookup keys, both compressed to kilobytes, and a 1 MB request of empty objects | Heap exhausted; the node exits | Memory that outlives its message was not counted | `retainBytes` counts dictionaries, queued keys, and requests at 23 times their text |
+| 300 messages that stop after 900 KiB | Direct memory exhausted | A call under 1 MiB was never refused, however many there were | That guarantee is now 16 KiB; calls up to 1 MiB share a reserve of an eighth |
+| 200 scans and change streams that are never read | Every other read got `BACKPRESSURE` for the 30 s that it retried | Nothing took memory back | `StallMonitor` |
+| 40 commits of 3 MB that never finish | Every other commit got `BACKPRESSURE` for 30 s | A commit spilled only its own rows | A commit that has waited 0.5 s spills the others |
+| 4 connections **without a token** that start calls and read nothing | Heap exhausted after about 270,000 calls | Refusals queued without bound, and HTTP/2 streams had no limit | `CallDispatcher` refuses on the event loop and closes the connection. 200 such connections now add 4 MiB of resident memory and 2 threads |
+| 20 streams of valid lookups, 30 MB of rows each | Heap exhausted | Replies were neither admitted nor counted | `HeapGuard` before rows are gathered, and `retainBytes` until they are sent |
+
+The last two were found only after the first tests passed, by trying what they did not cover. The lookups also showed that one client's oversized request failed
+every request that had been combined with it; such a batch is now halved until the request is alone.
+
+After all ten tests, the peak resident memory was 752 and 761 MiB in the last two runs, and 785 MiB in one earlier run: the limit of 768 MiB can be passed by 2%. While the
+node stays that close to its limit, SQL queries are refused.
+
+## Taking memory back
+
+| Option | Result |
+|---|---|
+| A timeout for every stalled stream | Ends a Flink job under backpressure, or `scan \| less`, although nobody needs the memory |
+| **End stalled calls only while others are being refused** | Chosen: after 5 s, half of them each second, the longest first |
+| Abort abandoned commits in the same way | Loses the work of a slow writer. Spilling frees the same memory and loses nothing |
+
+A status for a client that does not read would wait behind the unread messages and free nothing, and grpc-java has no public way to reset one stream, so its connection is closed.
+Progress means 32 KiB, since otherwise a byte a second holds memory for ever. A first version also ended lookup streams that were waiting for the gateway itself.
+
+## Connections
+
+A plain limit turns a flood into an outage: the flood holds the slots. So a connection is pending until its first authenticated request, and a new one displaces the oldest pending one of
+the host that has the most. The JDK's HTTP server gives a connection a thread from its first byte and has no hook to close one; interrupting that thread closes its channel. `HttpRequestExecutor`
+does so only before authentication and inside a socket write, because an interrupt anywhere else could close a shared file. It does not see a write of response headers
+alone, so pipelined `HEAD` requests with a valid token can still hold a slot until the response timeout of 15 minutes.
+
+## A test that tested nothing
+
+The first never-reading clients held no memory, and the test waited 90 s for an eviction. gRPC does not deliver the request of a `DoGet` until the client half-closes, which the
+hand-written HTTP/2 client did not do. The oversized requests in another test had not been delivered either, and that test passed. The gateway's `gateway_sent_bytes` showed it.
