@@ -45,4 +45,15 @@ until the handshake event was handled. Python's `requests` lets `REQUESTS_CA_BUN
 
 ## Cost
 
-COST
+The method and the figures with BoringSSL are in [docs/security.md](../docs/security.md#cost-of-tls). No quiet machine was free, and the rounds differ by 26% among
+themselves, more than the providers do. So the nodes were also sampled for 15 s in the second round (async-profiler, `ctimer`, 5 ms), counting the stacks that end in TLS code.
+
+| Provider for Flight and the transport | Changes per CPU second | Share of samples in TLS |
+|---|---|---|
+| None | 10,767; 13,557; 11,740 | |
+| **BoringSSL** (netty-tcnative, which Arrow Flight already brings) | 10,843; 13,494; 11,471 | 11.2% of 7,606 |
+| The JDK's (`-Dio.netty.handler.ssl.noOpenSsl=true`) | 10,858; 11,527; 10,928 | 12.5% of 9,008 |
+
+The guess was 2 to 4%, from the speed of AES-GCM, and that is about the share of BoringSSL itself. The rest is spread over coalescing writes into records and allocating a buffer for each,
+with no other frame above 1%. Why whole runs lose less than the profile shows is not established; at a fixed rate, a slower node forms larger batches, which may hide it. The HTTP port uses the
+JDK's TLS, because its server takes no other; S3 reads over it were not timed.

@@ -113,7 +113,13 @@ class AccessControlTest {
             "monitor", listActions(field, "describe_table", "list_consumers", "list_tags"),
             "read",
                 listActions(
-                    field, "verify_table", "describe_writer", "set_consumer", "pin_snapshot", "unpin_snapshot", "delete_consumer"),
+                    field,
+                    "verify_table",
+                    "describe_writer",
+                    "set_consumer",
+                    "pin_snapshot",
+                    "unpin_snapshot",
+                    "delete_consumer"),
             "write", listActions(field, "create_tag"),
             "admin",
                 listActions(
@@ -387,7 +393,9 @@ class AccessControlTest {
           .isEqualTo(403);
     }
     assertThat(cluster.fetchPath("/health").statusCode()).isEqualTo(200);
-    assertThat(cluster.fetchPath("/metrics", reader).body()).contains("foldlake_").doesNotContain("secret");
+    assertThat(cluster.fetchPath("/metrics", reader).body())
+        .contains("foldlake_")
+        .doesNotContain("secret");
     assertThat(cluster.fetchPath("/console/").statusCode()).isEqualTo(401);
     for (String path : List.of("/metrics/cluster", "/console/api/cluster")) {
       assertThat(cluster.fetchPath(path, "Authorization", "Basic " + basic).body())

@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.function.Executable;
 import com.google.protobuf.ByteString;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.FoldlakeClient;
@@ -50,6 +49,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -254,7 +254,8 @@ class BadClientTest {
     for (int index = 0; index < 300; index++) {
       startCall("DoPut").sendMessage(new byte[900 << 10], 1 << 20);
     }
-    repeatUntilCallIsEnded(stalledCount, () -> startCall("DoPut").sendMessage(new byte[900 << 10], 1 << 20));
+    repeatUntilCallIsEnded(
+        stalledCount, () -> startCall("DoPut").sendMessage(new byte[900 << 10], 1 << 20));
   }
 
   @Test
@@ -300,8 +301,7 @@ class BadClientTest {
     for (int index = 0; index < 1100; index++) {
       connection.startCall("DoGet");
     }
-    assertThat(connection.readTrailers())
-        .contains("BACKPRESSURE");
+    assertThat(connection.readTrailers()).contains("BACKPRESSURE");
   }
 
   @Test
