@@ -44,7 +44,9 @@ final class DataDirectory implements AutoCloseable {
               directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
       try {
         acquireLock(channel, directory);
-        if (!Files.exists(directory.resolve(IDENTITY_FILE))) {
+        // An empty file names no other node. A power loss leaves one after an unsynced copy.
+        Path identityFile = directory.resolve(IDENTITY_FILE);
+        if (!Files.exists(identityFile) || Files.size(identityFile) == 0) {
           writeIdentity(directory, nodeId);
           disk.syncDirectory("");
         }

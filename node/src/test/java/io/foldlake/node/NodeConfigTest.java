@@ -108,4 +108,11 @@ class NodeConfigTest {
         .hasMessageContaining("id=n0; expected version=1 id=n1");
     DataDirectory.openDirectory(directory, "n0").close();
   }
+
+  @Test
+  void dataDirectoryRewritesEmptyIdentityFile(@TempDir Path directory) throws IOException {
+    Path identityFile = Files.createFile(directory.resolve(DataDirectory.IDENTITY_FILE));
+    DataDirectory.openDirectory(directory, "n0").close();
+    assertThat(identityFile).hasContent("version=1\nid=n0\n");
+  }
 }
