@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,12 +70,7 @@ class CommitScenarioTest {
           SimulatedNode committer = scenario.findCommitter();
           // With two owners, at least one is not the committer, so a gateway can reach the
           // committer and not that owner.
-          scenario.commitRows(putRange(0, 150, "x".repeat(10_000)));
-          scenario.cluster.waitUntil(
-              "the table has two owners",
-              () ->
-                  Set.copyOf(scenario.callTable(committer, TableHandle::getBucketOwners)).size()
-                      == 2);
+          scenario.growToTwoOwners();
           List<String> owners = scenario.callTable(committer, TableHandle::getBucketOwners);
           SimulatedNode gateway =
               scenario.cluster.getNodes().reversed().stream()

@@ -8,7 +8,6 @@ import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -46,10 +45,7 @@ class OwnershipScenarioTest {
         Map.of(),
         scenario -> {
           SimulatedNode committer = scenario.findCommitter();
-          scenario.commitRows(putRange(0, 150, "x".repeat(10_000)));
-          scenario.cluster.waitUntil(
-              "the table has two owners",
-              () -> Set.copyOf(readOwners(scenario, committer)).size() == 2);
+          scenario.growToTwoOwners();
           scenario.cluster.getLogGroup().electLeader(committer.getAddress());
           scenario.sleepSeconds(30);
           List<String> owners = readOwners(scenario, committer);
@@ -83,6 +79,32 @@ class OwnershipScenarioTest {
           assertThat(scenario.readChanges())
               .filteredOn(change -> change.endsWith("=y"))
               .hasSize(20);
+        });
+  }
+
+  @Test
+  void returnsItsBucketsToAPausedCommitter() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNode committer = scenario.findCommitter();
+          // The first nodes are the coordinators.
+          SimulatedNode gateway =
+              scenario.cluster.getNodes().stream()
+                  .filter(node -> !node.equals(committer))
+                  .findFirst()
+                  .orElseThrow();
+          scenario.growToTwoOwners();
+          scenario.cluster.getLogGroup().electLeader(gateway.getAddress());
+          scenario.sleepSeconds(30);
+          scenario.sendCommit(gateway, null, 0, putRange(0, 20, "y"));
+          List<String> owners = readOwners(scenario, gateway);
+          assertThat(owners).contains(committer.getNodeId());
+
+          committer.getProcess().pauseProcess(Duration.ofSeconds(2));
+          scenario.sleepSeconds(4);
+          assertThat(scenario.findCommitter()).isNotEqualTo(committer);
+          assertThat(readOwners(scenario, gateway)).isEqualTo(owners);
         });
   }
 

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -151,6 +152,13 @@ final class Scenario {
         .filter(node -> node.getNodeId().equals(nodeId))
         .findFirst()
         .orElseThrow();
+  }
+
+  void growToTwoOwners() {
+    commitRows(putRange(0, 150, "x".repeat(10_000)));
+    cluster.waitUntil(
+        "the table has two owners",
+        () -> Set.copyOf(callTable(findCommitter(), TableHandle::getBucketOwners)).size() == 2);
   }
 
   SimulatedNode findOtherNode(SimulatedNode excluded) {

@@ -240,7 +240,9 @@ final class SimulatedWriter {
     List<CompletableFuture<CommitResult>> results = new ArrayList<>();
     CommitBuilder previous = null;
     TableDefinition staged =
-        Objects.requireNonNullElseGet(commits.getFirst().definition, table::getDefinition);
+        Objects.requireNonNullElseGet(
+            commits.getFirst().definition,
+            () -> TableHandle.readCommitDefinition(table::getDefinition));
     for (History.Commit commit : commits) {
       try (CommitBuilder builder =
           previous == null

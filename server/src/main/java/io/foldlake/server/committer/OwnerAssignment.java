@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -102,7 +103,15 @@ final class OwnerAssignment {
     long nowNanos = context.scheduler().getNanoTime();
     ClusterView view = context.membership().getView();
     for (String nodeId : view.suspectedNodeIds()) {
-      excludeSilentWorker(nodeId, CompletableFuture.completedFuture(null));
+      // A paused process answers the probe later, while that of a killed one fails.
+      excludeSilentWorker(
+          nodeId,
+          () ->
+              context.callNode(
+                  nodeId,
+                  OwnerProtocol.PROBE,
+                  new OwnerProtocol.ProbeRequest(0),
+                  Duration.ofNanos(EXCLUSION_NANOS)));
     }
     for (String nodeId : silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos)) {
       excludedUntilNanos.remove(nodeId);
@@ -272,11 +281,12 @@ final class OwnerAssignment {
   }
 
   /** Excludes a worker until it is not suspected and {@code pendingCall} has succeeded. */
-  void excludeSilentWorker(String nodeId, CompletableFuture<?> pendingCall) {
+  void excludeSilentWorker(String nodeId, Supplier<CompletableFuture<?>> pendingCall) {
     long nowNanos = context.scheduler().getNanoTime();
+    // A new committer does not know the owners yet, among them its suspected predecessor.
     if (excludedUntilNanos.put(nodeId, nowNanos + EXCLUSION_NANOS) == null
-        && bucketsByOwner.containsKey(nodeId)) {
-      silentWorkers.recordSilence(nodeId, pendingCall, nowNanos);
+        && (bucketsByOwner.isEmpty() || bucketsByOwner.containsKey(nodeId))) {
+      silentWorkers.recordSilence(nodeId, pendingCall.get(), nowNanos);
     }
   }
 

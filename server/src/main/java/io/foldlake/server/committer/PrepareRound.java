@@ -243,7 +243,7 @@ final class PrepareRound {
       assignment.excludeWorker(call.nodeId);
     } else {
       replacedCalls.add(call);
-      assignment.excludeSilentWorker(call.nodeId, call.response);
+      assignment.excludeSilentWorker(call.nodeId, () -> call.response);
     }
     assignment.updateAssignment(base);
     if (call.reassignmentCount == REASSIGNMENT_LIMIT) {
