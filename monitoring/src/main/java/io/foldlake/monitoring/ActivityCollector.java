@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * Keeps the cluster's {@link Activity} on one node, the live gateway with the lowest id. It samples
@@ -30,6 +31,9 @@ public final class ActivityCollector implements AutoCloseable {
 
   /** Limits the collector to 100 calls a second. */
   private static final long INTERVAL_PER_NODE_MILLIS = 10;
+
+  /** Calls in flight. A burst of handshakes would delay the gateway's other messages. */
+  private static final int BATCH_NODE_COUNT = 32;
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -101,9 +105,17 @@ public final class ActivityCollector implements AutoCloseable {
       return;
     }
     Map<String, ActivityHistory.TimedSample> samples = new ConcurrentHashMap<>();
+    view.nodes().values().stream()
+        .filter(node -> view.isAlive(node.nodeId()))
+        .gather(Gatherers.windowFixed(BATCH_NODE_COUNT))
+        .forEach(batch -> collectSamples(batch, samples));
+    history.addRound(membership.getClusterTimeMillis(), getIntervalMillis(), Map.copyOf(samples));
+  }
+
+  private void collectSamples(
+      List<NodeInfo> nodes, Map<String, ActivityHistory.TimedSample> samples) {
     List<CompletableFuture<Void>> calls =
-        view.nodes().values().stream()
-            .filter(node -> view.isAlive(node.nodeId()))
+        nodes.stream()
             .map(node ->
                 transport
                     .call(node.address(), SAMPLE, new Empty(), CALL_TIMEOUT)
@@ -113,7 +125,6 @@ public final class ActivityCollector implements AutoCloseable {
                             new ActivityHistory.TimedSample(scheduler.getNanoTime(), sample))))
             .toList();
     scheduler.await(CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)), CALL_TIMEOUT);
-    history.addRound(membership.getClusterTimeMillis(), getIntervalMillis(), Map.copyOf(samples));
   }
 
   @Override

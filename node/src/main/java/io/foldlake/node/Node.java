@@ -100,7 +100,9 @@ public final class Node implements AutoCloseable {
       security =
           new GatewaySecurity(
               credentials,
-              addComponent(TokenService.startService(credentials, coordinator, scheduler)));
+              addComponent(
+                  TokenService.startService(
+                      credentials, coordinator, scheduler, hasRole(NodeRole.GATEWAY))));
     }
     var localNode =
         new NodeInfo(

@@ -2,6 +2,7 @@ package io.foldlake.rpc;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +25,16 @@ final class ClientConnection extends Connection {
   private static final int RETIRE_TICKS = 4;
   private static final int CLOSE_TICKS = 80;
 
+  /**
+   * A peer that has accepted the socket may have hundreds of TLS handshakes queued. Replacing the
+   * connection would add another one, and the queue would never drain.
+   */
+  private static final int HANDSHAKE_RETIRE_TICKS = 32;
+
   private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
   private boolean isTickScheduled;
   private boolean isRetired;
+  private boolean hasReceivedInput;
 
   /** Whether a message was enqueued after the last byte was received. */
   private boolean isAnswerExpected;
@@ -90,7 +98,7 @@ final class ClientConnection extends Connection {
     } else if (isAnswerExpected && silentTickCount == RETIRE_TICKS / 2) {
       enqueueMessage(new OutboundMessage(OutboundMessage.Kind.PING, 0, List.of()));
     }
-    isRetired |= isAnswerExpected && silentTickCount >= RETIRE_TICKS;
+    isRetired |= isAnswerExpected && silentTickCount >= getRetireTicks();
     if (silentTickCount >= CLOSE_TICKS) {
       closeAfterFailure(
           new IOException("received nothing for duration_ms=" + CLOSE_TICKS * TICK_MILLIS));
@@ -101,8 +109,17 @@ final class ClientConnection extends Connection {
     }
   }
 
+  private int getRetireTicks() {
+    return !hasReceivedInput
+            && channel.isActive()
+            && channel.pipeline().get(SslHandler.class) != null
+        ? HANDSHAKE_RETIRE_TICKS
+        : RETIRE_TICKS;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object data) {
+    hasReceivedInput = true;
     isAnswerExpected = false;
     silentTickCount = 0;
     super.channelRead(context, data);

@@ -10,7 +10,11 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
@@ -179,6 +183,27 @@ class NettyTransportTest {
             .isZero();
       }
       assertThat(largeCall).isNotDone();
+    }
+  }
+
+  @Test
+  void keepsConnectionWhoseTlsHandshakeIsQueued() throws IOException {
+    SslContext context = SslContextBuilder.forClient().build();
+    try (var peer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var caller =
+            new NettyTransport("127.0.0.1", 0, scheduler, new TransportTls(context, context))) {
+      String peerAddress = "127.0.0.1:" + peer.getLocalPort();
+      var _ = caller.call(peerAddress, ECHO, createPayload(0), Duration.ofMillis(1));
+      try (var _ = peer.accept()) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+          assertThatThrownBy(() ->
+                  Futures.join(
+                      caller.call(peerAddress, ECHO, createPayload(0), Duration.ofMillis(1200))))
+              .isInstanceOf(RpcException.class);
+        }
+        // On a saturated machine, the first connection can be replaced before it is established.
+        assertThat(caller.getCounters().get("transport_connect_count")).isBetween(1L, 2L);
+      }
     }
   }
 

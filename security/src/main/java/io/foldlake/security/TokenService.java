@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Issues, verifies and revokes tokens on one node. Requests are checked against a copy of the
- * coordinator's token list, which is read periodically and whenever it lacks a correctly signed
- * token. Thread-safe.
+ * coordinator's token list, which is read whenever it lacks a correctly signed token, and otherwise
+ * periodically or on demand. Thread-safe.
  */
 public final class TokenService implements AutoCloseable {
   static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
@@ -56,19 +56,30 @@ public final class TokenService implements AutoCloseable {
   private final SharedRead<TokenList> listReader = new SharedRead<>(this::readList);
   private final List<Runnable> refreshListeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable TokenList knownList;
+  private final boolean refreshesOnDemand;
   private volatile boolean isClosed;
 
-  TokenService(TokenKey key, Coordinator coordinator, Scheduler scheduler) {
+  TokenService(
+      TokenKey key, Coordinator coordinator, Scheduler scheduler, boolean refreshesOnDemand) {
+    this.refreshesOnDemand = refreshesOnDemand;
     this.key = key;
     this.coordinator = coordinator;
     this.scheduler = scheduler;
   }
 
-  /** Starts a service that reads the token list until it is closed. */
+  /**
+   * Starts a service. A gateway reads the token list periodically until the service is closed.
+   * Other nodes check tokens only for metrics, and read the list when such a request arrives.
+   */
   public static TokenService startService(
-      NodeCredentials credentials, Coordinator coordinator, Scheduler scheduler) {
-    var service = new TokenService(credentials.getTokenKey(), coordinator, scheduler);
-    scheduler.execute(service::refreshPeriodically);
+      NodeCredentials credentials,
+      Coordinator coordinator,
+      Scheduler scheduler,
+      boolean isGateway) {
+    var service = new TokenService(credentials.getTokenKey(), coordinator, scheduler, !isGateway);
+    if (isGateway) {
+      scheduler.execute(service::refreshPeriodically);
+    }
     return service;
   }
 
@@ -164,7 +175,11 @@ public final class TokenService implements AutoCloseable {
   }
 
   void checkToken(String tokenId, boolean requiresRecentList) {
-    if ((getKnownGrants(tokenId).equals(Grants.NONE) || (requiresRecentList && isListOutdated()))
+    if (refreshesOnDemand && knownList != null && isListOlderThan(REFRESH_INTERVAL)) {
+      tryRefresh();
+    }
+    if ((getKnownGrants(tokenId).equals(Grants.NONE)
+            || (requiresRecentList && isListOlderThan(MAX_LIST_AGE)))
         && listReader.getValue().getGrants(tokenId).equals(Grants.NONE)) {
       throw createRevokedError(tokenId);
     }
@@ -174,7 +189,7 @@ public final class TokenService implements AutoCloseable {
     if (getKnownGrants(tokenId).equals(Grants.NONE)) {
       return createRevokedError(tokenId);
     }
-    return isListOutdated()
+    return isListOlderThan(MAX_LIST_AGE)
         ? new FoldlakeException(
             ErrorCode.TEMPORARILY_REFUSED,
             "this gateway has not reached the coordinator to confirm the token for duration_ms="
@@ -187,9 +202,9 @@ public final class TokenService implements AutoCloseable {
         ErrorCode.UNAUTHENTICATED, "token_id=%s is revoked".formatted(tokenId));
   }
 
-  private boolean isListOutdated() {
+  private boolean isListOlderThan(Duration age) {
     TokenList list = knownList;
-    return list == null || scheduler.getNanoTime() - list.readNanos() > MAX_LIST_AGE.toNanos();
+    return list == null || scheduler.getNanoTime() - list.readNanos() > age.toNanos();
   }
 
   @SuppressWarnings("ReferenceEquality") // The coordinator's client repeats an unchanged list.

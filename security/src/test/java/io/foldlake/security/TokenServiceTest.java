@@ -25,8 +25,8 @@ class TokenServiceTest {
 
   private final TokenKey key = new TokenKey(TokenKey.generateKeyDigits());
   private final Map<String, TokenState> records = new TreeMap<>();
-  private final TokenService issuer = createService();
-  private final TokenService gateway = createService();
+  private final TokenService issuer = createService(false);
+  private final TokenService gateway = createService(false);
   private boolean isCoordinatorDown;
   private int readCount;
   private long nowNanos;
@@ -40,12 +40,12 @@ class TokenServiceTest {
             (_, method, arguments) -> handler.apply(method.getName(), arguments)));
   }
 
-  private TokenService createService() {
+  private TokenService createService(boolean refreshesOnDemand) {
     return new TokenService(
         key,
         createStub(Coordinator.class, this::callCoordinator),
-        createStub(
-            Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis));
+        createStub(Scheduler.class, (name, _) -> name.equals("getNanoTime") ? nowNanos : nowMillis),
+        refreshesOnDemand);
   }
 
   private Object callCoordinator(String method, Object[] arguments) {
@@ -101,6 +101,22 @@ class TokenServiceTest {
     assertThatThrownBy(() -> createToken(Map.of(pattern, right)))
         .hasMessageStartingWith("INVALID_ARGUMENT");
     assertThat(records).isEmpty();
+  }
+
+  @Test
+  void refreshesOnDemandOncePerIntervalAndKeepsTheListDuringAnOutage() {
+    TokenService.IssuedToken issued = createToken(Map.of("*", "monitor"));
+    Caller caller = createService(true).authenticateHeader("Bearer " + issued.token());
+    caller.checkKnownToken();
+    caller.checkKnownToken();
+    assertThat(readCount).isEqualTo(1);
+
+    nowNanos += TokenService.REFRESH_INTERVAL.toNanos() + 1;
+    isCoordinatorDown = true;
+    caller.checkKnownToken();
+    isCoordinatorDown = false;
+    assertThat(revokeToken(issued.tokenId())).isTrue();
+    assertThatThrownBy(caller::checkKnownToken).hasMessageStartingWith("UNAUTHENTICATED");
   }
 
   @Test

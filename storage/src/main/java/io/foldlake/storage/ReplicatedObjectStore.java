@@ -39,7 +39,12 @@ public final class ReplicatedObjectStore implements ObjectStore {
   private static final long MAP_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
   private static final Duration MAP_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final int MAX_CONCURRENT_CALL_COUNT = 32;
+  private static final int MAX_CONCURRENT_DELETE_COUNT = 32;
+
+  /**
+   * Most calls of a listing need a TLS handshake, which the transport's other messages wait for.
+   */
+  private static final int MAX_CONCURRENT_LIST_COUNT = 4;
 
   private final Scheduler scheduler;
   private final StorageCluster cluster;
@@ -117,6 +122,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
         .forEach(nodeId -> namesByNodeId.put(nodeId, List.copyOf(names)));
     runOnLiveNodes(
         namesByNodeId.keySet(),
+        MAX_CONCURRENT_DELETE_COUNT,
         nodeId -> {
           List<String> nodeNames = requireNonNull(namesByNodeId.get(nodeId));
           for (int index = 0;
@@ -138,6 +144,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     nodeIds.addAll(placement.getMap().listNodeIds());
     runOnLiveNodes(
         nodeIds,
+        MAX_CONCURRENT_LIST_COUNT,
         nodeId -> {
           List<String> page = List.of();
           do {
@@ -257,10 +264,11 @@ public final class ReplicatedObjectStore implements ObjectStore {
    * Runs {@code action} concurrently for each node that is not suspected, and skips those that
    * fail.
    */
-  private void runOnLiveNodes(Collection<String> nodeIds, Consumer<String> action) {
+  private void runOnLiveNodes(
+      Collection<String> nodeIds, int maxTaskCount, Consumer<String> action) {
     Deque<CompletableFuture<Empty>> tasks = new ArrayDeque<>();
     for (String nodeId : nodeIds) {
-      if (tasks.size() == MAX_CONCURRENT_CALL_COUNT) {
+      if (tasks.size() == maxTaskCount) {
         Futures.join(tasks.removeFirst());
       }
       if (cluster.isAlive(nodeId)) {

@@ -59,6 +59,11 @@ public final class Connections implements AutoCloseable {
     return openClient(ClientOptions.forEndpoints(endpoints));
   }
 
+  /** Opens a client of the given endpoints alone. */
+  FoldlakeClient openEndpointClient() {
+    return openClient(ClientOptions.forEndpoints(endpoints).withDiscovery(false));
+  }
+
   /** Opens a client for one stream, which knows only three gateways, from {@code firstIndex}. */
   FoldlakeClient openSmallClient(List<String> clusterGateways, int firstIndex) {
     List<String> gateways = pinnedEndpoints.getOrDefault(Traffic.LOOKUPS, clusterGateways);

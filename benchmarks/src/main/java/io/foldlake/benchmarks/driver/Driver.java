@@ -161,8 +161,11 @@ public final class Driver {
         exchange.broadcastValue(
             "base-snapshot", Long.class, () -> table.describeTable().snapshotId());
     ClusterDescription cluster = client.describeCluster();
+    // The gateway that takes a sample connects to every node, so few gateways should.
     ClusterMonitor monitor =
-        driverId.isLeader() ? new ClusterMonitor(client, table, cluster.nodes().size()) : null;
+        driverId.isLeader()
+            ? new ClusterMonitor(connections.openEndpointClient(), table, cluster.nodes().size())
+            : null;
     TrafficRun traffic =
         new TrafficRun(
             new TrafficContext(workload, baseSnapshotId, base, violations),

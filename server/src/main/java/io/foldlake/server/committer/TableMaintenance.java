@@ -26,6 +26,9 @@ final class TableMaintenance implements AutoCloseable {
   private static final long MIN_EXPIRY_INTERVAL_MILLIS = 1000;
   private static final long MAX_EXPIRY_INTERVAL_MILLIS = 10_000;
 
+  /** A listing asks every storage node, so above this count orphans are collected less often. */
+  private static final int MAX_LISTED_NODES_PER_INTERVAL = 100;
+
   private final ServerContext context;
   private final LocalTable table;
   private final long term;
@@ -71,7 +74,19 @@ final class TableMaintenance implements AutoCloseable {
             context.scheduler(),
             "collect orphans of table " + table.tableName(),
             settings.orphanCollectionInterval(),
-            () -> runExclusively(this::collectOrphans));
+            () -> {
+              if (isOrphanCollectionDue(
+                  context.membership().getView().nodes().size(),
+                  context.scheduler()::generateRandomLong)) {
+                runExclusively(this::collectOrphans);
+              }
+            });
+  }
+
+  /** The random choice keeps tables that started together from listing together. */
+  static boolean isOrphanCollectionDue(int nodeCount, LongSupplier random) {
+    return nodeCount <= MAX_LISTED_NODES_PER_INTERVAL
+        || Math.floorMod(random.getAsLong(), nodeCount) < MAX_LISTED_NODES_PER_INTERVAL;
   }
 
   void start() {
