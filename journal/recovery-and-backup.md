@@ -30,6 +30,8 @@ to run. The floors are instead found by a binary search for the lowest ones whos
   needs, so it moves to the floor and the report says so.
 - The simulation (seed 80) showed that the files of a dropped table stayed for good. The copy now lists dropped ids. A table
   dropped in the last second still leaks its files.
+- Seed 7124 recovered before any storage node had registered, and was told that there was nothing to recover. Finding no copy is now
+  an error.
 
 One seed in ten of the simulation now loses all coordinators under traffic, with a paused node just before, and must pass the usual
 checks. Two are relaxed for those seeds: the last recovered snapshot may hold a refused commit, and dropped tables may leave files.

@@ -36,6 +36,11 @@ public final class CatalogRecovery {
             .filter(name -> !name.clusterId().equals(clusterId))
             .toList();
     List<CatalogCopy> copies = readNewestCopies(names);
+    if (copies.isEmpty() && status.view().tables().isEmpty()) {
+      throw FoldlakeException.invalidArgument(
+          "the object store has no catalog of an earlier cluster; start all its storage nodes, of which storageNodeCount=%d are running",
+          status.view().listLiveNodes(NodeRole.STORAGE).size());
+    }
     if (!allowsMissingNodes && !copies.isEmpty()) {
       checkStorageNodes(copies.getFirst(), status.view());
     }
