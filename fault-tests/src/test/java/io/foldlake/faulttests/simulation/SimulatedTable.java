@@ -154,7 +154,7 @@ final class SimulatedTable {
   /** Stages and submits one commit, without waiting for its outcome. */
   CompletableFuture<CommitResult> submitCommit(
       TableHandle table, String writerId, long sequence, List<History.Operation> operations) {
-    TableDefinition definition = table.getDefinition();
+    TableDefinition definition = TableHandle.readCommitDefinition(table::getDefinition);
     try (CommitBuilder builder = table.beginCommit(definition, writerId, sequence)) {
       appendOperations(builder, definition, operations, 100);
       return builder.submitCommit();
