@@ -69,6 +69,8 @@ def check_answer(subject: str, actual: object, expected: object) -> None:
 
 
 def format_latencies(latencies_seconds: list[float]) -> str:
+    if len(latencies_seconds) < 2:
+        return f"count={len(latencies_seconds)}"
     percentiles = statistics.quantiles(latencies_seconds, n=100, method="inclusive")
     count = len(latencies_seconds)
     return f"count={count} p50_ms={percentiles[49] * 1000:.1f} p99_ms={percentiles[98] * 1000:.1f}"
@@ -244,7 +246,7 @@ def run_benchmark(endpoints: list[str], directory: Path, options: argparse.Names
         f"--seed={seed}",
     ]
     command += [f"--{name}={getattr(options, name)}" for name in ("rows", "rate", "warmup", "duration")]
-    command += [f"--lookup-rate={options.rate // 10}", f"--output-directory={directory}"]
+    command += [f"--lookup-rate={options.rate // 10}", f"--output-directory={directory}", "--keep-table"]
     windows = {}
     log_path = directory / "bench.log"
     with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as load:

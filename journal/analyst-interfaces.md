@@ -72,8 +72,11 @@ a scanned table. The Python client now has pyarrow align them, which needs versi
 
 ## Second round
 
-These ran on 32 cores that other work saturated, with four nodes of 7 GiB, 4 million rows and no load on the cluster. A run of
-the whole benchmark met a load average of 150 and outlasted its traffic, so it says nothing.
+These ran on 32 cores that other work saturated, with four nodes of 7 GiB, 4 million rows and no load on the cluster. Three runs of
+the whole benchmark met load averages of 100 to 200 and outlasted their traffic. The last, with 8 million rows and 50,000 changes a
+second, gave a SQL mix of 3.52, lookups of 47 ms at the median, Python writes of 0.65 and an import of 0.31 million rows/s. Those
+describe an overloaded machine. The child process added CPU time to the mix ([sql-process.md](sql-process.md)), so we expect it to miss
+its target on an idle one too.
 
 **Spills beside the upload.** Spilling was still 81% of the receiving thread's time. Up to three spills of a commit now run in
 tasks of their own, while staging memory is at most half full. Old and new ran one after the other, not alternately.
