@@ -9,10 +9,16 @@ import java.util.List;
 final class EncodedObject {
   private final String name;
   private final int sizeBytes;
+  private final boolean isBackground;
   private final List<ByteBuffer> payload = new ArrayList<>();
   private final ByteBuffer checksums;
 
   EncodedObject(String name, List<ByteBuffer> content) {
+    this(name, content, false);
+  }
+
+  EncodedObject(String name, List<ByteBuffer> content, boolean isBackground) {
+    this.isBackground = isBackground;
     this.name = name;
     sizeBytes = ObjectStore.computeSizeBytes(name, content);
     ObjectFormat format = new ObjectFormat(name);
@@ -77,7 +83,7 @@ final class EncodedObject {
               sizeBytes,
               offset,
               cursor.sliceBytes(length),
-              chunkChecksums));
+              chunkChecksums, isBackground));
       offset += length;
     }
     return requests;

@@ -1,5 +1,7 @@
 package io.foldlake.storage;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 import static io.foldlake.storage.ObjectFormat.BLOCK_BYTES;
 import static io.foldlake.storage.ObjectFormat.BLOCK_PAYLOAD_BYTES;
 
@@ -21,6 +23,8 @@ final class ObjectFileWriter implements AutoCloseable {
   /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
   private static final int SYNC_INTERVAL_BYTES = 16 << 20;
 
+  private static final int BACKGROUND_SYNC_INTERVAL_BYTES = 2 << 20;
+
   private final Disk disk;
   private final String temporaryPath;
   private final String name;
@@ -28,6 +32,7 @@ final class ObjectFileWriter implements AutoCloseable {
   private final ObjectFormat format;
   private final int totalPayloadBytes;
   private final Disk.OutputFile file;
+  private @Nullable Semaphore backgroundSyncPermits;
   private int writtenBytes;
   private int syncedBytes;
   private boolean isClosed;
@@ -42,6 +47,14 @@ final class ObjectFileWriter implements AutoCloseable {
     format = new ObjectFormat(name);
     totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
     file = disk.overwriteFile(temporaryPath, ObjectFormat.computeFileBytes(totalPayloadBytes));
+  }
+
+  /**
+   * Makes the syncs small, and each take one of {@code syncPermits}. That bounds the bytes of all
+   * background objects in the disk's queue. See journal/background-writes.md.
+   */
+  void moveToBackground(Semaphore syncPermits) {
+    backgroundSyncPermits = syncPermits;
   }
 
   String getName() {
@@ -86,15 +99,31 @@ final class ObjectFileWriter implements AutoCloseable {
         if (blocks.position(end).remaining() < BLOCK_BYTES || cursor.getRemainingBytes() == 0) {
           file.write(blocks.flip());
           blocks.clear();
-          if (isComplete() || writtenBytes - syncedBytes >= SYNC_INTERVAL_BYTES) {
-            file.sync();
-            syncedBytes = writtenBytes;
-          }
+          syncIfDue();
         }
       }
     } finally {
       buffers.releaseBuffer(blocks);
     }
+  }
+
+  private void syncIfDue() throws IOException {
+    Semaphore permits = backgroundSyncPermits;
+    int intervalBytes = permits == null ? SYNC_INTERVAL_BYTES : BACKGROUND_SYNC_INTERVAL_BYTES;
+    if (!isComplete() && writtenBytes - syncedBytes < intervalBytes) {
+      return;
+    }
+    if (permits == null) {
+      file.sync();
+    } else {
+      permits.acquireUninterruptibly();
+      try {
+        file.sync();
+      } finally {
+        permits.release();
+      }
+    }
+    syncedBytes = writtenBytes;
   }
 
   /** Renames the complete, synced file and returns its size. The caller syncs the directory. */

@@ -22,6 +22,11 @@ public interface ObjectStore {
    */
   void put(String name, List<ByteBuffer> content);
 
+  /** As {@link #put}, for an object that no commit waits for. It leaves the disks to other puts. */
+  default void putInBackground(String name, List<ByteBuffer> content) {
+    put(name, content);
+  }
+
   /**
    * Returns checksum-verified bytes in a heap buffer, whose array offset can be nonzero. Throws
    * DATA_UNAVAILABLE.

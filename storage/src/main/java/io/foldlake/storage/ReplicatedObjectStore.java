@@ -1,5 +1,6 @@
 package io.foldlake.storage;
 
+import java.util.concurrent.Semaphore;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.Membership;
@@ -46,6 +47,12 @@ public final class ReplicatedObjectStore implements ObjectStore {
    */
   private static final int MAX_CONCURRENT_LIST_COUNT = 4;
 
+  /** Holders sync background objects in turn, so more of these at once would only be late. */
+  private static final int MAX_LARGE_BACKGROUND_PUT_COUNT = 2;
+
+  private static final int LARGE_OBJECT_BYTES = 8 << 20;
+
+  private final Semaphore largePutPermits = new Semaphore(MAX_LARGE_BACKGROUND_PUT_COUNT, true);
   private final Scheduler scheduler;
   private final StorageCluster cluster;
   private final NodeHealth health;
@@ -73,8 +80,26 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public void put(String name, List<ByteBuffer> content) {
-    int groupIndex = ObjectName.parseName(name).computeGroupIndex();
-    EncodedObject object = new EncodedObject(name, content);
+    putObject(new EncodedObject(name, content, false));
+  }
+
+  @Override
+  public void putInBackground(String name, List<ByteBuffer> content) {
+    EncodedObject object = new EncodedObject(name, content, true);
+    if (object.getSizeBytes() <= LARGE_OBJECT_BYTES) {
+      putObject(object);
+      return;
+    }
+    largePutPermits.acquireUninterruptibly();
+    try {
+      putObject(object);
+    } finally {
+      largePutPermits.release();
+    }
+  }
+
+  private void putObject(EncodedObject object) {
+    int groupIndex = ObjectName.parseName(object.getName()).computeGroupIndex();
     try {
       Placement placement = waitForPlacement(0);
       while (!new ReplicatedPut(scheduler, cluster, health, object, placement, groupIndex)

@@ -45,6 +45,7 @@ final class StorageProtocol {
    * One chunk of an upload. The response to the last chunk means that the object is durable.
    *
    * @param nodeId the intended receiver, since an address can pass to another node
+   * @param isBackground see {@link ObjectStore#putInBackground}
    */
   record WriteRequest(
       String nodeId,
@@ -54,7 +55,8 @@ final class StorageProtocol {
       int sizeBytes,
       int payloadOffset,
       List<ByteBuffer> payload,
-      ByteBuffer checksums) {}
+      ByteBuffer checksums,
+      boolean isBackground) {}
 
   /** With {@code isFenced}, the request's generation is superseded and the copy does not count. */
   record WriteResponse(boolean isFenced, boolean isBelowReserve) {}

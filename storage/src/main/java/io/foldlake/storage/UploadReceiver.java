@@ -34,6 +34,7 @@ final class UploadReceiver {
   private final PlacementFence fence;
   private final Consumer<String> storedCopyListener;
   private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_WRITE_COUNT, true);
+  private final Semaphore backgroundSyncPermits = new Semaphore(1, true);
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** By upload id. Guarded by itself. */
@@ -166,6 +167,9 @@ final class UploadReceiver {
       if (upload.writer == null) {
         space.checkSpace(request.sizeBytes());
         upload.writer = objects.createWriter(request.name(), request.sizeBytes());
+        if (request.isBackground()) {
+          upload.writer.moveToBackground(backgroundSyncPermits);
+        }
       }
       ObjectFileWriter writer = upload.writer;
       if (request.payloadOffset() > writer.getWrittenPayloadBytes()) {

@@ -51,7 +51,7 @@ public final class CompactionBatch {
   }
 
   private void mergeAndStore() {
-    UploadQueue uploads = new UploadQueue();
+    UploadQueue uploads = UploadQueue.createBackgroundQueue();
     SliceWriter writer =
         new SliceWriter(store, definition, compactions.getFirst().getEpoch(), uploads);
     List<Runnable> completions = new ArrayList<>();

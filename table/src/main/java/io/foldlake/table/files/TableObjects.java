@@ -23,6 +23,12 @@ public record TableObjects(String tableId, ObjectStore store, Scheduler schedule
    */
   public Upload startUpload(
       ObjectRef.Kind kind, int firstBucket, int lastBucket, long epoch, List<ByteBuffer> content) {
+    return startUpload(kind, firstBucket, lastBucket, epoch, content, false);
+  }
+
+  /** With {@code isBackground}, the write is a {@link ObjectStore#putInBackground}. */
+  Upload startUpload(
+      ObjectRef.Kind kind, int firstBucket, int lastBucket, long epoch, List<ByteBuffer> content, boolean isBackground) {
     long sizeBytes = 0;
     for (ByteBuffer buffer : content) {
       sizeBytes += buffer.remaining();
@@ -35,7 +41,11 @@ public record TableObjects(String tableId, ObjectStore store, Scheduler schedule
     return new Upload(
         file,
         scheduler.submit(() -> {
-          store.put(file.getName(tableId), content);
+          if (isBackground) {
+            store.putInBackground(file.getName(tableId), content);
+          } else {
+            store.put(file.getName(tableId), content);
+          }
           return true;
         }));
   }

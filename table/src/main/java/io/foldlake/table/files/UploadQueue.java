@@ -8,7 +8,26 @@ public final class UploadQueue {
   private static final long MAX_PENDING_BYTES = 16 << 20;
 
   private final ArrayDeque<TableObjects.Upload> uploads = new ArrayDeque<>();
+  private final boolean isBackground;
   private long pendingBytes;
+
+  /** Creates a queue of writes that a commit waits for. */
+  public UploadQueue() {
+    this(false);
+  }
+
+  private UploadQueue(boolean isBackground) {
+    this.isBackground = isBackground;
+  }
+
+  /** Returns a queue whose data files leave the disks to the writes of commits. */
+  public static UploadQueue createBackgroundQueue() {
+    return new UploadQueue(true);
+  }
+
+  boolean isBackground() {
+    return isBackground;
+  }
 
   /** Adds {@code upload}, and waits for the oldest uploads while too many bytes are pending. */
   public ObjectRef addUpload(TableObjects.Upload upload) {
