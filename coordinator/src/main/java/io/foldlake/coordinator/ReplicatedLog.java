@@ -1,5 +1,6 @@
 package io.foldlake.coordinator;
 
+import io.foldlake.rpc.TrafficClass;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.state.CoordinatorState;
@@ -21,7 +22,7 @@ public interface ReplicatedLog {
    * read.
    */
   RpcMethod<Empty, TermReport> REPORT_TERM =
-      new RpcMethod<>("raft.reportTerm", Empty.class, TermReport.class);
+      new RpcMethod<>("raft.reportTerm", Empty.class, TermReport.class, TrafficClass.INTERACTIVE);
 
   /**
    * States that the member at {@code address} has supported no leader of a term after {@code term}.

@@ -25,6 +25,7 @@ final class HandlerRegistry {
   }
 
   private final Map<String, Handler> handlersByName = new ConcurrentHashMap<>();
+  private final Map<String, TrafficClass> trafficClassesByName = new ConcurrentHashMap<>();
   private final Scheduler scheduler;
 
   HandlerRegistry(Scheduler scheduler) {
@@ -33,8 +34,8 @@ final class HandlerRegistry {
 
   <Q, R> void registerBlockingHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
     var permits = new Semaphore(MAX_RUNNING_CALLS_PER_METHOD);
-    handlersByName.put(
-        method.name(),
+    addHandler(
+        method,
         requestDecoder -> {
           if (!permits.tryAcquire()) {
             throw new RpcException(
@@ -52,8 +53,17 @@ final class HandlerRegistry {
 
   <Q, R> void registerAsyncHandler(
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    handlersByName.put(
-        method.name(), requestDecoder -> handler.apply(decodeRequest(method, requestDecoder)));
+    addHandler(method, requestDecoder -> handler.apply(decodeRequest(method, requestDecoder)));
+  }
+
+  private void addHandler(RpcMethod<?, ?> method, Handler handler) {
+    trafficClassesByName.put(method.name(), method.trafficClass());
+    handlersByName.put(method.name(), handler);
+  }
+
+  /** Returns {@code BULK} for a method without a handler. */
+  TrafficClass getTrafficClass(String methodName) {
+    return trafficClassesByName.getOrDefault(methodName, TrafficClass.BULK);
   }
 
   private static <Q> Q decodeRequest(

@@ -1,5 +1,9 @@
 package io.foldlake.rpc;
 
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.ObjectReader;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -35,6 +39,11 @@ public final class MessageCodec {
                   .addDeserializer(ByteBuffer.class, new BufferDeserializer()))
           .build();
 
+  /** A reader holds its type's deserializer, which the mapper would look up for each message. */
+  private static final Map<Class<?>, ObjectReader> READERS = new ConcurrentHashMap<>();
+
+  private static final Map<Class<?>, ObjectWriter> WRITERS = new ConcurrentHashMap<>();
+
   private MessageCodec() {}
 
   /** Returns buffers whose concatenation is the message. Throws LIMIT_EXCEEDED. */
@@ -42,7 +51,7 @@ public final class MessageCodec {
     var attachments = new Attachments();
     byte[] body;
     try {
-      body = MAPPER.writer().withAttribute(Attachments.class, attachments).writeValueAsBytes(value);
+      body = WRITERS.computeIfAbsent(value.getClass(), MAPPER::writerFor).withAttribute(Attachments.class, attachments).writeValueAsBytes(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -78,8 +87,7 @@ public final class MessageCodec {
     int bodyLength = input.getInt();
     ByteBuffer attachments = input.position(bodyOffset + bodyLength).slice();
     try {
-      return MAPPER
-          .readerFor(type)
+      return READERS.computeIfAbsent(type, MAPPER::readerFor)
           .withAttribute(Attachments.class, attachments)
           .readValue(message, bodyOffset, bodyLength);
     } catch (IOException e) {

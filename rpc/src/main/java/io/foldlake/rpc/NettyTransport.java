@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import java.util.Objects;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
@@ -38,7 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The transport over TCP, with one lazily opened connection to each peer that this node calls. */
+/** The transport over TCP, with a lazily opened connection for each peer and traffic class. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -66,10 +67,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final long maxQueuedBytes;
   private final HandlerRegistry handlers;
   private final EventLoopGroup eventLoops;
-  private final EventLoop urgentLoop;
-  private final Map<String, Peer> urgentPeersByAddress = new ConcurrentHashMap<>();
+  private final Map<TrafficClass, EventLoop> dedicatedLoops;
   private final String localAddress;
-  private final Map<String, Peer> peersByAddress = new ConcurrentHashMap<>();
+  private final Map<PeerKey, Peer> peers = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
   private final AtomicLong lastCallId = new AtomicLong();
 
@@ -94,20 +94,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.scheduler = scheduler;
     this.maxQueuedBytes = maxQueuedBytes;
     handlers = new HandlerRegistry(scheduler);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            IO_THREAD_COUNT,
-            new DefaultThreadFactory("transport", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    urgentLoop =
-        new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory("transport-urgent", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
-            .next();
-    urgentLoop.execute(() -> {});
-    // Start the threads now: one that a background thread started would inherit its priority.
-    eventLoops.forEach(eventLoop -> eventLoop.execute(() -> {}));
+    eventLoops = startEventLoops("transport", IO_THREAD_COUNT);
+    dedicatedLoops =
+        Map.of(
+            TrafficClass.INTERACTIVE,
+            startEventLoops("transport-interactive", 1).next(),
+            TrafficClass.URGENT,
+            startEventLoops("transport-urgent", 1).next());
     var connections = new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
     var receiveQuota = new ReceiveQuota(Runtime.getRuntime().maxMemory() / 2);
     ChannelFuture binding =
@@ -128,12 +121,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                       channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
                     }
                     new ServerConnection(
-                            channel,
-                            new SendQuota(maxQueuedBytes),
-                            receiveQuota,
-                            counters,
-                            handlers,
-                            connections)
+channel, new SendQuota(maxQueuedBytes), receiveQuota, counters, handlers, connections, dedicatedLoops)
                         .installHandlers(SERVER_IDLE_TIMEOUT);
                   }
                 })
@@ -141,12 +129,23 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      urgentLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      dedicatedLoops.values().forEach(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
       throw new UncheckedIOException(
           "cannot listen on host=%s port=%d: %s".formatted(host, port, binding.cause()),
           new IOException(binding.cause()));
     }
     localAddress = host + ":" + ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  /** Starts the threads at once: one that a background thread started would inherit its priority. */
+  private static EventLoopGroup startEventLoops(String threadName, int threadCount) {
+    EventLoopGroup group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory(threadName, true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group.forEach(eventLoop -> eventLoop.execute(() -> {}));
+    return group;
   }
 
   private static void configureSocket(Channel channel) {
@@ -231,11 +230,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
             lastCallId.incrementAndGet(),
             MessageCodec.encodeMessage(call.method().name(), request));
     Peer peer =
-        call.method().isUrgent()
-            ? urgentPeersByAddress.computeIfAbsent(
-                call.address(), address -> new Peer(address, urgentLoop))
-            : peersByAddress.computeIfAbsent(
-                call.address(), address -> new Peer(address, eventLoops.next()));
+        peers.computeIfAbsent(
+            new PeerKey(call.address(), call.method().trafficClass()),
+            key -> new Peer(key.address(), Objects.requireNonNullElseGet(dedicatedLoops.get(key.trafficClass()), eventLoops::next)));
     peer.eventLoop.execute(() -> {
       try {
         peer.getConnection().startCall(call, message);
@@ -265,11 +262,15 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Closes all sockets, which fails the pending remote calls. */
   @Override
   public void close() {
-    urgentLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    for (EventLoop loop : dedicatedLoops.values()) {
+      loop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
   }
 
-  /** The current connection to one address. Confined to {@link #eventLoop}. */
+  private record PeerKey(String address, TrafficClass trafficClass) {}
+
+  /** The current connection of one class to one address. Confined to {@link #eventLoop}. */
   private final class Peer {
     final EventLoop eventLoop;
     private final String host;

@@ -1,5 +1,11 @@
 package io.foldlake.rpc;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.Map;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import io.foldlake.rpc.OutboundMessage.Kind;
 import io.foldlake.runtime.Futures;
 import io.netty.channel.Channel;
@@ -10,7 +16,12 @@ import java.util.List;
 final class ServerConnection extends Connection {
   private final HandlerRegistry handlers;
   private final ConnectionLimiter connections;
+  private final Map<TrafficClass, EventLoop> dedicatedLoops;
   private boolean isAdmitted;
+  private boolean hasReceivedRequest;
+
+  /** The messages that wait until the channel has moved to another event loop, or null. */
+  private @Nullable List<Runnable> deferredMessages;
 
   ServerConnection(
       Channel channel,
@@ -18,10 +29,12 @@ final class ServerConnection extends Connection {
       ReceiveQuota receiveQuota,
       TransportCounters counters,
       HandlerRegistry handlers,
-      ConnectionLimiter connections) {
+      ConnectionLimiter connections,
+      Map<TrafficClass, EventLoop> dedicatedLoops) {
     super(channel, quota, receiveQuota, counters);
     this.handlers = handlers;
     this.connections = connections;
+    this.dedicatedLoops = dedicatedLoops;
   }
 
   @Override
@@ -39,8 +52,46 @@ final class ServerConnection extends Connection {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
   void handleMessage(FrameHeader header, byte[] message) {
+    if (!hasReceivedRequest) {
+      hasReceivedRequest = true;
+      // A caller uses one connection for each class, so the first request shows it.
+      EventLoop target =
+          header.kind() == Kind.REQUEST
+              ? dedicatedLoops.get(handlers.getTrafficClass(MessageCodec.decodeMethodName(message)))
+              : null;
+      if (target != null) {
+        moveChannel(target);
+      }
+    }
+    if (deferredMessages == null) {
+      answerMessage(header, message);
+    } else {
+      deferredMessages.add(() -> answerMessage(header, message));
+    }
+  }
+
+  /** Called before any message is answered, so that no task is bound to the old event loop. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void moveChannel(EventLoop target) {
+    List<Runnable> deferred = new ArrayList<>();
+    deferredMessages = deferred;
+    channel
+        .deregister()
+        .addListener(_ -> {
+          ChannelPromise registration = new DefaultChannelPromise(channel, target);
+          registration.addListener(result -> {
+            deferredMessages = null;
+            if (result.isSuccess()) {
+              deferred.forEach(Runnable::run);
+            }
+          });
+          target.register(registration);
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void answerMessage(FrameHeader header, byte[] message) {
     long callId = header.callId();
     if (header.kind() == Kind.PING) {
       enqueueMessage(new OutboundMessage(Kind.PONG, callId, List.of()));

@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+import io.foldlake.rpc.TrafficClass;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
@@ -28,7 +29,7 @@ public final class OwnerProtocol {
 
   /** {@link #LOOK_UP} for a few keys, which are answered on the I/O thread if they are cached. */
   public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP_INLINE =
-      new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class);
+      new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class, TrafficClass.INTERACTIVE);
 
   public static final int MAX_INLINE_KEY_COUNT = 64;
 

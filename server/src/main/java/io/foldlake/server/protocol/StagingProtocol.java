@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+import io.foldlake.rpc.TrafficClass;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.rpc.Empty;
@@ -16,7 +17,7 @@ public final class StagingProtocol {
 
   /** Tells a slow fetch from a broken link. */
   public static final RpcMethod<Empty, Empty> PING =
-      new RpcMethod<>("staging.ping", Empty.class, Empty.class, true);
+      new RpcMethod<>("staging.ping", Empty.class, Empty.class, TrafficClass.URGENT);
 
   private StagingProtocol() {}
 
