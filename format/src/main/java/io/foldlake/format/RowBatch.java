@@ -27,7 +27,11 @@ public record RowBatch(int rowCount, List<Column> columns) {
   }
 
   public RowBatch selectColumns(List<Integer> columnIndexes) {
-    return new RowBatch(rowCount, columnIndexes.stream().map(columns::get).toList());
+    Column[] selected = new Column[columnIndexes.size()];
+    for (int index = 0; index < selected.length; index++) {
+      selected[index] = columns.get(columnIndexes.get(index));
+    }
+    return new RowBatch(rowCount, List.of(selected));
   }
 
   /** Returns the rows {@code rowIndexes[from, to)}. */

@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import io.foldlake.runtime.NonBlocking;
 import static io.foldlake.gateway.JsonRequest.buildObject;
 
 import io.foldlake.changelog.ChangeColumns;
@@ -302,16 +303,18 @@ final class ChangeSource implements MessageSource {
     }
   }
 
-  /** Sends the selected changes of a batch, and returns false if there are none. */
+  /** Sends the selected changes of a batch, and returns false if there are none. Decoding needs a task. */
   private boolean sendChanges(
       ChangelogSegment.Content content, ChangelogBatch batch, byte @Nullable [] marker) {
     if (unsentChanges != null) {
+      NonBlocking.checkBlockingAllowed();
       sendNextRows(unsentChanges, marker);
       return true;
     }
     int rowCount = batch.getBucketRanges().countRows(buckets);
     ChangeFilter.Selection selection = null;
     if (rowCount > 0 && !filter.isEmpty()) {
+      NonBlocking.checkBlockingAllowed();
       selection = selectChanges(batch);
       rowCount = selection.getRowCount();
     }
@@ -323,6 +326,7 @@ final class ChangeSource implements MessageSource {
     if (stored != null) {
       sender.sendBatch(stored, content.memory(), marker);
     } else {
+      NonBlocking.checkBlockingAllowed();
       sendNextRows(selection == null ? selectChanges(batch) : selection, marker);
     }
     context.counters().sentChanges.add(rowCount);

@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerInterceptor;
+import java.util.List;
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.PeriodicTask;
@@ -85,6 +88,18 @@ public final class FlightGateway implements AutoCloseable {
       SqlLimits sqlLimits,
       NodeDescriber nodes,
       @Nullable GatewaySecurity security) {
+    this(tables, scheduler, bindAddress, memoryBytes, sqlLimits, nodes, security, List.of());
+  }
+
+  FlightGateway(
+      TableService tables,
+      Scheduler scheduler,
+      InetSocketAddress bindAddress,
+      long memoryBytes,
+      SqlLimits sqlLimits,
+      NodeDescriber nodes,
+      @Nullable GatewaySecurity security,
+      List<ServerInterceptor> interceptors) {
     SslContext tlsContext = security == null ? null : createTlsContext(security);
     connections =
         new ConnectionLimiter(
@@ -108,7 +123,7 @@ public final class FlightGateway implements AutoCloseable {
             counters);
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
+        new PackedEventLoopGroup(
             EVENT_LOOP_COUNT,
             new DefaultThreadFactory("foldlake-flight", true),
             hasEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -148,7 +163,7 @@ public final class FlightGateway implements AutoCloseable {
             .callExecutor(
                 new CallDispatcher(scheduler, context.admission().findTokens(), connections))
             .addService(
-                new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService())
+                ServerInterceptors.intercept(new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService(), interceptors))
             .build();
     try {
       server.start();

@@ -124,7 +124,7 @@ final class FlightRouter {
     // cache.
     StreamPump pump =
         OperationRights.authorizeChoice(request, "scan", "changes").equals("scan")
-            ? new StreamPump(call, new ScanSource(context, call, request), Runnable::run)
+            ? new StreamPump(call, new ScanSource(context, call, request))
             : new StreamPump(
                 call, new ChangeSource(context, call, request), context.scheduler()::execute);
     pump.wakeUp();

@@ -111,7 +111,7 @@ final class LookupExchange implements CallListener, MessageSource {
         Stream.concat(selectedColumns.stream(), Stream.of(REQUEST_INDEX)).toList();
     this.sender = new BatchSender(call, context.memory(), columns, Map.of());
     // Nothing here blocks, so a reply is sent by the thread that completes its lookup.
-    this.pump = new StreamPump(call, this, Runnable::run);
+    this.pump = new StreamPump(call, this);
     call.allowInlineEvents(MAX_INLINE_BYTES);
   }
 

@@ -1,5 +1,8 @@
 package io.foldlake.gateway;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import io.foldlake.runtime.NonBlocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class StreamPump implements CallListener {
   private final FlightCall call;
   private final MessageSource source;
-  private final Executor executor;
+  private final @Nullable Executor blockingExecutor;
 
   /**
    * The wake-ups that are not yet handled; whoever raises it from 0 starts the only running task.
@@ -21,15 +24,27 @@ final class StreamPump implements CallListener {
   private CompletableFuture<?> awaited = MessageSource.READY;
   private boolean isSourceClosed;
 
-  StreamPump(FlightCall call, MessageSource source, Executor executor) {
+  /** The result of {@link MessageSource#sendNext}. */
+  private record Step(@Nullable CompletableFuture<?> next) {}
+
+  /** The source runs on the thread that wakes the pump. */
+  StreamPump(FlightCall call, MessageSource source) {
+    this(call, source, null);
+  }
+
+  /**
+   * The source moves to {@code blockingExecutor} when it reaches {@link
+   * NonBlocking#checkBlockingAllowed}, and that step is repeated.
+   */
+  StreamPump(FlightCall call, MessageSource source, @Nullable Executor blockingExecutor) {
     this.call = call;
     this.source = source;
-    this.executor = executor;
+    this.blockingExecutor = blockingExecutor;
   }
 
   void wakeUp() {
     if (wakeUpCount.getAndIncrement() == 0) {
-      executor.execute(this::handleWakeUps);
+      handleWakeUps(blockingExecutor);
     }
   }
 
@@ -43,10 +58,14 @@ final class StreamPump implements CallListener {
     wakeUp();
   }
 
-  private void handleWakeUps() {
+  /** {@code executor} is null if the current thread can run every step. */
+  private void handleWakeUps(@Nullable Executor executor) {
     int handledCount = 1;
     do {
-      sendMessages();
+      if (!sendMessages(executor == null)) {
+        requireNonNull(executor).execute(() -> handleWakeUps(null));
+        return;
+      }
       if (call.isClosed() && !isSourceClosed) {
         isSourceClosed = true;
         source.close();
@@ -55,10 +74,15 @@ final class StreamPump implements CallListener {
     } while (handledCount > 0);
   }
 
-  private void sendMessages() {
+  /** Returns false if it stopped before a step that needs {@code canBlock}. */
+  private boolean sendMessages(boolean canBlock) {
     try {
       while (!call.isClosed() && awaited.isDone() && call.isReady()) {
-        CompletableFuture<?> next = source.sendNext();
+        Step step = canBlock ? runStep() : NonBlocking.tryRun(this::runStep);
+        if (step == null) {
+          return false;
+        }
+        CompletableFuture<?> next = step.next();
         if (next == null) {
           call.finishCall();
         } else if (!next.isDone()) {
@@ -69,5 +93,10 @@ final class StreamPump implements CallListener {
     } catch (RuntimeException | OutOfMemoryError e) {
       call.failCall(e);
     }
+    return true;
+  }
+
+  private Step runStep() {
+    return new Step(source.sendNext());
   }
 }

@@ -73,8 +73,8 @@ public final class NodeMain {
           "Node id={} joined the cluster; every object is stored on replicas={} failure domains",
           config.nodeId(),
           node.getView().placement().replicaCount());
-      if (config.roles().contains(NodeRole.WORKER)) {
-        WarmUp.tryWarmUp(config.dataDirectory());
+      if (config.getMemoryPlan().hasTableRole()) {
+        WarmUp.tryWarmUp(config.dataDirectory(), config.roles().contains(NodeRole.GATEWAY));
       }
       Thread.currentThread().join();
     }

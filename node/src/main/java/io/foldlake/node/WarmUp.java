@@ -1,5 +1,7 @@
 package io.foldlake.node;
 
+import io.foldlake.gateway.GatewayWarmUp;
+import java.util.stream.LongStream;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
@@ -37,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a committer and an owner on a private in-memory cluster, so that the JVM has loaded, linked
+ * Runs a committer, an owner and a gateway on a private in-memory cluster, so that the JVM has loaded, linked
  * and compiled their code before the node takes over a table (journal/cold-takeover.md). It shares
  * no state with the node.
  */
@@ -54,6 +56,7 @@ final class WarmUp {
   private static final int WRITER_COUNT = 3;
   private static final int ROWS_PER_COMMIT = 400;
   private static final int KEY_COUNT = 8000;
+  private static final int LOOKUP_KEY_COUNT = 16;
   private static final int BUCKET_COUNT = 8;
   private static final List<ColumnDefinition> COLUMNS =
       List.of(
@@ -63,30 +66,33 @@ final class WarmUp {
           new ColumnDefinition(4, "text", ColumnType.of(ColumnType.Kind.STRING), true));
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final boolean hasGateway;
   private long sequence;
 
-  private WarmUp() {}
+  private WarmUp(boolean hasGateway) {
+    this.hasGateway = hasGateway;
+  }
 
   /** Blocks for a few seconds. A failure is only logged, since the node works without a warm-up. */
-  static void tryWarmUp(Path dataDirectory) {
+  static void tryWarmUp(Path dataDirectory, boolean hasGateway) {
     long startNanos = System.nanoTime();
     try {
-      long commitCount = runWarmUp(dataDirectory);
+      long commitCount = runWarmUp(dataDirectory, hasGateway);
       LOG.info(
-          "Warmed up the write path with commitCount={} in durationMillis={}",
+          "Warmed up with commitCount={} in durationMillis={}",
           commitCount,
           Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     } catch (RuntimeException e) {
-      LOG.warn("The warm-up failed, so the first takeover will be slower: {}", e.toString());
+      LOG.warn("The warm-up failed, so the first takeover and lookup will be slower: {}", e.toString());
     }
   }
 
   /** Returns the number of acknowledged commits, after its threads have stopped. */
-  static long runWarmUp(Path dataDirectory) {
+  static long runWarmUp(Path dataDirectory, boolean hasGateway) {
     Disk disk = new LocalDisk(dataDirectory.resolve(NAME));
     try (var threads = new SystemScheduler(NAME)) {
       var scheduler = new BackgroundScheduler(threads);
-      return Futures.join(scheduler.submit(() -> new WarmUp().runCluster(scheduler, disk)));
+      return Futures.join(scheduler.submit(() -> new WarmUp(hasGateway).runCluster(scheduler, disk)));
     }
   }
 
@@ -124,6 +130,9 @@ final class WarmUp {
       try (var server =
           new TableServer(context, disk, disk, ServerSettings.createDefault(HEAP_BYTES, 1))) {
         TableHandle table = server.getTableService().openTable(NAME, null);
+        if (hasGateway && term > 0) {
+          lookUpRows(server, context.scheduler());
+        }
         for (int snapshot = 0; snapshot < SNAPSHOTS_PER_TERM; snapshot++) {
           sequence++;
           List<CompletableFuture<CommitResult>> results =
@@ -137,6 +146,12 @@ final class WarmUp {
       }
     }
     return commitCount;
+  }
+
+  private static void lookUpRows(TableServer server, Scheduler scheduler) {
+    var keys = new RowBatchBuilder(COLUMNS.subList(0, 1));
+    LongStream.range(0, LOOKUP_KEY_COUNT).forEach(key -> keys.addRow(key));
+    GatewayWarmUp.lookUpRows(server.getTableService(), scheduler, NAME, keys.buildBatch());
   }
 
   private CompletableFuture<CommitResult> submitCommit(TableHandle table, String writerId) {

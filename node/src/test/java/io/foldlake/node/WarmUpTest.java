@@ -13,8 +13,8 @@ class WarmUpTest {
   @TempDir Path directory;
 
   @Test
-  void commitsInTwoTermsAndLeavesNoFile() throws IOException {
-    assertThat(WarmUp.runWarmUp(directory)).isEqualTo(24);
+  void commitsInTwoTermsLooksUpRowsAndLeavesNoFile() throws IOException {
+    assertThat(WarmUp.runWarmUp(directory, true)).isEqualTo(24);
     try (Stream<Path> paths = Files.walk(directory)) {
       assertThat(paths.filter(Files::isRegularFile)).isEmpty();
     }
@@ -23,7 +23,7 @@ class WarmUpTest {
   @Test
   void failureDoesNotStopTheNode() throws IOException {
     Path blockingFile = Files.writeString(directory.resolve("warm-up"), "not a directory");
-    WarmUp.tryWarmUp(directory);
+    WarmUp.tryWarmUp(directory, true);
     assertThat(blockingFile).hasContent("not a directory");
   }
 }
