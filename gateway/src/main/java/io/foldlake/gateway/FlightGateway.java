@@ -88,7 +88,7 @@ public final class FlightGateway implements AutoCloseable {
       SqlLimits sqlLimits,
       NodeDescriber nodes,
       @Nullable GatewaySecurity security) {
-    this(tables, scheduler, bindAddress, memoryBytes, sqlLimits, nodes, security, List.of());
+    this(tables, scheduler, bindAddress, memoryBytes, cacheBytes, sqlLimits, nodes, security, List.of());
   }
 
   FlightGateway(
@@ -96,6 +96,7 @@ public final class FlightGateway implements AutoCloseable {
       Scheduler scheduler,
       InetSocketAddress bindAddress,
       long memoryBytes,
+      long cacheBytes,
       SqlLimits sqlLimits,
       NodeDescriber nodes,
       @Nullable GatewaySecurity security,

@@ -65,6 +65,7 @@ public final class GatewayWarmUp {
             scheduler,
             new InetSocketAddress(host, 0),
             MEMORY_BYTES,
+            0,
             SqlLimits.deriveLimits(MEMORY_BYTES, 1, new ProcessMemory(() -> 0, MEMORY_BYTES)),
             new NoNodes(),
             null,

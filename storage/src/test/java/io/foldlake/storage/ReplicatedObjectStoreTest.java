@@ -123,6 +123,24 @@ class ReplicatedObjectStoreTest {
   }
 
   @Test
+  void storesConcurrentBackgroundObjects() {
+    try (var cluster = new StorageTestCluster(directory, 3, 3)) {
+      int sizeBytes = 9 << 20;
+      List<String> names = List.of("t/1/first", "t/2/second", "t/3/third");
+
+      names.parallelStream()
+          .forEach(name ->
+              cluster
+                  .getNode("n0")
+                  .store
+                  .putInBackground(name, List.of(createContent(name, sizeBytes))));
+
+      cluster.waitForReplication(names);
+      cluster.assertCopiesAreIntact(names, sizeBytes);
+    }
+  }
+
+  @Test
   void emptiesFilesOfDeletedObjectsNearTheReserve() {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       TestNode node = cluster.getNode("n0");

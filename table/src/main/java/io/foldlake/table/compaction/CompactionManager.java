@@ -49,11 +49,13 @@ public final class CompactionManager {
   private final Set<Integer> fullMergeBuckets = new TreeSet<>();
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
+  private final LargeMergePacer pacer;
   private long planCount;
 
   public CompactionManager(SliceStore store, PositionStore positionStore) {
     this.store = store;
     this.positionStore = positionStore;
+    pacer = new LargeMergePacer(store.getLimits());
   }
 
   /**
@@ -98,6 +100,7 @@ public final class CompactionManager {
 
   public boolean hasPendingCompactions() {
     return isFullMergeWaiting
+        || pacer.isThrottling()
         || pendingCompactions.stream().anyMatch(compaction -> !compaction.isCancelled());
   }
 
@@ -108,6 +111,7 @@ public final class CompactionManager {
       pendingCompactions = List.of();
       deferredReleases.clear();
       fullMergeBuckets.clear();
+      pacer.startPlan(List.of());
       isFullMergeWaiting = false;
     } finally {
       planningLock.unlock();
@@ -161,8 +165,11 @@ public final class CompactionManager {
     long largeCount =
         pendingCompactions.stream().filter(compaction -> !compaction.isSmall()).count();
     List<Compaction> planned = new ArrayList<>();
+    pacer.startPlan(states);
     for (BucketState state : states) {
-      boolean allowsLarge = largeCount < MAX_PENDING_LARGE_COUNT;
+      boolean allowsLarge =
+          largeCount < MAX_PENDING_LARGE_COUNT
+              && (!pacer.isThrottling() || fullMergeBuckets.contains(state.bucket()));
       BucketPlanner planner =
           new BucketPlanner(
               definition,
@@ -188,7 +195,10 @@ public final class CompactionManager {
                 epoch,
                 isSmall,
                 plan.sizeBytes() <= store.getMaxResidentRunBytes(states.size())));
-        largeCount += isSmall ? 0 : 1;
+        if (!isSmall) {
+          largeCount++;
+          pacer.recordMerge(plan.sizeBytes());
+        }
       }
     }
     return planned;

@@ -1,0 +1,1 @@
+# Merges beside commits on one disk
