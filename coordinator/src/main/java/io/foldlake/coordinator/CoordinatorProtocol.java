@@ -1,6 +1,5 @@
 package io.foldlake.coordinator;
 
-import io.foldlake.rpc.TrafficClass;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Outcome;
@@ -8,6 +7,7 @@ import io.foldlake.coordinator.state.RequestId;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +22,14 @@ final class CoordinatorProtocol {
    * #PROBE_HOLD_TIME}.
    */
   static final RpcMethod<Empty, ProbeResponse> FIND_LEADER =
-      new RpcMethod<>("coordinator.findLeader", Empty.class, ProbeResponse.class, TrafficClass.URGENT);
+      new RpcMethod<>(
+          "coordinator.findLeader", Empty.class, ProbeResponse.class, TrafficClass.URGENT);
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE =
-      new RpcMethod<>("coordinator.getTable", ReadRequest.class, TableResponse.class, TrafficClass.INTERACTIVE);
+      new RpcMethod<>(
+          "coordinator.getTable", ReadRequest.class, TableResponse.class, TrafficClass.INTERACTIVE);
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE_BY_NAME =
       createReadMethod("getTableByName", TableResponse.class);
   static final RpcMethod<ReadRequest, TableList> LIST_TABLES =
@@ -43,7 +45,8 @@ final class CoordinatorProtocol {
 
   /** A long poll: answered when the view changes, and otherwise after the heartbeat interval. */
   static final RpcMethod<Heartbeat, ViewUpdate> HEARTBEAT =
-      new RpcMethod<>("coordinator.heartbeat", Heartbeat.class, ViewUpdate.class, TrafficClass.URGENT);
+      new RpcMethod<>(
+          "coordinator.heartbeat", Heartbeat.class, ViewUpdate.class, TrafficClass.URGENT);
 
   static final Duration PROBE_HOLD_TIME = Duration.ofMillis(300);
 

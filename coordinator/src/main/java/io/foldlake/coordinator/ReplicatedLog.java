@@ -1,6 +1,5 @@
 package io.foldlake.coordinator;
 
-import io.foldlake.rpc.TrafficClass;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.state.CoordinatorState;
@@ -8,6 +7,7 @@ import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.TrafficClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

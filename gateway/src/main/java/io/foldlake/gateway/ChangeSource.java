@@ -1,6 +1,5 @@
 package io.foldlake.gateway;
 
-import io.foldlake.runtime.NonBlocking;
 import static io.foldlake.gateway.JsonRequest.buildObject;
 
 import io.foldlake.changelog.ChangeColumns;
@@ -15,6 +14,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
@@ -303,7 +303,10 @@ final class ChangeSource implements MessageSource {
     }
   }
 
-  /** Sends the selected changes of a batch, and returns false if there are none. Decoding needs a task. */
+  /**
+   * Sends the selected changes of a batch, and returns false if there are none. Decoding needs a
+   * task.
+   */
   private boolean sendChanges(
       ChangelogSegment.Content content, ChangelogBatch batch, byte @Nullable [] marker) {
     if (unsentChanges != null) {

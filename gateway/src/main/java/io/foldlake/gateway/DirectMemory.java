@@ -14,6 +14,12 @@ import io.netty.buffer.PooledByteBufAllocator;
 final class DirectMemory {
   private static final int PAGE_BYTES = 8192;
   private static final int CHUNK_ORDER = 10;
+
+  /**
+   * For a limit of at most one ordinary chunk. A chunk stays allocated after its gateway closes.
+   */
+  private static final int SMALL_CHUNK_ORDER = 4;
+
   private static final int THREAD_CACHE_ENTRY_COUNT = 64;
 
   /** What running streams can use after new ones are refused. */
@@ -27,9 +33,10 @@ final class DirectMemory {
 
   DirectMemory(long limitBytes, int arenaCount) {
     this.limitBytes = limitBytes;
+    int chunkOrder = limitBytes > (PAGE_BYTES << CHUNK_ORDER) ? CHUNK_ORDER : SMALL_CHUNK_ORDER;
     this.allocator =
         new PooledByteBufAllocator(
-            true, 1, arenaCount, PAGE_BYTES, CHUNK_ORDER, THREAD_CACHE_ENTRY_COUNT, 0, false) {
+            true, 1, arenaCount, PAGE_BYTES, chunkOrder, THREAD_CACHE_ENTRY_COUNT, 0, false) {
           // Netty's decoder would double each full read buffer to append a partial frame, and a
           // message keeps all those buffers.
           @Override

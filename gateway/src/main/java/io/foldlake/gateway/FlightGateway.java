@@ -1,8 +1,5 @@
 package io.foldlake.gateway;
 
-import io.grpc.ServerInterceptors;
-import io.grpc.ServerInterceptor;
-import java.util.List;
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.PeriodicTask;
@@ -12,13 +9,14 @@ import io.foldlake.sql.SqlLimits;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -32,6 +30,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
@@ -88,7 +87,16 @@ public final class FlightGateway implements AutoCloseable {
       SqlLimits sqlLimits,
       NodeDescriber nodes,
       @Nullable GatewaySecurity security) {
-    this(tables, scheduler, bindAddress, memoryBytes, cacheBytes, sqlLimits, nodes, security, List.of());
+    this(
+        tables,
+        scheduler,
+        bindAddress,
+        memoryBytes,
+        cacheBytes,
+        sqlLimits,
+        nodes,
+        security,
+        List.of());
   }
 
   FlightGateway(
@@ -164,7 +172,10 @@ public final class FlightGateway implements AutoCloseable {
             .callExecutor(
                 new CallDispatcher(scheduler, context.admission().findTokens(), connections))
             .addService(
-                ServerInterceptors.intercept(new FlightRouter(context, new FlightSqlService(tables, sqlEngine)).bindService(), interceptors))
+                ServerInterceptors.intercept(
+                    new FlightRouter(context, new FlightSqlService(tables, sqlEngine))
+                        .bindService(),
+                    interceptors))
             .build();
     try {
       server.start();

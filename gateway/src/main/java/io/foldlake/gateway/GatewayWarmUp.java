@@ -1,8 +1,5 @@
 package io.foldlake.gateway;
 
-import io.grpc.stub.ClientCalls;
-import io.grpc.ClientInterceptors;
-import io.grpc.CallOptions;
 import com.google.protobuf.ByteString;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ColumnEncoder;
@@ -13,6 +10,8 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
+import io.grpc.CallOptions;
+import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -22,6 +21,7 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelOption;
@@ -42,21 +42,18 @@ import org.apache.arrow.vector.ipc.message.MessageSerializer;
  * that path before a client's first request. See journal/lookup-path.md.
  */
 public final class GatewayWarmUp {
-  private static final long MEMORY_BYTES = 32 << 20;
+  private static final long MEMORY_BYTES = 8 << 20;
   private static final int REQUEST_COUNT = 20;
   private static final int TIMEOUT_SECONDS = 60;
 
   private GatewayWarmUp() {}
 
   /**
-   * Blocks. The gateway listens on a free loopback port, and
-   * refuses calls without a random secret that never leaves this process.
+   * Blocks. The gateway listens on a free loopback port, and refuses calls without a random secret
+   * that never leaves this process.
    */
   public static void lookUpRows(
-      TableService tables,
-      Scheduler scheduler,
-      String tableName,
-      RowBatch keyRows) {
+      TableService tables, Scheduler scheduler, String tableName, RowBatch keyRows) {
     String secret = UUID.randomUUID().toString();
     InetAddress host = InetAddress.getLoopbackAddress();
     try (var gateway =

@@ -1,11 +1,12 @@
 package io.foldlake.gateway;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import io.foldlake.runtime.NonBlocking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link MessageSource} while the client reads. A stream that waits for its client or for

@@ -1,7 +1,5 @@
 package io.foldlake.node;
 
-import io.foldlake.gateway.GatewayWarmUp;
-import java.util.stream.LongStream;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
@@ -13,6 +11,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
+import io.foldlake.gateway.GatewayWarmUp;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.LocalDisk;
@@ -35,13 +34,14 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a committer, an owner and a gateway on a private in-memory cluster, so that the JVM has loaded, linked
- * and compiled their code before the node takes over a table (journal/cold-takeover.md). It shares
- * no state with the node.
+ * Runs a committer, an owner and a gateway on a private in-memory cluster, so that the JVM has
+ * loaded, linked and compiled their code before the node takes over a table
+ * (journal/cold-takeover.md). It shares no state with the node.
  */
 final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -83,7 +83,8 @@ final class WarmUp {
           commitCount,
           Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     } catch (RuntimeException e) {
-      LOG.warn("The warm-up failed, so the first takeover and lookup will be slower: {}", e.toString());
+      LOG.warn(
+          "The warm-up failed, so the first takeover and lookup will be slower: {}", e.toString());
     }
   }
 
@@ -92,7 +93,8 @@ final class WarmUp {
     Disk disk = new LocalDisk(dataDirectory.resolve(NAME));
     try (var threads = new SystemScheduler(NAME)) {
       var scheduler = new BackgroundScheduler(threads);
-      return Futures.join(scheduler.submit(() -> new WarmUp(hasGateway).runCluster(scheduler, disk)));
+      return Futures.join(
+          scheduler.submit(() -> new WarmUp(hasGateway).runCluster(scheduler, disk)));
     }
   }
 

@@ -1,15 +1,13 @@
 package io.foldlake.rpc;
 
-import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.ObjectReader;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.foldlake.common.ErrorCode;
@@ -21,6 +19,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Encodes a message as a method name, a CBOR body and the body's {@code ByteBuffer}s, which are
@@ -51,7 +51,11 @@ public final class MessageCodec {
     var attachments = new Attachments();
     byte[] body;
     try {
-      body = WRITERS.computeIfAbsent(value.getClass(), MAPPER::writerFor).withAttribute(Attachments.class, attachments).writeValueAsBytes(value);
+      body =
+          WRITERS
+              .computeIfAbsent(value.getClass(), MAPPER::writerFor)
+              .withAttribute(Attachments.class, attachments)
+              .writeValueAsBytes(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -87,7 +91,8 @@ public final class MessageCodec {
     int bodyLength = input.getInt();
     ByteBuffer attachments = input.position(bodyOffset + bodyLength).slice();
     try {
-      return READERS.computeIfAbsent(type, MAPPER::readerFor)
+      return READERS
+          .computeIfAbsent(type, MAPPER::readerFor)
           .withAttribute(Attachments.class, attachments)
           .readValue(message, bodyOffset, bodyLength);
     } catch (IOException e) {

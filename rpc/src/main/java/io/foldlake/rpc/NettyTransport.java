@@ -1,6 +1,5 @@
 package io.foldlake.rpc;
 
-import java.util.Objects;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
@@ -30,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -121,7 +121,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
                       channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
                     }
                     new ServerConnection(
-channel, new SendQuota(maxQueuedBytes), receiveQuota, counters, handlers, connections, dedicatedLoops)
+                            channel,
+                            new SendQuota(maxQueuedBytes),
+                            receiveQuota,
+                            counters,
+                            handlers,
+                            connections,
+                            dedicatedLoops)
                         .installHandlers(SERVER_IDLE_TIMEOUT);
                   }
                 })
@@ -137,7 +143,9 @@ channel, new SendQuota(maxQueuedBytes), receiveQuota, counters, handlers, connec
     localAddress = host + ":" + ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
-  /** Starts the threads at once: one that a background thread started would inherit its priority. */
+  /**
+   * Starts the threads at once: one that a background thread started would inherit its priority.
+   */
   private static EventLoopGroup startEventLoops(String threadName, int threadCount) {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
@@ -232,7 +240,11 @@ channel, new SendQuota(maxQueuedBytes), receiveQuota, counters, handlers, connec
     Peer peer =
         peers.computeIfAbsent(
             new PeerKey(call.address(), call.method().trafficClass()),
-            key -> new Peer(key.address(), Objects.requireNonNullElseGet(dedicatedLoops.get(key.trafficClass()), eventLoops::next)));
+            key ->
+                new Peer(
+                    key.address(),
+                    Objects.requireNonNullElseGet(
+                        dedicatedLoops.get(key.trafficClass()), eventLoops::next)));
     peer.eventLoop.execute(() -> {
       try {
         peer.getConnection().startCall(call, message);

@@ -1,16 +1,16 @@
 package io.foldlake.rpc;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Map;
-import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.EventLoop;
 import io.foldlake.rpc.OutboundMessage.Kind;
 import io.foldlake.runtime.Futures;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answering end of a socket. */
 final class ServerConnection extends Connection {

@@ -83,7 +83,8 @@ final class EncodedObject {
               sizeBytes,
               offset,
               cursor.sliceBytes(length),
-              chunkChecksums, isBackground));
+              chunkChecksums,
+              isBackground));
       offset += length;
     }
     return requests;

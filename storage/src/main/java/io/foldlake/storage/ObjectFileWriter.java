@@ -1,7 +1,5 @@
 package io.foldlake.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
 import static io.foldlake.storage.ObjectFormat.BLOCK_BYTES;
 import static io.foldlake.storage.ObjectFormat.BLOCK_PAYLOAD_BYTES;
 
@@ -9,7 +7,9 @@ import io.foldlake.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

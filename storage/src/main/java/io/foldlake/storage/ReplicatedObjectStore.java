@@ -1,6 +1,5 @@
 package io.foldlake.storage;
 
-import java.util.concurrent.Semaphore;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.Membership;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

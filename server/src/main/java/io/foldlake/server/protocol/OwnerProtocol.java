@@ -1,10 +1,10 @@
 package io.foldlake.server.protocol;
 
-import io.foldlake.rpc.TrafficClass;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.TrafficClass;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
@@ -29,7 +29,11 @@ public final class OwnerProtocol {
 
   /** {@link #LOOK_UP} for a few keys, which are answered on the I/O thread if they are cached. */
   public static final RpcMethod<LookupRequest, TableEngine.LookupResult> LOOK_UP_INLINE =
-      new RpcMethod<>("owner.lookUpInline", LookupRequest.class, TableEngine.LookupResult.class, TrafficClass.INTERACTIVE);
+      new RpcMethod<>(
+          "owner.lookUpInline",
+          LookupRequest.class,
+          TableEngine.LookupResult.class,
+          TrafficClass.INTERACTIVE);
 
   public static final int MAX_INLINE_KEY_COUNT = 64;
 

@@ -1,10 +1,10 @@
 package io.foldlake.server.protocol;
 
-import io.foldlake.rpc.TrafficClass;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.TrafficClass;
 import io.foldlake.table.metadata.WriteMode;
 import java.util.List;
 import java.util.Map;

@@ -131,7 +131,8 @@ public final class SliceWriter {
                 pendingSlices.getFirst().segment.bucket,
                 pendingSlices.getLast().segment.bucket,
                 epoch,
-                encoded.content(), uploads.isBackground());
+                encoded.content(),
+                uploads.isBackground());
     List<Slice> slices = describeSlices(upload.file(), batches);
     if (isResident) {
       store.cacheResidentFile(upload.file(), new ResidentFile(schema, batches.getFirst(), slices));

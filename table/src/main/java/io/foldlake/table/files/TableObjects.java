@@ -28,7 +28,12 @@ public record TableObjects(String tableId, ObjectStore store, Scheduler schedule
 
   /** With {@code isBackground}, the write is a {@link ObjectStore#putInBackground}. */
   Upload startUpload(
-      ObjectRef.Kind kind, int firstBucket, int lastBucket, long epoch, List<ByteBuffer> content, boolean isBackground) {
+      ObjectRef.Kind kind,
+      int firstBucket,
+      int lastBucket,
+      long epoch,
+      List<ByteBuffer> content,
+      boolean isBackground) {
     long sizeBytes = 0;
     for (ByteBuffer buffer : content) {
       sizeBytes += buffer.remaining();
