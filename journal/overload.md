@@ -76,7 +76,7 @@ and the hosts' speed changed from minute to minute, so a row shows an order of m
 
 | Evidence | Change | Effect |
 |---|---|---|
-| The full collections above | A 24th of the heap is granted whatever the old generation holds | No full collection in any sample of the workers' logs |
+| The full collections above | A 24th of the heap is granted whatever the old generation holds | No forced collection in the hour. G1 still ran out of space now and then; see below |
 | The run above lost owners for pauses of a second | The silent owner's call stays open, and wins if it answers first. The owner then returns at once, at most once in 10 s (`SilentWorkers`) | After an outage of the coordinator, 20 owners were excluded; all but two were back 0.35 s later. In the hour, wrongly suspected owners returned after 0.4 to 1.0 s |
 | The scan sent 375 million rows every 10 s to one client | The owners count and sum (`totals`) | 33 s before; 3 to 8 s after. The machines differed, and the next two rows contribute |
 | The disks read ahead by 8 MiB, and a scan needs 4% of a file | Stored objects are opened for random access | Not measured alone |
