@@ -20,7 +20,12 @@ public final class GracePeriod {
 
   /** {@code workBytes} is the staged size of one owner's prepare. */
   public GracePeriod(long workBytes) {
-    durationNanos = Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, 0, MAX_NANOS);
+    this(workBytes, Duration.ZERO);
+  }
+
+  public GracePeriod(long workBytes, Duration minimum) {
+    durationNanos =
+        Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, minimum.toNanos(), MAX_NANOS);
   }
 
   /**

@@ -47,6 +47,24 @@ final class BucketHandover {
       boolean areReplicasSettled,
       IntPredicate mustMove) {}
 
+  /**
+   * Returns {@code currentOwners} with the buckets that {@code worker} lost, whatever their target.
+   */
+  List<String> returnBuckets(List<String> currentOwners, String worker) {
+    List<String> owners = new ArrayList<>(currentOwners);
+    for (int bucket = 0; bucket < owners.size(); bucket++) {
+      if (failedOwners.remove(bucket, worker)) {
+        owners.set(bucket, worker);
+      }
+    }
+    return List.copyOf(owners);
+  }
+
+  /** Forgets a worker's lost buckets, so that only those of its next failure return to it. */
+  void forgetFailure(String worker) {
+    failedOwners.values().removeIf(worker::equals);
+  }
+
   /** Returns {@code currentOwners} with those moves towards {@code targetOwners} that are due. */
   List<String> moveBuckets(
       List<String> currentOwners,
@@ -73,7 +91,8 @@ final class BucketHandover {
       }
       long sizeBytes = buckets.sizeBytes()[bucket];
       if (!isAvailable.test(owner)) {
-        failedOwners.putIfAbsent(bucket, owner);
+        // After a failure long ago, the present owner has the better caches.
+        failedOwners.merge(bucket, owner, (first, _) -> isAvailable.test(first) ? owner : first);
       } else if (sizeBytes < MIN_PACED_BYTES || target.equals(failedOwners.get(bucket))) {
         failedOwners.remove(bucket);
       } else {

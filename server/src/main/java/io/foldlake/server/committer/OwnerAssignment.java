@@ -115,6 +115,7 @@ final class OwnerAssignment {
     }
     for (String nodeId : silentWorkers.takeRecoveredWorkers(view::isAlive, nowNanos)) {
       excludedUntilNanos.remove(nodeId);
+      setBucketOwners(handover.returnBuckets(bucketOwners, nodeId));
     }
     if (inputs != null && !inputs.view().equals(view)) {
       Set<String> knownNodeIds = inputs.view().nodes().keySet();
@@ -286,6 +287,7 @@ final class OwnerAssignment {
     // A new committer does not know the owners yet, among them its suspected predecessor.
     if (excludedUntilNanos.put(nodeId, nowNanos + EXCLUSION_NANOS) == null
         && (bucketsByOwner.isEmpty() || bucketsByOwner.containsKey(nodeId))) {
+      handover.forgetFailure(nodeId);
       silentWorkers.recordSilence(nodeId, pendingCall.get(), nowNanos);
     }
   }

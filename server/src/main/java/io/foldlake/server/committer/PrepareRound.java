@@ -49,6 +49,10 @@ final class PrepareRound {
   private static final long LARGE_OWNER_ROW_COUNT = 30_000_000;
 
   private static final int LARGE_OWNER_PROBE_FAILURE_LIMIT = 8;
+
+  /** With the suspicion timeout, it outlasts a full collection on one core. */
+  private static final Duration LARGE_OWNER_GRACE = Duration.ofMillis(400);
+
   private static final int REASSIGNMENT_LIMIT = 3;
 
   private final ServerContext context;
@@ -223,8 +227,12 @@ final class PrepareRound {
   }
 
   private int getProbeFailureLimit(OwnerCall call) {
-    long rowCount = call.buckets.cardinality() * base.getBuckets().getFirst().liveRowCount();
-    return rowCount < LARGE_OWNER_ROW_COUNT ? PROBE_FAILURE_LIMIT : LARGE_OWNER_PROBE_FAILURE_LIMIT;
+    return isLargeOwner(call.buckets) ? LARGE_OWNER_PROBE_FAILURE_LIMIT : PROBE_FAILURE_LIMIT;
+  }
+
+  private boolean isLargeOwner(BitSet buckets) {
+    return buckets.cardinality() * base.getBuckets().getFirst().liveRowCount()
+        >= LARGE_OWNER_ROW_COUNT;
   }
 
   private void reassignBuckets(OwnerCall call, Throwable failure) {
@@ -281,7 +289,9 @@ final class PrepareRound {
             requestId,
             reassignmentCount,
             context.callNode(nodeId, OwnerProtocol.PREPARE, request, PREPARE_TIMEOUT),
-            new GracePeriod(request.computeSizeBytes()));
+            new GracePeriod(
+                request.computeSizeBytes(),
+                isLargeOwner(buckets) ? LARGE_OWNER_GRACE : Duration.ZERO));
     call.startNanos = context.scheduler().getNanoTime();
     call.lastProbeNanos = call.startNanos;
     calls.add(call);

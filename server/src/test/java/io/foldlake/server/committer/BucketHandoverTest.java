@@ -75,6 +75,17 @@ class BucketHandoverTest {
         .isEqualTo(TWO_OWNERS);
   }
 
+  @Test
+  void returnsTheBucketsOfARecoveredOwnerThatWasNotTheirTarget() {
+    BucketHandover.Buckets buckets = describeBuckets(1L << 30, true);
+    List<String> targets = TWO_OWNERS.reversed();
+    List<String> owners =
+        handover.moveBuckets(TWO_OWNERS, ONE_OWNER, buckets, "a"::equals, preloader);
+    owners = handover.returnBuckets(owners, "b");
+    assertThat(handover.moveBuckets(owners, targets, buckets, _ -> true, preloader))
+        .isEqualTo(TWO_OWNERS);
+  }
+
   private static BucketHandover.Buckets describeBuckets(
       long bucketBytes, boolean areReplicasSettled) {
     long[] sizeBytes = new long[4];
