@@ -27,7 +27,7 @@ final class ClientConnection extends Connection {
 
   /**
    * A peer that has accepted the socket may have hundreds of TLS handshakes queued. Replacing the
-   * connection would add another one, and the queue would never drain.
+   * connection would add another one to that queue.
    */
   private static final int HANDSHAKE_RETIRE_TICKS = 32;
 
