@@ -72,7 +72,13 @@ thread's samples: a virtual call for each value, Arrow's checks on each access, 
 | Source and sink | 192,000 | 381,000 |
 | Samples of the fetch thread | 3,054 | 1,422 |
 
-Half of the fetch thread is now zstd. In the task thread, most samples are Flink's copies of each row between chained operators.
+Half of the fetch thread is now zstd, so it is the source's limit for wide rows; decompressing on a further thread was not tried.
+`pipeline.object-reuse` removes Flink's copies of each row between chained operators, but gave no gain outside the noise (640,000 to
+880,000 changes/s with it, 630,000 to 780,000 without, 8 million rows).
+
+In the sink, 29% of the task thread's samples were in the UTF-8 check that followed a copy of each string. Checking the string in its
+row's array took that thread from 0.79 to 0.62 samples for each sample of the fetch thread. Copies went from 230,000 to 390,000 rows/s
+to 440,000 to 1,020,000, but the table was half the size and the machine's load differed, so most of that is not this change.
 
 ## The billing example
 

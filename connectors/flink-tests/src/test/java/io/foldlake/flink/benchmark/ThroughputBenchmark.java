@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ThroughputBenchmark {
   private static final String ENDPOINT = System.getenv("FOLDLAKE_ENDPOINT");
-  private static final long ROW_COUNT = Long.getLong("rowCount", 8_000_000);
+  private static final long ROW_COUNT = Long.getLong("rowCount", 4_000_000);
   private static final int RUN_COUNT = Integer.getInteger("runCount", 3);
 
   @TempDir private Path directory;
@@ -59,15 +59,21 @@ class ThroughputBenchmark {
             null);
         timeJob("source, snapshot", liveRowCount, source, "", "*", null);
 
-        Table copy = ShipmentTraffic.createTable(client, name + "_copy");
-        long writeCount = countChanges(source, 0, endSnapshotId);
-        timeJob("source and sink", writeCount, source, changes.formatted(0), "*", copy.getName());
-        assertThat(summarizeTable(copy.getName())).isEqualTo(summarizeTable(name));
-        copy.dropTable();
+        timeCopy(client, "copy of snapshot", liveRowCount, source, "");
+        timeCopy(client, "copy of changes", ROW_COUNT + changeCount, source, changes.formatted(0));
         timeLookups(name);
       }
       source.dropTable();
     }
+  }
+
+  private void timeCopy(
+      FoldlakeClient client, String label, long changeCount, Table source, String options)
+      throws Exception {
+    Table copy = ShipmentTraffic.createTable(client, source.getName() + "_copy");
+    timeJob(label, changeCount, source, options, "*", copy.getName());
+    assertThat(summarizeTable(copy.getName())).isEqualTo(summarizeTable(source.getName()));
+    copy.dropTable();
   }
 
   /** Counts an update once, although it is two rows. */
@@ -95,6 +101,8 @@ class ThroughputBenchmark {
                 Map.of(
                     "execution.runtime-mode",
                     mode,
+                    "pipeline.object-reuse",
+                    System.getProperty("objectReuse", "false"),
                     "parallelism.default",
                     "1",
                     "execution.checkpointing.interval",
@@ -107,7 +115,7 @@ class ThroughputBenchmark {
     return tables;
   }
 
-  /** Without a target, the rows go to a sink that takes every kind of change and drops it. */
+  /** Without a target, the rows go to Flink's blackhole sink. */
   private void timeJob(
       String label, long changeCount, Table source, String options, String columns, String target)
       throws Exception {

@@ -22,8 +22,10 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.flink.core.memory.MemorySegment;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.binary.BinaryStringData;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
@@ -131,15 +133,8 @@ public final class BatchBuilder implements AutoCloseable {
   private static ValueCopier createCopier(FieldVector vector, int field, LogicalType type) {
     return switch (type.getTypeRoot()) {
       case VARCHAR ->
-          (row, index) -> {
-            byte[] bytes = row.getString(field).toBytes();
-            if (!Utf8.isWellFormed(bytes)) {
-              throw new UnrecoverableException(
-                  "column=" + vector.getName() + " has a string that is not valid UTF-8");
-            }
-            ((BaseVariableWidthVector) vector).setSafe(index, bytes);
-            return bytes.length;
-          };
+          (row, index) ->
+              copyString((BinaryStringData) row.getString(field), (VarCharVector) vector, index);
       case VARBINARY ->
           (row, index) -> {
             byte[] bytes = row.getBinary(field);
@@ -154,6 +149,24 @@ public final class BatchBuilder implements AutoCloseable {
         };
       }
     };
+  }
+
+  /**
+   * Reads the string in its row's array where there is one, since a copy costs more than the rest.
+   */
+  private static int copyString(BinaryStringData string, VarCharVector vector, int rowIndex) {
+    string.ensureMaterialized();
+    MemorySegment[] segments = string.getSegments();
+    boolean isInArray = segments.length == 1 && !segments[0].isOffHeap();
+    byte[] bytes = isInArray ? segments[0].getArray() : string.toBytes();
+    int offset = isInArray ? string.getOffset() : 0;
+    int length = string.getSizeInBytes();
+    if (!Utf8.isWellFormed(bytes, offset, length)) {
+      throw new UnrecoverableException(
+          "column=" + vector.getName() + " has a string that is not valid UTF-8");
+    }
+    vector.setSafe(rowIndex, bytes, offset, length);
+    return length;
   }
 
   private interface FixedValueCopier {
