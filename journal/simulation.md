@@ -31,9 +31,7 @@ gateway has; and a stage that is released during a fetch is reported as lost, wh
   If most clocks jump forward by more than `writer_retention`, all writers are forgotten: they get `SEQUENCE_GAP`, and a
   retry of sequence 1 is applied again. `SequenceScenarioTest` pins this behaviour.
 - If `writer_retention` becomes alterable, raising it can revive the history of a writer id's earlier use.
-- Scenarios that wait for their features: an older version wins (a version column); a key appears twice after a change of
-  options; a column is added between two batches of one commit; a filter after a decimal is widened; columns matched by
-  name after a rename. The memory scenario replaces whole rows, at 1/100 of the reported size, until partial updates exist.
+- The memory scenario replaces whole rows, at 1/100 of the reported size.
 
 ## Runs
 

@@ -1,0 +1,136 @@
+package io.foldlake.integration;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableChange;
+import io.foldlake.client.TableWriter;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Stores a cluster of this build for {@link StoredClusterTest}. Run it once for each new format
+ * version, with {@code -Dtest=StoredClusterWriter -Dfixture=NAME}; it never replaces a fixture.
+ */
+class StoredClusterWriter {
+  private static final String SCHEMA =
+      "id:int64,region:string,flag:bool,tiny:int8,small:int16,count:int32,ratio:float,weight:double,"
+          + "charge:decimal128(12,2),total:decimal128(30,4),payload:binary,day:date32,time:timestamp[us, tz=UTC]";
+
+  /** Above the number of log entries after which a coordinator takes a snapshot. */
+  private static final int CONSUMER_UPDATE_COUNT = 21_000;
+
+  @TempDir Path directory;
+  private final Random random = new Random(1);
+
+  @Test
+  void writeFixture() throws Exception {
+    Path content = Files.createDirectory(directory.resolve("content"));
+    try (var commands = new ProcessCluster(directory);
+        var cluster = new StoredCluster(content)) {
+      String endpoint = "--endpoint=" + cluster.getEndpoint();
+      for (String tableName : List.of("plain", "versioned")) {
+        List<String> arguments =
+            new ArrayList<>(
+                List.of(
+                    "table",
+                    "create",
+                    tableName,
+                    "--columns=" + SCHEMA,
+                    "--primary-key=id,region",
+                    "--bucket-count=3",
+                    endpoint));
+        Stream.of(
+                "snapshot_retention", "changelog_retention", "consumer_max_lag", "writer_retention")
+            .forEach(option -> arguments.add("--option=" + option + "=36500d"));
+        if (tableName.equals("versioned")) {
+          arguments.addAll(List.of("--option=merge_rule=version", "--option=version_column=count"));
+        }
+        commands.runCommand(arguments.toArray(String[]::new));
+        fillTable(cluster, cluster.client.openTable(tableName));
+      }
+      Table table = cluster.client.openTable("plain");
+      IntStream.range(0, CONSUMER_UPDATE_COUNT)
+          .parallel()
+          .forEach(_ -> table.setConsumer("billing", 3));
+      commands.runCommand(
+          "backup", "create", "plain", "early", content.resolve("backup").toString(), endpoint);
+      Files.write(content.resolve(StoredCluster.CONTENT_FILE), cluster.describeContent());
+      // The catalog copy follows the tags within 10 s.
+      Thread.sleep(12_000);
+    }
+    Path archive = StoredCluster.FIXTURE_DIRECTORY.resolve(System.getProperty("fixture") + ".zip");
+    Files.createDirectories(archive.getParent());
+    try (FileSystem zip =
+        FileSystems.newFileSystem(directory.resolve("new.zip"), Map.of("create", true))) {
+      StoredClusterTest.copyFiles(content, zip.getPath("/"));
+    }
+    Files.move(directory.resolve("new.zip"), archive);
+  }
+
+  private void fillTable(StoredCluster cluster, Table table) {
+    List<Field> fields = new ArrayList<>(table.getSchema().getFields());
+    fields.add(Field.notNullable("_op", ArrowType.Utf8.INSTANCE));
+    long snapshotId = 0;
+    try (TableWriter writer = table.openWriter(StoredCluster.WRITER_ID)) {
+      for (int commit = 1; commit <= 70; commit++) {
+        List<List<Object>> rows =
+            Stream.generate(this::generateRow).limit(commit == 1 ? 600 : 8).toList();
+        try (VectorSchemaRoot batch =
+            ArrowValues.createBatch(new Schema(fields), rows, cluster.client.getAllocator())) {
+          snapshotId = writer.commitRows(batch, "line " + commit).snapshotId();
+        }
+        if (commit == 20) {
+          table.createTag("early", snapshotId);
+          table.compactTable();
+        } else if (commit == 50) {
+          cluster
+              .client
+              .openTable(table.getName())
+              .alterTable(
+                  List.of(
+                      TableChange.addColumn("note", "string"),
+                      TableChange.renameColumn("weight", "mass"),
+                      TableChange.widenColumn("small", "int64"),
+                      TableChange.dropColumn("ratio")));
+        }
+      }
+    }
+    table.createTag(StoredCluster.LAST_TAG, snapshotId);
+  }
+
+  private List<Object> generateRow() {
+    return Arrays.asList(
+        random.nextInt(200),
+        List.of("north", "süd", "").get(random.nextInt(3)),
+        random.nextInt(5) == 0 ? null : random.nextBoolean(),
+        random.nextInt(-128, 128),
+        random.nextInt(-30_000, 30_000),
+        random.nextInt(1000),
+        random.nextInt(64) / 4f,
+        random.nextInt(5) == 0 ? null : random.nextDouble(),
+        random.nextInt(10_000) + ".25",
+        random.nextLong() + "0.0001",
+        Base64.getEncoder().encodeToString(new byte[random.nextInt(9)]),
+        LocalDate.ofEpochDay(random.nextInt(30_000)).toString(),
+        Instant.ofEpochSecond(random.nextInt(), 1000).toString(),
+        random.nextInt(8) == 0 ? "D" : "U");
+  }
+}
