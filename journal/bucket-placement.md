@@ -49,7 +49,39 @@ Waiting commits now count four times their size, and the same cluster reached al
 |---|---|---|
 | 12 workers join 4, saturated at 295,000 changes/s | All buckets move at once | No commit for 16 s, then for about 10 s: every new owner read its buckets over the network, with no compiled code. Then 563,000/s while catching up |
 | 48 join 16, at 1 million/s | A worker takes 32 MB/s, and nothing moves while the placement map has two generations | Still gaps of 15 s and about 10 s. New workers register a second or more before their generation exists, and each took one bucket in that window. The other moves, 80 s later, caused no gap |
-| | The same, and nothing moves while a live storage node is in no generation | The present rule. **It has not been run under load** |
+| | The same, and nothing moves while a live storage node is in no generation | See below |
 
 No commit failed in either run. A bucket of more than 1 MiB now moves only if that improves the balance or the locality, because a
 change of the members reshuffles the matching. For the same reason a new committer starts from the owners that the gateways last knew.
+
+## Preloading
+
+Pacing still moved a bucket first and filled its caches afterwards, which for 12 million rows is a stall of many seconds. The committer now asks the new
+owner to preload the bucket, at a low priority, and moves it when that is done. That also holds for a draining worker, whose buckets used to move at once.
+
+Three one-core nodes joined three, with 30 million rows in 48 buckets and `--memory 1500m`. All ran on one 32-core machine, with one disk and a load average of
+45 to 90 from other work, so the figures are noisy. One run each; all verified, with no failed commit. Buckets moved 45 to 75 s after the start, when the copies had.
+
+| Offered | Rule | Longest gap before; after the join | Worst commit p99 of a second after it | Rate |
+|---|---|---|---|---|
+| 100,000/s | Pacing | 0.9; 2.9 s | 7.6 s | Held on average |
+| 100,000/s | Preload | 0.8; 1.3 s | 2.2 s | Held |
+| 220,000/s | Preload | 2.1; 13 s | Overloaded | About 260,000 before; 360,000 after, until the backlog was gone |
+| 300,000/s | Preload, and the fix below | 2.4; 7.7 s | Overloaded | About 255,000 before; 330,000 after |
+
+"Before" excludes the warm-up. A fifth run is left out: the machine's load average reached 240 as its buckets moved, the six nodes got one core in all, and commits stopped for 15 s.
+
+The 13 s came before any planned move. The saturated committer was suspected during a collection, and its successor gave its buckets to the new nodes,
+which had no copies yet. A new committer now probes a suspected worker, and returns its buckets if the same process answers. The last run had that, and one change of
+committer. **Joining a saturated cluster of one-core nodes is therefore not free of gaps.** Copies are fetched at 64 MiB/s whatever the source's load; pacing them by it was not built.
+
+## Slow owners
+
+Buckets were divided by count, and the machines differ by up to three times in speed. `OwnerBalancer` takes each owner's median prepare time over 10 s. One
+that is 1.3 times and 75 ms above the typical owner twice in a row gives a bucket to the replica that would be fastest with it, up to 1.25 times the mean share.
+A first threshold of 1.5 seldom fired, because half of a prepare is fetching and writing, which all owners share.
+
+In the hour of the `dunmore` run, the slowest machine went from about six buckets to three, and was last in 5 of 60 rounds; it had been last in 19 of 60.
+There is no run without the balancer to compare with. Its cost is row files: owners with seven buckets filled their 6.3 GB.
+
+With `--hot-bucket 40` at 80,000/s on three one-core nodes, the balancer moved nothing, and the old and new builds both held the rate with a commit p99 of 0.7 to 1.6 s.

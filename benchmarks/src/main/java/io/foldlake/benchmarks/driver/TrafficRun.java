@@ -32,6 +32,9 @@ final class TrafficRun implements AutoCloseable {
   /** Exceeds the client's retry timeout, so that a request fails with its own error first. */
   private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
+  static final String LIVE_CONSUMER_PREFIX = "live_readers_";
+  static final String PAUSED_CONSUMER = "paused_reader";
+
   private static final int MIN_READER_CHANGES_PER_SECOND = 500_000;
   private static final int CONSUMER_INTERVAL_SECONDS = 5;
 
@@ -101,8 +104,8 @@ final class TrafficRun implements AutoCloseable {
       pausedReaders.add(
           new StreamReader(context, liveCount, Projection.FULL_ROW, liveCount == 0 ? audit : null));
     }
-    consumers.put("live_readers_" + driverId.index(), liveReaders);
-    consumers.put("paused_reader", pausedReaders);
+    consumers.put(LIVE_CONSUMER_PREFIX + driverId.index(), liveReaders);
+    consumers.put(PAUSED_CONSUMER, pausedReaders);
     consumers.values().removeIf(List::isEmpty);
     consumers.keySet().forEach(name -> table.setConsumer(name, context.baseSnapshotId()));
     writerClient = connections.openTrafficClient(Connections.Traffic.WRITERS);
