@@ -10,6 +10,7 @@ import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.ClusterDescription;
+import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.common.FoldlakeException;
@@ -105,6 +106,16 @@ public final class Driver {
           List.of(ShipmentSchema.KEY),
           workload.bucketCount(),
           tableOptions);
+    }
+    if (exists) {
+      // Those of an interrupted run with more drivers would hold the changelog until disks fill.
+      Table table = client.openTable(workload.getTableName());
+      table.listConsumers().stream()
+          .map(ConsumerDescription::consumer)
+          .filter(name ->
+              name.startsWith(TrafficRun.LIVE_CONSUMER_PREFIX)
+                  || name.equals(TrafficRun.PAUSED_CONSUMER))
+          .forEach(table::deleteConsumer);
     }
     return new Setup(
         workload,
