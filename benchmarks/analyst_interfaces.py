@@ -1,30 +1,35 @@
-"""Times SQL, the Python client, CSV import and a derived table during the `host` profile's load.
+"""Times SQL, Python, CSV import, Iceberg and a derived table during the `host` profile's load.
 
 Needs the packages of python/requirements-test.txt, and python/src in PYTHONPATH. Prints a line for each
-phase. Exits with 0 only if every answer is right, the load was verified and it outlasted the phases.
+phase. A phase that outlasts the load is repeated during a new one. Exits with 0 only if every answer is
+right and every load was verified.
 """
 
 import argparse
 import csv
 import json
 import math
+import os
 import random
 import statistics
 import subprocess
 import sys
 import tempfile
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import urlparse
 
 import duckdb
 import pyarrow as pa
 from alerting_lag import measure_lags
 from pyarrow import flight
+from pyiceberg.catalog.rest import RestCatalog
 
 import foldlake
 from foldlake.sql import execute_statement
@@ -39,7 +44,7 @@ QUERIES = [
     "SELECT origin, epoch_us(max(updated_at)) FROM {} WHERE weight_kg < 10 GROUP BY ALL ORDER BY ALL",
     "SELECT shipment_id, charge FROM {} ORDER BY charge DESC, shipment_id LIMIT 10",
 ]
-TAG = "analysts"
+HTTP_PORT_OFFSET = 3
 # From the driver's message to second 0 of its time series.
 TRAFFIC_DELAY_SECONDS = 1.5
 REPEAT_COUNT = 5
@@ -92,16 +97,18 @@ class Phases:
         self.database = duckdb.connect(config={"threads": pa.cpu_count()})
         self.export = f"'{directory / 'export.parquet'}'"
         self.csv_path = directory / "sample.csv"
-        self.scanned_rows = self.sample_rows = self.table.schema.empty_table()
+        self.tag = ""
+        self.sample_rows = self.table.schema.empty_table()
         self.lookup_rows: list[tuple[Any, ...]] = []
 
     def list_phases(self) -> dict[str, Callable[[], str]]:
         return {
             "python_scan": self.measure_scan,
-            "preparation": self.prepare_inputs,
+            "preparation": self.prepare_sample,
             "sql_mix": self.measure_mix,
             "sql_connections": self.measure_connections,
             "sql_lookup": self.measure_lookups,
+            "iceberg_load": self.measure_iceberg,
             "python_one_commit": partial(self.measure_writes, self.options.sample_rows * 2),
             "python_small_commits": partial(self.measure_writes, SMALL_COMMIT_ROW_COUNT),
             "csv_import": partial(self.measure_import, has_table=True),
@@ -110,16 +117,16 @@ class Phases:
         }
 
     def measure_scan(self) -> str:
-        """Read all columns of a new tag. `measure_mix` compares these rows with SQL on that tag."""
-        self.table.create_tag(TAG)
-        seconds, self.scanned_rows = time_call(lambda: self.table.scan_rows(tag=TAG).to_arrow())
-        return format_rate(len(self.scanned_rows), seconds)
+        """Read all columns of a new tag, and export them. `measure_mix` compares the export with the tag."""
+        self.tag = f"analysts_{uuid.uuid4().hex}"
+        self.table.create_tag(self.tag)
+        seconds, rows = time_call(lambda: self.table.scan_rows(tag=self.tag).to_arrow())
+        self.database.from_arrow(rows).write_parquet(self.export.strip("'"))
+        return format_rate(len(rows), seconds)
 
-    def prepare_inputs(self) -> str:
-        """Write the Parquet export, and a sample in random key order for the writes and imports."""
-        row_count = len(self.scanned_rows)
-        self.database.from_arrow(self.scanned_rows).write_parquet(self.export.strip("'"))
-        self.scanned_rows = self.table.schema.empty_table()
+    def prepare_sample(self) -> str:
+        """Write a sample of the export in random key order, for the writes and imports."""
+        [(row_count,)] = self.database.execute(f"SELECT count(*) FROM {self.export}").fetchall()
         sample = self.database.sql(
             f"FROM {self.export} WHERE hash(shipment_id) % {row_count} < {self.options.sample_rows}"
             " ORDER BY tracking_number"
@@ -138,7 +145,8 @@ class Phases:
 
         live_ms, export_ms = [], []
         for query in QUERIES:
-            tagged_rows = run_query(self.connection, query.format(f"at_tag('{self.table.name}', '{TAG}')"))
+            tagged_table = f"at_tag('{self.table.name}', '{self.tag}')"
+            tagged_rows = run_query(self.connection, query.format(tagged_table))
             check_answer(query, tagged_rows, query_export(query))
             live_seconds, export_seconds = [], []
             for _ in range(REPEAT_COUNT):
@@ -186,6 +194,26 @@ class Phases:
         with ThreadPoolExecutor(CONNECTION_COUNT) as pool:
             results = pool.map(run_analyst, range(CONNECTION_COUNT))
             return format_latencies([latency for result in results for latency in result])
+
+    def measure_iceberg(self) -> str:
+        """Load the table from each gateway and plan a scan, which reads all manifests."""
+
+        def plan_scan(endpoint: str) -> tuple[int | None, int]:
+            uri = f"http://127.0.0.1:{(urlparse(endpoint).port or 0) + HTTP_PORT_OFFSET}/iceberg"
+            table = RestCatalog("foldlake", uri=uri).load_table(("main", self.table.name))
+            row_count = sum(
+                task.file.record_count - sum(vector.record_count for vector in task.delete_files)
+                for task in table.scan().plan_files()
+            )
+            return table.metadata.current_snapshot_id, row_count
+
+        load_ms = []
+        for endpoint in self.endpoints:
+            seconds, (snapshot_id, row_count) = time_call(partial(plan_scan, endpoint))
+            sql = f"SELECT count(*) FROM at_snapshot('{self.table.name}', {snapshot_id})"
+            check_answer(sql, [(row_count,)], run_query(self.connection, sql))
+            load_ms.append(round(seconds * 1000))
+        return f"{load_ms=}"
 
     def measure_writes(self, commit_row_count: int) -> str:
         rows = self.sample_rows
@@ -236,19 +264,17 @@ def start_cluster(directory: Path, options: argparse.Namespace) -> Iterator[list
         run_command("cluster", "stop", f"--data-dir={directory}")
 
 
-def run_benchmark(endpoints: list[str], directory: Path, options: argparse.Namespace) -> bool:
-    seed = random.randrange(1 << 31)
-    command = [
-        str(LAUNCHER),
-        "bench",
-        "--profile=host",
-        f"--endpoint={','.join(endpoints)}",
-        f"--seed={seed}",
-    ]
-    command += [f"--{name}={getattr(options, name)}" for name in ("rows", "rate", "warmup", "duration")]
-    command += [f"--lookup-rate={options.rate // 10}", f"--output-directory={directory}", "--keep-table"]
-    windows = {}
-    log_path = directory / "bench.log"
+@contextmanager
+def run_load(
+    endpoints: list[str], seed: int, duration_seconds: int, directory: Path, options: argparse.Namespace
+) -> Iterator[float]:
+    """Yield the monotonic time of the traffic's second 0 after the warm-up, then wait for the report."""
+    command = [str(LAUNCHER), "bench", "--profile=host", f"--endpoint={','.join(endpoints)}", "--keep-table"]
+    command += [f"--{name}={getattr(options, name)}" for name in ("rows", "rate", "warmup")]
+    command += [f"--seed={seed}", f"--duration={duration_seconds}", f"--lookup-rate={options.rate // 10}"]
+    command += [f"--output-directory={directory}"]
+    log_path, report_path = directory / "bench.log", directory / "report.json"
+    report_path.unlink(missing_ok=True)
     with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as load:
         try:
             while "Starting the traffic" not in log_path.read_text():
@@ -257,29 +283,52 @@ def run_benchmark(endpoints: list[str], directory: Path, options: argparse.Names
                 time.sleep(0.1)
             start = time.monotonic() + TRAFFIC_DELAY_SECONDS
             time.sleep(TRAFFIC_DELAY_SECONDS + options.warmup)
-            phases = Phases(endpoints, f"shipments_{seed}", directory, options)
-            for name, measure_phase in phases.list_phases().items():
-                start_second = int(time.monotonic() - start)
-                print(name, measure_phase(), flush=True)
-                windows[name] = slice(start_second, math.ceil(time.monotonic() - start))
+            yield start
             load.wait()
+            if not report_path.exists():
+                raise RuntimeError(f"the load wrote no report: {log_path.read_text()}")
         finally:
             load.terminate()
-    return report_load(directory, windows, options.warmup + options.duration)
 
 
-def report_load(directory: Path, windows: dict[str, slice], end_second: int) -> bool:
-    """Print the highest delivery p99 of one second in each phase, which bounds the p99 of that phase."""
+def run_benchmark(endpoints: list[str], directory: Path, options: argparse.Namespace) -> bool:
+    """Start loads on one table until each phase has run entirely within one."""
+    seed = random.randrange(1 << 31)
+    duration_seconds = options.duration
+    is_verified = True
+    pending_phases: dict[str, Callable[[], str]] | None = None
+    while pending_phases is None or pending_phases:
+        results = {}
+        with run_load(endpoints, seed, duration_seconds, directory, options) as start:
+            if pending_phases is None:
+                phases = Phases(endpoints, f"shipments_{seed}", directory, options).list_phases()
+                pending_phases = {name: phases[name] for name in phases if name not in options.skip}
+            for name, measure_phase in list(pending_phases.items()):
+                start_second = int(time.monotonic() - start)
+                figures = measure_phase()
+                end_second = math.ceil(time.monotonic() - start)
+                if end_second > options.warmup + duration_seconds:
+                    print(f"{name} outlasted the load at second={end_second} and is repeated", flush=True)
+                    break
+                results[name] = figures, slice(start_second, end_second)
+                del pending_phases[name]
+        is_verified &= report_load(directory, results)
+        if not results:
+            duration_seconds *= 2
+    return is_verified
+
+
+def report_load(directory: Path, results: dict[str, tuple[str, slice]]) -> bool:
+    """Print each phase with the highest delivery p99 of one second, which bounds the p99 of that phase."""
     with (directory / "time-series.csv").open() as file:
         p99_ms = [float(line["delivery_p99_ms"] or 0) for line in csv.DictReader(file)]
-    for name, window in windows.items():
+    for name, (figures, window) in results.items():
         worst_ms = max(p99_ms[window], default=math.nan)
-        print(f"{name} seconds={window.start}-{window.stop} max_delivery_p99_ms={worst_ms:.0f}")
+        print(f"{name} {figures} seconds={window.start}-{window.stop} max_delivery_p99_ms={worst_ms:.0f}")
     report = json.loads((directory / "report.json").read_text())
-    has_outlasted_phases = all(window.stop <= end_second for window in windows.values())
     fields = ("changes_per_second", "delivery_p99_ms", "server_cores", "verified", "violations")
-    print("load", *(f"{field}={report[field]}" for field in fields), f"{has_outlasted_phases=}")
-    return bool(report["verified"]) and has_outlasted_phases
+    print("load", *(f"{field}={report[field]}" for field in fields), flush=True)
+    return bool(report["verified"])
 
 
 def main() -> None:
@@ -290,12 +339,15 @@ def main() -> None:
     parser.add_argument("--sample-rows", type=int, default=5_000_000, help="of each write and import")
     parser.add_argument("--rate", type=int, default=200_000, help="changes a second; lookups are a tenth")
     parser.add_argument("--warmup", type=int, default=30, help="seconds of load before the first phase")
-    parser.add_argument("--duration", type=int, default=150, help="seconds of load after the warm-up")
+    parser.add_argument("--duration", type=int, default=150, help="seconds of each load after its warm-up")
     parser.add_argument("--phase-seconds", type=int, default=20, help="of sql_connections and alerting_lag")
     parser.add_argument("--memory", default="15g", help="of each of the four nodes")
     parser.add_argument("--base-port", type=int, default=7400, help="the first of 40 ports")
     parser.add_argument("--data-dir", help="the parent of the temporary directory, on a real disk")
+    parser.add_argument("--skip", nargs="+", default=[], metavar="PHASE", help="any but the first two")
     options = parser.parse_args()
+    # The catalog hands out credentials. This stops the S3 library from looking for others.
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     with (
         tempfile.TemporaryDirectory(dir=options.data_dir) as directory,
         start_cluster(Path(directory) / "cluster", options) as endpoints,
