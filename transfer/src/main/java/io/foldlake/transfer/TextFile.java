@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import io.foldlake.common.FoldlakeException;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -16,6 +17,8 @@ import org.apache.commons.io.input.BoundedInputStream;
  * an error.
  */
 final class TextFile {
+  private static final int READ_BYTES = 256 << 10;
+
   private final BoundedInputStream countedInput;
   private final long sizeBytes;
   private final Charset charset;
@@ -27,7 +30,10 @@ final class TextFile {
     countedInput =
         BoundedInputStream.builder()
             .setInputStream(
-                isStandardInput ? System.in : new FileInputStream(options.file().toFile()))
+                isStandardInput
+                    ? System.in
+                    : new BufferedInputStream(
+                        new FileInputStream(options.file().toFile()), READ_BYTES))
             .get();
     BOMInputStream input =
         BOMInputStream.builder()
