@@ -81,7 +81,10 @@ final class ReplicaReader {
       holderIds.removeIf(nodeId -> failures.containsKey(nodeId) && !cluster.isAlive(nodeId));
       ObjectRange range =
           readFromHolders(
-              new ReadRequest(name, offset, maxLength), group, orderHolders(holderIds), failures);
+              new ReadRequest(name, offset, maxLength),
+              group,
+              orderHolders(holderIds, group),
+              failures);
       if (range != null) {
         return range;
       }
@@ -95,7 +98,8 @@ final class ReplicaReader {
             .formatted(name, offset, causes));
   }
 
-  private Deque<String> orderHolders(List<String> holderIds) {
+  /** The local node is first unless it is a spare, which rarely has a copy. */
+  private Deque<String> orderHolders(List<String> holderIds, PlacementGroup group) {
     Deque<String> ordered = new ArrayDeque<>();
     List<String> slowIds = new ArrayList<>();
     List<String> suspectedIds = new ArrayList<>();
@@ -104,7 +108,8 @@ final class ReplicaReader {
         suspectedIds.add(nodeId);
       } else if (health.isSlowForReads(nodeId)) {
         slowIds.add(nodeId);
-      } else if (cluster.isLocal(nodeId)) {
+      } else if (cluster.isLocal(nodeId)
+          && group.spares().stream().noneMatch(spare -> spare.nodeId().equals(nodeId))) {
         ordered.addFirst(nodeId);
       } else {
         ordered.addLast(nodeId);

@@ -27,6 +27,9 @@ final class FaultyDisk implements Disk {
   /** Reads block until this completes. */
   volatile CompletableFuture<Void> readGate = CompletableFuture.completedFuture(null);
 
+  /** Opening a file for reading blocks until this completes. */
+  volatile CompletableFuture<Void> openGate = CompletableFuture.completedFuture(null);
+
   private final Disk disk;
   private final Set<String> unsyncedFiles = ConcurrentHashMap.newKeySet();
   private final Set<String> unsyncedEntries = ConcurrentHashMap.newKeySet();
@@ -87,6 +90,7 @@ final class FaultyDisk implements Disk {
 
   @Override
   public InputFile openFile(String path) throws IOException {
+    openGate.join();
     InputFile file = disk.openFile(path);
     return new InputFile() {
       @Override

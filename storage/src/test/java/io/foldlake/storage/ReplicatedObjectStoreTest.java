@@ -10,7 +10,9 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -302,6 +304,38 @@ class ReplicatedObjectStoreTest {
       assertThat(cluster.getNonReplica(NAME).store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
       assertThat(cluster.getReplicas(NAME).get(1).store.readObject(NAME))
           .isEqualTo(CONTENT.getFirst());
+    }
+  }
+
+  @Test
+  void readsFromReplicasBeforeTheLocalSpare() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      cluster.getNode("n0").store.put(NAME, CONTENT);
+      cluster.waitForReplication(List.of(NAME));
+      TestNode spare = cluster.getNonReplica(NAME);
+      spare.disk.openGate = new CompletableFuture<>();
+      try {
+        assertThat(CompletableFuture.supplyAsync(() -> spare.store.readObject(NAME)))
+            .succeedsWithin(Duration.ofMinutes(1))
+            .isEqualTo(CONTENT.getFirst());
+      } finally {
+        spare.disk.openGate.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void readsFromTheLocalSpareIfNoReplicaCanBeRead() {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      for (TestNode replica : cluster.getReplicas(NAME)) {
+        replica.disk.failsReads = true;
+      }
+      cluster.getReplicas(NAME).getFirst().disk.failsWrites = true;
+      TestNode spare = cluster.getNonReplica(NAME);
+      spare.store.put(NAME, CONTENT);
+      waitUntil("the spare has a copy", () -> Files.exists(spare.getFile(NAME)));
+
+      assertThat(spare.store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
     }
   }
 
