@@ -62,8 +62,9 @@ class CommitScenarioTest {
         });
   }
 
-  @Test
-  void movesBucketsFromOwnerThatCannotReachGateway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void movesBucketsFromOwnerThatCannotReachGateway(boolean hasOtherWriter) {
     runScenario(
         Map.of(),
         scenario -> {
@@ -98,11 +99,15 @@ class CommitScenarioTest {
 
           scenario.cluster.waitUntil(
               "a commit through that gateway succeeds",
-              () ->
-                  scenario
-                          .sendCommit(gateway, Scenario.WRITER_ID, 1, putRange(0, 20, "y"))
-                          .snapshotId()
-                      > 0);
+              () -> {
+                if (hasOtherWriter) {
+                  scenario.sendCommit(committer, null, 0, putRange(0, 20, "z"));
+                }
+                return scenario
+                        .sendCommit(gateway, Scenario.WRITER_ID, 1, putRange(0, 20, "y"))
+                        .snapshotId()
+                    > 0;
+              });
 
           assertThat(Duration.ofNanos(scenario.cluster.getLoop().getNowNanos() - startNanos))
               .as("simulated time")

@@ -47,14 +47,14 @@ final class OwnerAssignment {
 
   private static final Duration PRELOAD_TIMEOUT = Duration.ofMinutes(5);
   private static final int SLOW_PREPARE_LIMIT = 5;
-  private static final int FETCH_FAILURE_LIMIT = 2;
+  private static final long FETCH_FAILURE_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SIZE_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final ServerContext context;
   private final LocalTable table;
   private final long bytesPerOwner;
   private final SortedMap<String, Long> excludedUntilNanos = new TreeMap<>();
-  private final Map<String, Integer> fetchFailureCounts = new HashMap<>();
+  private final Map<String, Long> fetchFailureNanos = new HashMap<>();
   private final ReturningWorkers returningWorkers = new ReturningWorkers();
   private final SilentWorkers silentWorkers = new SilentWorkers();
   private final BucketHandover handover = new BucketHandover();
@@ -293,13 +293,14 @@ final class OwnerAssignment {
   }
 
   /**
-   * Excludes an owner that repeatedly cannot reach a gateway, which happens in a partial partition.
+   * Excludes an owner that twice cannot reach a gateway, which happens in a partial partition. The
+   * prepares in between can succeed, if they have no commit from that gateway.
    */
-  void recordFetch(String nodeId, boolean isGatewayUnreachable) {
-    if (!isGatewayUnreachable) {
-      fetchFailureCounts.remove(nodeId);
-    } else if (fetchFailureCounts.merge(nodeId, 1, Integer::sum) >= FETCH_FAILURE_LIMIT) {
-      fetchFailureCounts.remove(nodeId);
+  void recordFetchFailure(String nodeId) {
+    long nowNanos = context.scheduler().getNanoTime();
+    Long previousNanos = fetchFailureNanos.put(nodeId, nowNanos);
+    if (previousNanos != null && nowNanos - previousNanos < FETCH_FAILURE_WINDOW_NANOS) {
+      fetchFailureNanos.remove(nodeId);
       excludeWorker(nodeId);
     }
   }

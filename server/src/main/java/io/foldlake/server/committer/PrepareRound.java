@@ -147,7 +147,9 @@ final class PrepareRound {
         if (call.response.isDone() && !call.response.isCompletedExceptionally()) {
           calls.remove(call);
           OwnerProtocol.PrepareResponse response = Futures.join(call.response);
-          assignment.recordFetch(call.nodeId, response.isGatewayUnreachable());
+          if (response.isGatewayUnreachable()) {
+            assignment.recordFetchFailure(call.nodeId);
+          }
           assignment.recordOwnerTime(
               call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
           if (!response.lostStageIds().isEmpty()) {
