@@ -57,7 +57,7 @@ No run lost, repeated or misread a row. All five defects were around the data pa
    before it had finished starting, with no local copy of any file. A worker that joins is now excluded for 10 s, like one
    that failed. Test: `CommitScenarioTest`, which fails without it. The stall was not measured again on machines.
 
-## Open
+## Open after the first check
 
 - **Crashes cost up to 4.1 s, not 2.** In the logs a successor committer runs 0.5 to 0.95 s after the kill, and a
   replacement owner is chosen after 0.04 s. The rest is its first snapshot. On this project's 32-core machine the same
@@ -94,3 +94,57 @@ gave it away, and they are not counted.
 Backpressure needed three attempts to reach twice the sustainable rate. Debt is counted in runs, one a snapshot, so delayed
 commits simply share larger snapshots: with a compaction delay of 12 s the table still took about 75% of 30,000 and of
 50,000 changes a second. With 22 s it took 48% of 30,000.
+
+## Second check: security, merge rules, alterations, restores
+
+The figures are in docs/guarantees.md. Runs A, B and C used commits e1a9eab, 9fbee90 and 2881117, on one cluster that kept its data.
+
+### What the checker missed
+
+| Gap | Now |
+|---|---|
+| An added column could be null in any row, so losing all its values passed | The commit id has the number of the column that it wrote, so each row's null is decided |
+| Nothing tied a scan's columns to the alterations | `WRONG_SCHEMA`. It is skipped if an alteration has an unknown outcome, which no run had |
+| Source positions, tags, restores and tokens were not exercised | Each has a client and a rule. Six more planted defects |
+| The table had one owner, usually the committer, so no partition could separate an owner from a gateway | `-Dfoldlake.bytesPerOwner` |
+
+The Java client's `restoreTable` hides its base and writer id, so an unknown outcome could not be replayed. The test sends the action itself, with
+both snapshots tagged, until it has a reply. Until then `check --incomplete` reports the restore as thousands of violations; that happened
+once, and the complete history had none. Not covered: `resume_writer` fencing (only through the examples), SQL and Iceberg reads.
+
+### Defects
+
+6. **A partial partition stalled a table for its whole 7 s, again with nothing logged.** Two nodes were both owner and gateway, and a stock writer
+   on each was refused in turn, every 1.1 s. Each owner's prepare succeeded in the other's round, which reset its failure count. With one more writer
+   on a healthy gateway, the simulated scenario never recovered in 90 s. Two failures within 10 s now exclude the owner. Excluding both owners at
+   the table's second failure would be a round faster, but a paused gateway would then move the buckets of two healthy owners. With alternating
+   failures the stall should still be about 4.5 s; that was not measured.
+7. **A restore under the version rule was quadratic in the run count.** It looked up each run's tombstones separately, in every run. For 50,000 keys most
+   attempts passed the test's 10 s timeout: 9 restores finished against 43 and 48 under other rules. With the keys joined, 12 against 14 to 18.
+8. **An empty `identity.properties` kept a node down.** The test had copied an old disk without a sync, and a power loss truncated all 501 files. The node
+   repairs the others by itself. It now treats the empty file as missing.
+
+### The lost objects
+
+After run B one node's under-replicated count stayed at 218. The first guess was damaged orphans, since no committer had lasted the two rounds that orphan
+collection needs. `verify` then found a live one. Checksums of every file on every node showed 109 objects with a single, corrupted copy, and all of them in one
+replica group. That group's first disk was emptied, 94 s later its second was reverted, and 86 s later every file of its third was corrupted; the second
+and third were then damaged again. Most of the 109 were written between the second disk's copy and the first one's deletion.
+
+So the first disk had not been refilled after 3 minutes, and for some objects after almost 6. It had about 20,000 small objects to fetch, with 4 tasks, on saturated cores of which
+the host took up to 42%. The count was not sampled during that time, so slow repair is an inference. As a control, an emptied node of the idle cluster fetched
+46,705 of 68,347 objects in 97 s, and `cluster status` followed it from 68,528 down. The schedule should have waited for that count, as `ProcessFaultTest` does.
+The checked tables lost nothing that was read, because their retention is 10 s: the black-box test is weak on old files, and a long-lived table with `verify` is needed beside it.
+
+### Open
+
+- Repair has 4 fetch tasks, each one object at a time, and does not prefer objects with one copy left. More tasks or batched fetches would shorten the exposure.
+- A recently restarted node can be chosen as committer and owner. The three longest outages of run A had such a successor, and its warm-up took up to 15 s under load. This was not profiled.
+- Power loss of all costs 16 to 29 s, against 12.6 s before. TLS, the warm-up and several tables instead of one were not separated.
+- A repeated restore computes the whole difference before it finds that it is a duplicate, and continues after its caller has gone.
+
+### Changes to the existing fault tests since c979491
+
+No limit, timeout or assertion was relaxed for the faults that were already tested. Half of the simulation's seeds now have another merge rule, so last write gets half as many.
+About a tenth of the seeds now lose all coordinators, and only those relax three checks: the recovered head may hold a refused commit, a lost tag is accepted whatever its age
+(the documented bound is 10 s), and the files of dropped tables are not checked at all (the documented exception is the last second).
