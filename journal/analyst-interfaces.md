@@ -103,6 +103,49 @@ JIT compilation, and no option helped:
 values that an export wrote, so only a header with such spaces turns it on. A total row, full-width digits or a spreadsheet error still
 make a new column a string, and a date serial makes it an integer. Nothing is lost then, and the import now prints the types.
 
+## Third round
+
+These profiles are from four nodes of 3 GiB on 6 cores of a shared machine (load average 45 to 120), with 3 million rows and no
+load on the cluster. Shares are from single runs.
+
+**The benchmark** failed whenever its phases took longer than the load, whose schedule is fixed at its start. Ending the load on demand
+would change the driver and not work for older commits. A phase that outlasts the load is now discarded and repeated during a new load
+on the same table. With loads of 21 s, a small run needed four, all verified.
+
+**Import** has no single bottleneck. Its main thread, on an existing table and without the class data archive:
+
+| Activity | Share of wall time |
+|---|---|
+| Start-up, until the first row is read | 25% |
+| Waiting for the 64 MiB of commits in flight, and for the last commits | 21% and 8% |
+| Reading the file, in system calls of 8 KiB | 15% |
+| Waiting for converters | About 11% |
+| Encoding commits; finding row ends | 7%; 5% |
+
+Of the client's CPU samples, conversion is 30%, parsing 6%, JIT compilation about a third and collection 6%. Collection pauses sum to 0.55 s.
+Type inference is a second pass, and only for a new table. Reads are now 256 KiB. Alternating runs took 10.4, 7.6 and 7.5 s before and
+8.7, 7.9 and 6.9 s after, which is within the noise; system time fell from 3.6, 3.7 and 3.5 s to 3.5, 3.3 and 3.0 s. A larger commit window
+was not tried, since it needs a larger heap.
+
+**A SQL lookup** took 25 ms: 9.5 in `GetFlightInfo`, which plans the statement for its schema, and 15.7 in `DoGet`, which plans it again.
+Of the SQL process's wall time, about 25% is parsing and planning, 27% binding, half of it in coordinator reads, and 36% fetching the result.
+Nothing was changed:
+
+- A schema cache keyed by the tokens without constants would be wrong, because constants decide column names and types.
+- Omitting the schema would move errors to `DoGet` for every stock client.
+- Our Python client could build the ticket itself, which would improve the figure for no other client.
+
+**The SQL mix.** Opening files was 17% of the gateway's CPU time. We first suspected that the cache of open files was too small, and then
+missing replicas. In fact a node that is only a spare of an object's group put itself first among the holders, so each remote read began with
+two failed opens and their exceptions. On four nodes that is a quarter of the objects. A spare now asks the replicas first.
+
+| Three alternating runs, each after a restart | Before | After |
+|---|---|---|
+| Gateway CPU-seconds for nine rounds of the mix | 9.5, 11.1, 11.1 | 9.5, 8.2, 9.8 |
+| Sum of the medians, ms | 706, 812, 816 | 586, 752, 973 |
+
+The ranges overlap, and the wall time followed the machine's load.
+
 ## Memory of queries
 
 This is the first answer, which [sql-process.md](sql-process.md) replaced.
