@@ -49,7 +49,13 @@ def time_lookup(client: flight.FlightClient, key: int) -> float:
 def measure_new_gateway(directory: Path, base_port: int, index: int, idle_seconds: float) -> None:
     port = base_port + PORTS_PER_NODE * (NODE_COUNT + index)
     coordinators = ",".join(f"127.0.0.1:{base_port + PORTS_PER_NODE * node}" for node in range(NODE_COUNT))
-    command = [LAUNCHER, "node", f"--id=gateway{index}", f"--data-dir={directory}/gateway{index}", f"--port={port}"]
+    command = [
+        LAUNCHER,
+        "node",
+        f"--id=gateway{index}",
+        f"--data-dir={directory}/gateway{index}",
+        f"--port={port}",
+    ]
     command += [f"--coordinators={coordinators}", "--roles=gateway", "--memory=2g"]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as gateway:
         try:
@@ -65,7 +71,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=8_000_000)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--idle-seconds", type=float, default=10, help="from a gateway's launch to its first lookup")
+    parser.add_argument(
+        "--idle-seconds", type=float, default=10, help="from a gateway's launch to its first lookup"
+    )
     parser.add_argument("--base-port", type=int, default=21400)
     parser.add_argument("--data-dir", help="where the temporary directory is created")
     options = parser.parse_args()
@@ -73,7 +81,9 @@ def main() -> None:
         cluster = f"--data-dir={directory}/cluster"
         start_options = [f"--nodes={NODE_COUNT}", f"--base-port={options.base_port}", "--memory=2g"]
         try:
-            subprocess.run([LAUNCHER, "cluster", "start", cluster, *start_options], check=True, capture_output=True)
+            subprocess.run(
+                [LAUNCHER, "cluster", "start", cluster, *start_options], check=True, capture_output=True
+            )
             load_table(f"grpc://127.0.0.1:{options.base_port}", options.rows)
             for index in range(options.runs):
                 measure_new_gateway(Path(directory), options.base_port, index, options.idle_seconds)

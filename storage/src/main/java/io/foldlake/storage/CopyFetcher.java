@@ -31,7 +31,9 @@ final class CopyFetcher {
   private static final long VERIFY_BYTES_PER_SECOND = 256L << 20;
   private static final long MAX_VERIFY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_QUEUED_COUNT = 1 << 15;
-  private static final int MAX_TASK_COUNT = 4;
+
+  /** Most objects are small, so round trips and syncs limit a refill long before its bytes do. */
+  private static final int MAX_TASK_COUNT = 16;
 
   private final Scheduler scheduler;
   private final StorageCluster cluster;

@@ -154,8 +154,11 @@ final class Simulation {
     }
     faults.injectFaults(FAULT_DURATION);
     if (loop.drawChance(0.1) && faults.awaitDrainedNodes().isEmpty()) {
+      Long copiedTag = readers.getTaggedSnapshotId();
       history.recoveredSnapshotId = new CoordinatorLoss(cluster).loseAndRecover();
-      readers.forgetLostTag();
+      if (!Objects.equals(copiedTag, readers.getTaggedSnapshotId())) {
+        readers.forgetLostTag();
+      }
     }
     isStopping = true;
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
