@@ -20,6 +20,24 @@ every request that had been combined with it; such a batch is now halved until t
 After all ten tests, the peak resident memory was 752 and 761 MiB in the last two runs, and 785 MiB in one earlier run: the limit of 768 MiB can be passed by 2%. While the
 node stays that close to its limit, SQL queries are refused.
 
+## Direct memory was still exhausted
+
+On a loaded machine with 32 visible cores, the node reached `MaxDirectMemorySize` (204 MiB) during the truncated messages and hung. Two of two repetitions reached it too, and failed 4 of the 10 tests.
+The causes below come from the stack traces and from Netty's code; their shares were not measured separately.
+
+| Cause | Change |
+|---|---|
+| HTTP/2 answers an error with a flush, for which TLS allocates, fails and reports an error: an unbounded recursion that sleeps in `Bits.reserveMemory` with the arena's lock | `AllocationFailureHandler` closes the socket and drops further output |
+| The real pool was checked only when a message crossed a multiple of 1 MiB, which 900 KiB never does | Every frame past 16 KiB is checked. The pool is measured again only when half of its free bytes have been allocated, so a check is usually one volatile read |
+| Pinned bytes omit partly used pages and thread caches (64 buffers of each size class in each of 8 event loops), and one arena cannot use another's free pages | Pages in use are measured. The number of arenas and cached buffers follows the limit: 1 and 16 at 768m |
+| The margin of 48 MiB left 28 MiB for free pages, the transport and the disk | The margin follows the JVM's limit: 24 MiB at 768m |
+| A frame spans two TLS records, and the decoder concatenates them, so a message retained up to twice its size | `FrameAligner` copies such a payload into a buffer of its size. Only TLS connections have it |
+| gRPC reports no bytes before a call requests a message, and frees a refused call only in a later task | `ReadLimiter` pauses each reading socket for 50 ms at 4 MiB past the margin, and closes it at 16 MiB |
+
+Closing at once instead of pausing would disconnect good clients in every short overflow. Refusing by allocated chunks would refuse for ever once each chunk holds one long-lived buffer.
+So a client that fragments the chunks on purpose may still make an allocation fail, which then closes a connection. `AllocationFailureTest` lowers the JVM's limit to test that on a real node;
+it does not provoke the recursion, which `MemoryHandlersTest` injects.
+
 ## Taking memory back
 
 | Option | Result |

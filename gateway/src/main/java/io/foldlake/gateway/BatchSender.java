@@ -147,6 +147,7 @@ final class BatchSender {
     for (EncodedColumn column : batch.columns()) {
       message.put(column.bytes().duplicate());
     }
+    pool.checkCapacity(message.position());
     call.sendMessage(new CopiedMessage(message.array(), message.position()), message.position());
   }
 

@@ -4,7 +4,14 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PoolArenaMetric;
+import io.netty.buffer.PoolChunkListMetric;
+import io.netty.buffer.PoolChunkMetric;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The pool of a gateway's socket buffers, cached changelog files and unsent messages. Each stream
@@ -20,27 +27,64 @@ final class DirectMemory {
    */
   private static final int SMALL_CHUNK_ORDER = 4;
 
-  private static final int THREAD_CACHE_ENTRY_COUNT = 64;
+  /** The free space of one arena is unusable for another, so a small pool has only one. */
+  private static final long MIN_ARENA_BYTES = 128 << 20;
 
-  /** What running streams can use after new ones are refused. */
-  static final long MARGIN_BYTES = 48 << 20;
+  /** A thread caches one free buffer of each size class for this much of the limit. */
+  private static final long BYTES_PER_THREAD_CACHE_ENTRY = 8 << 20;
 
-  /** Smaller buffers are not checked, since measuring the pool visits each of its chunks. */
-  private static final int MIN_CHECKED_BYTES = 64 << 10;
+  private static final int MAX_THREAD_CACHE_ENTRY_COUNT = 64;
+  private static final long MAX_MARGIN_BYTES = 48 << 20;
+
+  /** The JVM's direct memory that is left for free pages of chunks, the transport and the disk. */
+  private static final long JVM_RESERVE_BYTES = 36 << 20;
+
+  /** The overflow up to which small messages are still sent, and sockets read without pauses. */
+  static final long SMALL_MESSAGE_RESERVE_BYTES = 4 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(DirectMemory.class);
 
   private final PooledByteBufAllocator allocator;
   private final long limitBytes;
 
-  DirectMemory(long limitBytes, int arenaCount) {
+  /** The limit plus a margin, which running streams can use after new ones are refused. */
+  private final long capacityBytes;
+
+  /** What can be allocated before the next measurement, which visits each chunk. */
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
+
+  DirectMemory(long limitBytes, int maxArenaCount) {
     this.limitBytes = limitBytes;
+    long spareBytes =
+        PlatformDependent.maxDirectMemory()
+            - limitBytes
+            - JVM_RESERVE_BYTES
+            - ReadLimiter.CLOSE_OVERFLOW_BYTES;
+    capacityBytes = limitBytes + Math.clamp(spareBytes, 0, MAX_MARGIN_BYTES);
+    int arenaCount = Math.clamp(limitBytes / MIN_ARENA_BYTES, 1, maxArenaCount);
     int chunkOrder = limitBytes > (PAGE_BYTES << CHUNK_ORDER) ? CHUNK_ORDER : SMALL_CHUNK_ORDER;
+    int cacheEntryCount =
+        Math.clamp(limitBytes / BYTES_PER_THREAD_CACHE_ENTRY, 2, MAX_THREAD_CACHE_ENTRY_COUNT);
     this.allocator =
         new PooledByteBufAllocator(
-            true, 1, arenaCount, PAGE_BYTES, chunkOrder, THREAD_CACHE_ENTRY_COUNT, 0, false) {
+            true, 1, arenaCount, PAGE_BYTES, chunkOrder, cacheEntryCount, 0, false) {
+          @Override
+          protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+            unmeasuredBytes.addAndGet(-initialCapacity);
+            try {
+              return super.newDirectBuffer(initialCapacity, maxCapacity);
+            } catch (OutOfMemoryError e) {
+              LOG.warn("Cannot allocate size_bytes={}: {}", initialCapacity, e.toString());
+              throw e;
+            }
+          }
+
           // Netty's decoder would double each full read buffer to append a partial frame, and a
           // message keeps all those buffers.
           @Override
           public int calculateNewCapacity(int minCapacity, int maxCapacity) {
+            // A buffer that grows does not pass through newDirectBuffer.
+            unmeasuredBytes.addAndGet(-minCapacity);
             int doubled = super.calculateNewCapacity(minCapacity, maxCapacity);
             return minCapacity > PAGE_BYTES ? minCapacity : doubled;
           }
@@ -56,27 +100,65 @@ final class DirectMemory {
     return allocator.pinnedDirectMemory() - limitBytes;
   }
 
+  /**
+   * Returns the bytes by which the pages in use, with {@code addedBytes} more, exceed the limit and
+   * its margin, or 0. Far from an overflow, this is one volatile read.
+   */
+  long getOverflowBytes(long addedBytes) {
+    if (unmeasuredBytes.get() > addedBytes) {
+      return 0;
+    }
+    long freeBytes = capacityBytes - measurePageBytes();
+    // Half, since allocations are rounded up to size classes and pages.
+    unmeasuredBytes.set(freeBytes / 2);
+    return Math.max(0, addedBytes - freeBytes);
+  }
+
+  /** Unlike the pinned bytes, this includes thread caches and partly used pages. */
+  private long measurePageBytes() {
+    long pageBytes = allocator.metric().usedDirectMemory();
+    for (PoolArenaMetric arena : allocator.metric().directArenas()) {
+      for (PoolChunkListMetric chunks : arena.chunkLists()) {
+        for (PoolChunkMetric chunk : chunks) {
+          pageBytes -= chunk.freeBytes();
+        }
+      }
+    }
+    return pageBytes;
+  }
+
   /** Throws BACKPRESSURE if there is no memory for another stream. */
   void checkAdmission() {
-    checkExcess(0);
+    long excessBytes = getExcessBytes();
+    if (excessBytes > 0) {
+      throw createRefusal(limitBytes + excessBytes);
+    }
   }
 
   /** Returns an empty buffer of fixed capacity. Throws BACKPRESSURE. */
   ByteBuf allocateBuffer(int sizeBytes) {
-    if (sizeBytes >= MIN_CHECKED_BYTES) {
-      checkExcess(MARGIN_BYTES - sizeBytes);
-    }
+    checkCapacity(sizeBytes);
     return allocator.directBuffer(sizeBytes, sizeBytes);
   }
 
-  /** Throws BACKPRESSURE if {@link #getExcessBytes} is above {@code maxExcessBytes}. */
-  void checkExcess(long maxExcessBytes) {
-    long excessBytes = getExcessBytes();
-    if (excessBytes > maxExcessBytes) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE,
-          "the gateway's streams hold used_bytes=%d of limit_bytes=%d; retry, or use another gateway or smaller record batches"
-              .formatted(limitBytes + excessBytes, limitBytes));
+  /** Throws BACKPRESSURE if there is no memory for a message of {@code sizeBytes}. */
+  void checkCapacity(int sizeBytes) {
+    checkOverflow(
+        sizeBytes, sizeBytes > InboundMemory.GUARANTEED_BYTES ? 0 : SMALL_MESSAGE_RESERVE_BYTES);
+  }
+
+  /** Throws BACKPRESSURE if {@link #getOverflowBytes} is above {@code maxOverflowBytes}. */
+  void checkOverflow(long addedBytes, long maxOverflowBytes) {
+    long overflowBytes = getOverflowBytes(addedBytes);
+    if (overflowBytes > maxOverflowBytes) {
+      throw createRefusal(capacityBytes + overflowBytes - addedBytes);
     }
+  }
+
+  private FoldlakeException createRefusal(long usedBytes) {
+    return new FoldlakeException(
+        ErrorCode.BACKPRESSURE,
+        "the gateway's streams hold used_bytes=%d of limit_bytes=%d; retry, or use another gateway or smaller record batches"
+            .formatted(usedBytes, limitBytes));
   }
 }

@@ -130,6 +130,8 @@ public final class FlightGateway implements AutoCloseable {
                 connections,
                 Math.toIntExact(memoryBytes / BYTES_PER_CALL)),
             counters);
+    InboundMemory inboundMemory =
+        new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache(), counters);
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
         new PackedEventLoopGroup(
@@ -143,7 +145,9 @@ public final class FlightGateway implements AutoCloseable {
             .channelFactory(() -> {
               ServerChannel channel =
                   hasEpoll ? new EpollServerSocketChannel() : new NioServerSocketChannel();
-              channel.pipeline().addLast(connections);
+              channel
+                  .pipeline()
+                  .addLast(connections, new MemoryHandlerInstaller(inboundMemory::reclaimMemory));
               return channel;
             })
             .sslContext(tlsContext)
@@ -157,8 +161,7 @@ public final class FlightGateway implements AutoCloseable {
             .flowControlWindow(RECEIVE_WINDOW_BYTES)
             // InboundMemory enforces the message limit, with a typed error.
             .maxInboundMessageSize(Integer.MAX_VALUE)
-            .addStreamTracerFactory(
-                new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache(), counters))
+            .addStreamTracerFactory(inboundMemory)
             // The size of a gzip message would be unknown until it is inflated.
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))

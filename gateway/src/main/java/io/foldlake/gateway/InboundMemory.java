@@ -49,6 +49,19 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     return requireNonNull(ACCOUNT.get());
   }
 
+  /** Empties the changelog cache if the pool overflows, and returns the remaining overflow. */
+  long reclaimMemory() {
+    if (pool.getOverflowBytes(0) == 0) {
+      return 0;
+    }
+    cache.clearEntries();
+    long overflowBytes = pool.getOverflowBytes(0);
+    if (overflowBytes > 0) {
+      counters.capacityRefusals.increment();
+    }
+    return overflowBytes;
+  }
+
   @Override
   public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
     return new CallAccount();
@@ -132,8 +145,9 @@ final class InboundMemory extends ServerStreamTracer.Factory {
     @Override
     public void inboundWireSize(long sizeBytes) {
       try {
-        if (countArrivedBytes(sizeBytes)) {
-          checkPool();
+        // The pool is checked too, since a message keeps read buffers that are only partly filled.
+        if (countArrivedBytes(sizeBytes) && reclaimMemory() > 0) {
+          pool.checkOverflow(0, 0);
         }
       } catch (FoldlakeException e) {
         overflowHandler.accept(e);
@@ -153,23 +167,13 @@ final class InboundMemory extends ServerStreamTracer.Factory {
       }
     }
 
-    /** Returns whether the arriving message has grown by another {@link #SMALL_CALL_BYTES}. */
+    /** Returns whether the arriving message is larger than {@link #GUARANTEED_BYTES}. */
     private synchronized boolean countArrivedBytes(long sizeBytes) {
       arrivingBytes += sizeBytes;
       arrivedBytes += sizeBytes;
       addBytes(sizeBytes);
       checkLimits(arrivingBytes);
-      return arrivingBytes % SMALL_CALL_BYTES < sizeBytes;
-    }
-
-    /**
-     * Checks the real usage too, since a message keeps read buffers that are only partly filled.
-     */
-    private void checkPool() {
-      if (pool.getExcessBytes() > 0) {
-        cache.clearEntries();
-        pool.checkExcess(DirectMemory.MARGIN_BYTES);
-      }
+      return arrivingBytes > GUARANTEED_BYTES;
     }
 
     private void checkLimits(long messageBytes) {

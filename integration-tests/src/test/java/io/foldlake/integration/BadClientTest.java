@@ -356,8 +356,7 @@ class BadClientTest {
             .repeat(20)
             .getBytes(UTF_8);
     for (int index = 0; index < 70; index++) {
-      Socket socket =
-          cluster.clientTls.getSocketFactory().createSocket(HOST, cluster.getFlightPort(0) + 3);
+      Socket socket = cluster.openTlsSocket(cluster.getFlightPort(0) + 3);
       badClients.add(socket);
       socket.getOutputStream().write(requests);
       // The gateway serves 64 requests at once, so the last ones wait for a disconnection.

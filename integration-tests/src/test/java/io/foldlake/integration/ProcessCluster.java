@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,9 @@ final class ProcessCluster implements AutoCloseable {
 
   /** The outcome of a command. */
   record CommandResult(int exitCode, String output, String errorOutput) {}
+
+  /** Additional variables of later commands, and of the nodes that they start. */
+  final Map<String, String> environment = new HashMap<>();
 
   private final Path directory;
   private final ServerSocket portReservation = reservePorts();
@@ -145,6 +149,7 @@ final class ProcessCluster implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 "FOLDLAKE_ENDPOINT",
                 getEndpoint(0)));
+    builder.environment().putAll(environment);
     return builder;
   }
 

@@ -15,6 +15,7 @@ final class RawFlightConnection implements AutoCloseable {
   private static final int DATA = 0;
   private static final int HEADERS = 1;
   private static final int SETTINGS = 4;
+  private static final int WINDOW_UPDATE = 8;
   private static final int END_STREAM = 1;
   private static final int END_HEADERS = 4;
   private static final int MAX_FRAME_BYTES = 16 << 10;
@@ -22,15 +23,11 @@ final class RawFlightConnection implements AutoCloseable {
   private final SSLSocket socket;
   private final String token;
   private int streamId = -1;
+  private long sendWindowBytes = 65_535;
 
   RawFlightConnection(SecuredCluster cluster, String token) throws IOException {
     this.token = token;
-    socket =
-        (SSLSocket)
-            cluster
-                .clientTls
-                .getSocketFactory()
-                .createSocket(SecuredCluster.HOST, cluster.getFlightPort(0));
+    socket = cluster.openTlsSocket(cluster.getFlightPort(0));
     socket.setTcpNoDelay(true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setApplicationProtocols(new String[] {"h2"});
@@ -76,6 +73,14 @@ final class RawFlightConnection implements AutoCloseable {
       byte[] payload = new byte[Math.min(bytes.remaining(), MAX_FRAME_BYTES)];
       bytes.get(payload);
       sendFrame(DATA, 0, streamId, payload);
+      sendWindowBytes -= payload.length;
+    }
+  }
+
+  /** Reads frames until the flow control window of the connection has {@code sizeBytes}. */
+  void waitForSendWindow(int sizeBytes) throws IOException {
+    while (sendWindowBytes < sizeBytes) {
+      readFrame(WINDOW_UPDATE);
     }
   }
 
@@ -97,8 +102,11 @@ final class RawFlightConnection implements AutoCloseable {
     while (true) {
       int lengthAndType = input.readInt();
       int flags = input.readUnsignedByte();
-      input.readInt();
+      int stream = input.readInt();
       byte[] payload = input.readNBytes(lengthAndType >>> 8);
+      if ((lengthAndType & 0xff) == WINDOW_UPDATE && stream == 0) {
+        sendWindowBytes += ByteBuffer.wrap(payload).getInt();
+      }
       if ((lengthAndType & 0xff) == type && (type != HEADERS || (flags & END_STREAM) != 0)) {
         return payload;
       }

@@ -11,16 +11,23 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -35,6 +42,11 @@ final class SecuredCluster implements AutoCloseable {
               Field.notNullable("id", new ArrowType.Int(64, true)),
               Field.nullable("value", ArrowType.Utf8.INSTANCE)));
 
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Longer than a test's timeout, so that a test cannot pass because its sockets were closed. */
+  private static final Duration SOCKET_LIFETIME = Duration.ofSeconds(330);
+
   final ProcessCluster processes;
   final ClusterCredentials credentials;
   final String adminToken;
@@ -43,7 +55,13 @@ final class SecuredCluster implements AutoCloseable {
   private final HttpClient http;
 
   SecuredCluster(Path directory, int nodeCount, String memory) throws IOException {
+    this(directory, nodeCount, memory, Map.of());
+  }
+
+  SecuredCluster(Path directory, int nodeCount, String memory, Map<String, String> environment)
+      throws IOException {
     processes = new ProcessCluster(directory);
+    processes.environment.putAll(environment);
     try {
       processes.startSecuredNodes(nodeCount, memory);
       credentials = new ClusterCredentials(Path.of(processes.getDataDirectory(), "credentials"));
@@ -71,6 +89,24 @@ final class SecuredCluster implements AutoCloseable {
 
   String getEndpoint(int nodeIndex) {
     return "grpc+tls://" + HOST + ":" + getFlightPort(nodeIndex);
+  }
+
+  /**
+   * Returns a TLS socket to {@code port} that is closed after {@link #SOCKET_LIFETIME}, since a
+   * blocked write has no timeout and ignores interrupts.
+   */
+  SSLSocket openTlsSocket(int port) throws IOException {
+    var transport = new Socket(InetAddress.ofLiteral(HOST), port);
+    transport.setSoTimeout(Math.toIntExact(READ_TIMEOUT.toMillis()));
+    CompletableFuture.delayedExecutor(SOCKET_LIFETIME.toSeconds(), TimeUnit.SECONDS)
+        .execute(() -> {
+          try {
+            transport.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+    return (SSLSocket) clientTls.getSocketFactory().createSocket(transport, HOST, port, true);
   }
 
   /** Returns the options of a client of one gateway; {@code token} can be null. */
