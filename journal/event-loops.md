@@ -33,9 +33,12 @@ other causes.
   moves the socket at its first request, before any state is bound to a thread. Packing the transport was not built: its connections are
   opened while a node is idle, and on machines with a slow network stack one thread would halve its bandwidth.
 - **No task for stored batches.** A changelog reader was woken up to six times a snapshot, each time on another thread. The thread that loads a
-  file now sends it to all readers, and a reader moves to a task only to decode or filter. That stage fell from 0.11 to 0.09 cores.
+  file now sends it to all readers, and a reader moves to a task only to decode or filter. That stage was 0.09 to 0.12 cores before and 0.08 to 0.11 after: within the noise.
 
 ## The price
 
 A connection cannot move between Flight event loops, because gRPC binds each stream to its loop. Up to 64 connections that were opened at an
 idle moment and then all become busy share one thread. A facade that forwards to a replaceable loop would remove that limit; it was not built.
+
+Scans of two columns gave 17.0 million rows a CPU-second on the idle machine afterwards, and 24.6 million on 16 busy cores before. The two
+builds were not run alternately, so packing is neither shown nor excluded as the cause.

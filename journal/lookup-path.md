@@ -65,3 +65,22 @@ waits for all owners of its batch, so a collection pause on any of them reaches 
 | One array of the young runs' Bloom filters for each bucket | Built, because finding a run's filter was half of the search. Dropped before it was timed: young runs are now cached by file, which shortens the same chain of loads |
 | The client sends each key to its owner's gateway | Not built. It would remove the 28%, but multiplies connections by the number of owners and puts the key encoding in every client. In a large cluster each gateway then has too few lookups to share a head read, so one call a lookup remains |
 | The client combines concurrent lookups | Not built. A connection in this workload has one lookup every 3 ms, so there is little to combine |
+
+## The tail on an idle machine
+
+Few I/O threads cut a lookup to 120 µs ([event-loops.md](event-loops.md)), and the p99 to 11 ms without stream readers. On `host` it is 19 to 24 ms.
+One run each, on 12 to 16 million rows:
+
+| Attempt | Result |
+|---|---|
+| ZGC on the nodes | Pauses fell from 20 to 7 ms at most, yet no second had a p99 below 14 ms. Not kept |
+| Generational Shenandoah | The same floor, and 0.16 cores of collection against G1's 0.03. Not kept |
+| 8 readers instead of 40 | The best seconds had 10 to 13 ms. Forty readers decode at once on the same 32 cores |
+| A pause of 1.5 ms, and three or more event loops | p50 3.4 ms, best seconds 11 to 15 ms, one more core. Not kept |
+
+A trace showed that about once a snapshot a gateway's head read takes over 4 ms, and that the first batch of a new snapshot takes 3 to 10 ms.
+I suspected a lock in the Raft server and found none. Waiting for a core is likely, but was not confirmed.
+
+## The first lookup
+
+The first lookup on a new gateway loaded 1,192 classes. The warm-up now runs a lookup through a temporary gateway, which leaves 37.

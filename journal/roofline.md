@@ -85,11 +85,35 @@ Only the total was timed three times. Consecutive profiles were scaled by the st
 | Compressed data pages | Not built. 12 bytes fewer in each of 2 writes save about 80 ns with three replicas, less than zstd takes for them, and pages could no longer be read by position |
 | Leaving the youngest merges unwritten | Not built. The manifest would keep naming the input runs, 5 more each second, and a new owner would face them all |
 
+## The full `host` profile
+
+Cores of four nodes at 200,000 changes a second; 0.2 cores are 1 µs a change. One profile each, on an idle machine, in the second minute or
+earlier. The columns differ in more than the code, so they show where the time goes, and not a gain.
+
+| Stage | 100 million rows, analysts, 8 event loops | 12 million rows, no analysts, packed loops, groups of 250 ms |
+|---|---|---|
+| Receive commits, fetch staged rows, sort | 0.21 | 0.19 |
+| Find and read old rows | 0.32 | 0.11 |
+| Gather and compress the changelog | 0.31 | 0.23 |
+| Write the new run | about 0.09 | 0.07 |
+| Merge | 0.27 | 0.27 |
+| Store and delete objects | 0.35 | 0.28 |
+| Load and queue the changelog | 0.12 | 0.08 |
+| Flight sockets and gRPC | about 2.6 | 0.31 |
+| Transport and message encoding | 1.24 | 0.43 |
+| Lookups above the sockets; scans | 1.37; 0.32 | |
+| Committer, Raft, collection, thread switches | 0.37 | 0.20 |
+| JIT compiler | 0.32 | 0.51 |
+| **Total** | **7.85** | **2.66** |
+
 ## What is left
 
-`host` misses its goal of 5.5 µs by a wide margin, and the rest is not in the table engine. Messages, objects and Raft take
-4.4 µs: 454 calls and 230 object replicas a second, each of which wakes threads whose code and data have left the caches. Only
-fewer of them would help: position lists inside the data file, or small objects appended to a shared segment.
+Without analysts, `host` takes 12 to 13 µs a change, against a goal of 10 and an estimated floor of 7.6. No stage is above a sixth of
+that. [Event loops](event-loops.md) cut the analysts' cost, and [background writes](background-writes.md) the tail, but neither that figure.
+In two 110 s runs it was 98,000 in phases without a large merge and 62,000 in phases with them.
+
+Groups of 250 ms were tried again, on 12 to 16 million rows: the delivery p99 was 412 to 1,090 ms in seven runs, so 200 ms stays. An AOT cache,
+shared segments, client-side routing and the three unbuilt trade-offs above were not built.
 
 On `peer`, 1.0 µs is cache misses in finding and reading old rows. One table of page addresses and anchors for each column
 would cut the lines of a Parquet row from about 60 to 32.

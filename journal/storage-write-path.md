@@ -71,3 +71,17 @@ copy, since content passes between the heap and a direct buffer anyway. The pric
 
 A remote copy costs about 1.4 ns a byte, against 0.5 to 0.6 for the local one. The difference is the transport: TCP, and a copy between the heap
 and a direct buffer on each side.
+
+## Overwriting recycled files
+
+Emptying a recycled file freed its blocks and cached pages, which the next put allocated and zeroed again. A put now overwrites the recycled file
+of the nearest size. One thread, 60 files, put and deletion together, µs of CPU in two alternating rounds:
+
+| Size | Emptied | Overwritten |
+|---|---|---|
+| 40 kB | 508, 390 | 330, 268 |
+| 700 kB | 684, 862 | 537, 497 |
+| 1.3 MB | 1,084, 1,209 | 716, 712 |
+
+In profiles of `host`, on different machines, puts and deletions fell from 0.36 to about 0.26 cores. Position lists inside the data file were not
+built: compactions are installed after that file is written, so about half of the objects would remain, for an estimated 0.05 cores.
