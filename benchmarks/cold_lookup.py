@@ -25,9 +25,7 @@ def load_table(endpoint: str, row_count: int) -> None:
     client = foldlake.connect(endpoint)
     for commit_index in range(COMMIT_COUNT):
         ids = pa.arange(commit_index, row_count, COMMIT_COUNT)
-        rows = pa.table(
-            {"id": ids, "text": ids.cast(pa.string()), "amount": pc.multiply(ids, 0.5)}
-        )
+        rows = pa.table({"id": ids, "text": ids.cast(pa.string()), "amount": pc.multiply(ids, 0.5)})
         if commit_index == 0:
             table = client.create_table(TABLE, rows, primary_key="id", bucket_count=256)
         table.upsert_rows(rows)
@@ -48,13 +46,9 @@ def time_lookup(client: flight.FlightClient, key: int) -> float:
     return elapsed_ms
 
 
-def measure_new_gateway(
-    directory: Path, base_port: int, index: int, idle_seconds: float
-) -> None:
+def measure_new_gateway(directory: Path, base_port: int, index: int, idle_seconds: float) -> None:
     port = base_port + PORTS_PER_NODE * (NODE_COUNT + index)
-    coordinators = ",".join(
-        f"127.0.0.1:{base_port + PORTS_PER_NODE * node}" for node in range(NODE_COUNT)
-    )
+    coordinators = ",".join(f"127.0.0.1:{base_port + PORTS_PER_NODE * node}" for node in range(NODE_COUNT))
     command = [
         LAUNCHER,
         "node",
@@ -104,13 +98,9 @@ def main() -> None:
             )
             load_table(f"grpc://127.0.0.1:{options.base_port}", options.rows)
             for index in range(options.runs):
-                measure_new_gateway(
-                    Path(directory), options.base_port, index, options.idle_seconds
-                )
+                measure_new_gateway(Path(directory), options.base_port, index, options.idle_seconds)
         finally:
-            subprocess.run(
-                [LAUNCHER, "cluster", "stop", cluster], check=False, capture_output=True
-            )
+            subprocess.run([LAUNCHER, "cluster", "stop", cluster], check=False, capture_output=True)
 
 
 if __name__ == "__main__":
