@@ -17,8 +17,7 @@ was run against each of these clients, with another client trying to work meanwh
 The last two were found only after the first tests passed, by trying what they did not cover. The lookups also showed that one client's oversized request failed
 every request that had been combined with it; such a batch is now halved until the request is alone.
 
-After all ten tests, the peak resident memory was 752 and 761 MiB in the last two runs, and 785 MiB in one earlier run: the limit of 768 MiB can be passed by 2%. While the
-node stays that close to its limit, SQL queries are refused.
+After all ten tests, the peak resident memory was at first 752 to 785 MiB, against the limit of 768 MiB. That was before the `MALLOC` settings of `cluster start` and the changes of the next section.
 
 ## Direct memory was still exhausted
 
@@ -37,6 +36,10 @@ The causes below come from the stack traces and from Netty's code; their shares 
 Closing at once instead of pausing would disconnect good clients in every short overflow. Refusing by allocated chunks would refuse for ever once each chunk holds one long-lived buffer.
 So a client that fragments the chunks on purpose may still make an allocation fail, which then closes a connection. `AllocationFailureTest` lowers the JVM's limit to test that on a real node;
 it does not provoke the recursion, which `MemoryHandlersTest` injects.
+
+With these changes, direct memory peaked at 149 to 157 MiB and resident memory at 605 MiB or less, in eight concurrent runs on a shared machine. But 2 of 14 runs exhausted the **heap** during the abandoned commits.
+A commit that waits for staging memory holds its decompressed message and its decoded rows, and only the first was counted. With 60 commits sent together, the node exited in 3 of 3 runs, and in none
+of 3 once `RowDecoder` counted both. Uncompressed messages are not on the heap, so their path is unchanged.
 
 ## Taking memory back
 

@@ -67,6 +67,9 @@ final class RowDecoder {
   private @Nullable List<ArrowField> fields;
   private LongConsumer retainBytes = _ -> {};
 
+  /** What {@link #retainBytes} holds for the decoded rows of the current compressed message. */
+  private long decodedBytes;
+
   /** The size of the current message, with its buffers after decompression. */
   private long messageBytes;
 
@@ -101,7 +104,9 @@ final class RowDecoder {
     return writeMode;
   }
 
-  /** Reports each change of the dictionaries' size to {@code account}, which can refuse it. */
+  /**
+   * Reports each change of dictionaries and decoded rows to {@code account}, which can refuse it.
+   */
   void chargeDictionariesTo(LongConsumer account) {
     retainBytes = account;
   }
@@ -117,19 +122,32 @@ final class RowDecoder {
    */
   boolean decodeMessage(FlightData data, Consumer<ChangeBatch> consumer) {
     messageBytes = data.body().getLength();
-    IpcMessage message = IpcMessage.parseMessage(data, fields, this::reserveDecompressedBytes);
-    switch (message) {
-      case IpcMessage.Absent _ -> {}
-      case IpcMessage.Fields received -> bindFields(received.fields());
-      case IpcMessage.Dictionary dictionary -> loadDictionary(dictionary);
-      case IpcMessage.Rows rows -> decodeRows(rows, data.body().getLength(), consumer);
+    try {
+      IpcMessage message = IpcMessage.parseMessage(data, fields, this::reserveDecompressedBytes);
+      switch (message) {
+        case IpcMessage.Absent _ -> {}
+        case IpcMessage.Fields received -> bindFields(received.fields());
+        case IpcMessage.Dictionary dictionary -> loadDictionary(dictionary);
+        case IpcMessage.Rows rows -> decodeRows(rows, data.body().getLength(), consumer);
+      }
+      return message instanceof IpcMessage.Rows;
+    } finally {
+      if (decodedBytes > 0) {
+        retainBytes.accept(-decodedBytes);
+        decodedBytes = 0;
+      }
     }
-    return message instanceof IpcMessage.Rows;
   }
 
+  /** Also counts a decoded batch, since both stay on the heap while a commit waits for memory. */
   private void reserveDecompressedBytes(long sizeBytes) {
     reserveBytes.accept(sizeBytes);
     messageBytes += sizeBytes;
+    long addedBytes = Math.min(sizeBytes, TARGET_BATCH_BYTES - decodedBytes);
+    if (addedBytes > 0) {
+      retainBytes.accept(addedBytes);
+      decodedBytes += addedBytes;
+    }
   }
 
   /**

@@ -296,6 +296,23 @@ class BadClientTest {
   }
 
   @Test
+  void boundsCompressedCommitsThatArriveTogether() throws Exception {
+    byte[] batch = encodeCompressed(SCHEMA, repeatValue(3000, 1000), false);
+    List<RawFlightConnection> connections = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      connections.add(startCall("DoPut", encodeStart(COMMIT, SCHEMA)));
+    }
+    waitUntil(() -> getCounter("gateway_open_calls") > connections.size());
+    for (RawFlightConnection connection : connections) {
+      connection.sendMessage(batch, batch.length);
+      connection.finishSending();
+    }
+    for (RawFlightConnection connection : connections) {
+      assertThat(connection.readTrailers()).containsAnyOf("BACKPRESSURE", "INVALID_ARGUMENT");
+    }
+  }
+
+  @Test
   void refusesFloodOfCalls() throws IOException {
     RawFlightConnection connection = startCall("DoGet");
     for (int index = 0; index < 1100; index++) {
