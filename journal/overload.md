@@ -55,12 +55,13 @@ two probes, its buckets went to workers that had to build row files, and after t
 
 These went in together, and the next run at 300,000/s did not collapse, but it reached only 100,000 to 290,000/s in its first three minutes with
 analysts. Two thirds of the workers were 60% idle or more. Three machines were much slower than the rest, two of them were still given up
-once, and every snapshot waited for them. Taking the worker role from two of the three preceded the run in docs/scale.md. Buckets are
-divided by count; dividing them by measured prepare time is the evident next step, and was not built.
+once, and every snapshot waited for them. Taking the worker role from two of the three preceded the run below. Buckets were still
+divided by count; see [bucket-placement.md](bucket-placement.md#slow-owners).
 
 ## Why that run collapsed
 
-The run in docs/scale.md held 200,000 changes/s until second 210, and then had gaps of 10 to 20 s. The workers' collector logs
+That run, on 46 workers, reached 155,000 of 200,000 offered changes/s with a delivery p99 of 95 s. It held the rate until second 210, and then had gaps
+of 10 to 20 s, which began when the paused reader and a scan started together. The workers' collector logs
 show why.
 
 - Opening a scan asks `HeapGovernor` for memory. When uncollected garbage fills the old generation, it calls `System.gc()` at once. That
@@ -106,3 +107,15 @@ row before the change was merged.
 **Still open.** The first traffic after a bulk load finds no row files. At 100,000 changes/s and 20,000 lookups/s, the cluster published two snapshots in 80 s, and
 needed about four minutes, with one restart, to work normally. Reads by column took the CPU from the builders, and slow workers were given up meanwhile. Preloading
 all owned buckets after a load is the evident fix, at the price of row files for tables that are never updated.
+
+## The hour
+
+The run in docs/scale.md had commit a239f36 and the changes above. It showed these faults.
+
+| Finding | Change, none of them measured at this size |
+|---|---|
+| 47 workers had 28 full collections; those examined took 0.4 to 0.8 s. None was forced: marking finished too late on a saturated core, with about 0.85 of 1.7 GB live. Owners were suspected 22 times, mostly for that. They returned within about a second, but the successors' abandoned cold prepares often slowed the next rounds to 2 or 3 s | A large owner gets 0.4 s more. An earlier start of marking, and cancelling an abandoned prepare, were not tried |
+| One such suspicion stalled commits for 14.7 s, and another probably for 13 s. An owner had kept buckets whose computed target was another worker. Its failure sent them there, and only buckets whose target it was came back | A recovered owner gets exactly its buckets |
+| An interrupted experiment with nine drivers had left a ninth consumer, which nobody advanced. Disk use kept rising after the paused reader started, which went unnoticed until commits were refused. Nothing was lost, and commits resumed within seconds of its deletion | The benchmark deletes such consumers |
+| After the committer's partition, one successor needed 7 s for a round, and still 3 s a minute later | None. A standby with row files would need a third more disk, which these machines lack |
+| Rounds became slower and suspicions more frequent as the hour went on. The superseded rows and the row files grew, and the row files of several owners had filled their volume | None. A longer run may not hold this rate |

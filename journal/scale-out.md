@@ -11,7 +11,8 @@ Every figure is from one run on virtual machines whose speed varies by up to 2 t
 | 8 to 32 and 32 to 128 cores | Joining workers stopped commits for up to 16 s | [bucket-placement.md](bucket-placement.md#moving-buckets-under-load) |
 | 32 cores, 1 million changes/s | Readers fell behind, those of 4 columns too | See below |
 | 128 cores | 1.47 million changes/s, with the servers' processes using 14 cores | Nothing. Two of four driver machines sent half as much as the others, and fetches took 364 ms of a 608 ms prepare, so the network was the limit. More drivers were not tried |
-| 3 billion rows under traffic | Cascades of cold owners; full collections | [overload.md](overload.md#the-same-with-cold-buckets) |
+| 3 billion rows under traffic | Cascades of cold owners; full collections; all owners fetching the same manifests; gateways reading buckets themselves | [overload.md](overload.md#the-second-attempt) |
+| The same, with 40 readers | Readers outside the changelog cache each fetched every file | [fan-out.md](fan-out.md) |
 | 1,000 processes | Commits stopped for up to 13 s while the copies of 34 lost nodes were repaired; the cause was not examined. `cluster status` took about 20 s with 100 more tables, and 5 s without them | Nothing |
 
 ## One reader's limit
