@@ -138,7 +138,8 @@ The checked tables lost nothing that was read, because their retention is 10 s: 
 
 ### Open
 
-- Repair has 4 fetch tasks, each one object at a time, and does not prefer objects with one copy left. More tasks or batched fetches would shorten the exposure.
+- Repair fetches one object at a time in each task, and does not prefer objects with one copy left. It now has 16 tasks instead of 4, which is meant for networks with
+  round trips of milliseconds and was not measured on one. On loopback, on a busy machine, 20,000 objects took 19.1 s twice with 4 tasks, and 13.8 and 19.3 s with 16: no clear gain.
 - A recently restarted node can be chosen as committer and owner. The three longest outages of run A had such a successor, and its warm-up took up to 15 s under load. This was not profiled.
 - Power loss of all costs 16 to 29 s, against 12.6 s before. TLS, the warm-up and several tables instead of one were not separated.
 - A repeated restore computes the whole difference before it finds that it is a duplicate, and continues after its caller has gone.
@@ -146,5 +147,5 @@ The checked tables lost nothing that was read, because their retention is 10 s: 
 ### Changes to the existing fault tests since c979491
 
 No limit, timeout or assertion was relaxed for the faults that were already tested. Half of the simulation's seeds now have another merge rule, so last write gets half as many.
-About a tenth of the seeds now lose all coordinators, and only those relax three checks: the recovered head may hold a refused commit, a lost tag is accepted whatever its age
-(the documented bound is 10 s), and the files of dropped tables are not checked at all (the documented exception is the last second).
+About a tenth of the seeds now lose all coordinators, and only those relax three checks: the recovered head may hold a refused commit, a tag of the last 13 to 16 s may be lost
+(of any age, until this review; the documented bound is 10 s), and the files of dropped tables are not checked at all (the documented exception is the last second).
