@@ -41,6 +41,9 @@ With these changes, direct memory peaked at 149 to 157 MiB and resident memory a
 A commit that waits for staging memory holds its decompressed message and its decoded rows, and only the first was counted. With 60 commits sent together, the node exited in 3 of 3 runs, and in none
 of 3 once `RowDecoder` counted both. Uncompressed messages are not on the heap, so their path is unchanged.
 
+That was not all: 1 of the next 18 runs exhausted the heap too. Its dump held 37 staged batches where the budget allows 16, and 11 tasks that were spilling. A discarded commit returned its budget but
+kept its rows while anything referred to its call, and every waiting commit spilled others, each with an uncounted copy. Now the rows are dropped, and one task spills at a time.
+
 ## Taking memory back
 
 | Option | Result |

@@ -141,7 +141,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   public void close() {
     if (!isFinished) {
       isFinished = true;
-      staged.releaseCommit();
+      staged.discardCommit();
     }
   }
 

@@ -308,6 +308,12 @@ public final class StagedCommit {
     }
   }
 
+  /** Releases a commit that no owner can fetch, and drops its rows, since its call outlives it. */
+  public void discardCommit() {
+    releaseCommit();
+    blocks.clear();
+  }
+
   private void deleteSpillFile(SpillFile file) {
     try {
       file.deleteFile();

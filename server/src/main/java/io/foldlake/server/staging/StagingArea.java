@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class StagingArea {
   private final Map<Long, StagedCommit> commits = new ConcurrentHashMap<>();
   private final AtomicLong nextStageId;
   private final Set<StagedCommit> arrivingCommits = new LinkedHashSet<>();
+  private final AtomicBoolean isSpilling = new AtomicBoolean();
   private long usedBytes;
   private CompletableFuture<Void> memoryReleased = new CompletableFuture<>();
 
@@ -130,7 +132,7 @@ public final class StagingArea {
     long spillNanos = scheduler.getNanoTime() + SPILL_DELAY.toNanos();
     while (true) {
       if (scheduler.getNanoTime() - spillNanos >= 0) {
-        listArrivingCommits().forEach(StagedCommit::trySpillForOthers);
+        spillArrivingCommits();
         spillNanos = scheduler.getNanoTime() + SPILL_DELAY.toNanos();
       }
       CompletableFuture<Void> released;
@@ -153,6 +155,17 @@ public final class StagingArea {
       var _ =
           scheduler.await(
               released, Duration.ofNanos(Math.min(remainingNanos, SPILL_DELAY.toNanos())));
+    }
+  }
+
+  /** One task at a time, since a spill copies its rows outside the budget. */
+  private void spillArrivingCommits() {
+    if (isSpilling.compareAndSet(false, true)) {
+      try {
+        listArrivingCommits().forEach(StagedCommit::trySpillForOthers);
+      } finally {
+        isSpilling.set(false);
+      }
     }
   }
 
