@@ -15,29 +15,29 @@
   </licenses>
 
   <modules>
-    <module>common</module>
-    <module>runtime</module>
-    <module>rpc</module>
-    <module>cluster</module>
-    <module>format</module>
-    <module>changelog</module>
-    <module>storage</module>
-    <module>s3</module>
-    <module>coordinator</module>
-    <module>security</module>
-    <module>table</module>
-    <module>server</module>
-    <module>sql</module>
-    <module>iceberg</module>
-    <module>monitoring</module>
-    <module>gateway</module>
-    <module>node</module>
+    <module>core/common</module>
+    <module>core/runtime</module>
+    <module>services/rpc</module>
+    <module>services/cluster</module>
+    <module>core/format</module>
+    <module>core/changelog</module>
+    <module>services/storage</module>
+    <module>services/s3</module>
+    <module>services/coordinator</module>
+    <module>services/security</module>
+    <module>core/table</module>
+    <module>services/server</module>
+    <module>services/sql</module>
+    <module>services/iceberg</module>
+    <module>services/monitoring</module>
+    <module>services/gateway</module>
+    <module>services/node</module>
     <module>client</module>
-    <module>transfer</module>
+    <module>tools/transfer</module>
     <module>benchmarks</module>
-    <module>cli</module>
-    <module>fault-tests</module>
-    <module>integration-tests</module>
+    <module>tools/cli</module>
+    <module>tests/fault</module>
+    <module>tests/integration</module>
   </modules>
 
   <properties>
@@ -249,7 +249,7 @@
       <!-- Spark and Trino, for the Iceberg tests. No product module depends on them. -->
       <id>engines</id>
       <modules>
-        <module>engine-tests</module>
+        <module>tests/engine</module>
       </modules>
     </profile>
     <profile>

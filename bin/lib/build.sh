@@ -7,7 +7,8 @@ RETAINED_BUILD_COUNT=8
 # Prints a checksum of the names and contents of the sources, which a copy of the tree preserves.
 compute_source_checksum() {
   cd "$PROJECT_ROOT"
-  find pom.xml ./*/pom.xml ./*/src/main -type f -exec cksum {} + | LC_ALL=C sort | cksum | tr ' ' -
+  find pom.xml {core/*,services/*,tools/*,client,benchmarks}/{pom.xml,src/main} -type f -exec cksum {} + |
+    LC_ALL=C sort | cksum | tr ' ' -
 }
 
 # Prints the directory of the build of the current sources, which need not exist yet.
@@ -25,12 +26,12 @@ build_project() {
   local staging_directory=$DIST_DIRECTORY/.staging-$$
   rm -rf "$DIST_DIRECTORY"/.staging-*
   cd "$PROJECT_ROOT"
-  if ! ./mvnw -B -q -T4 -pl cli -am -Dmaven.test.skip=true "-Ddist.directory=$staging_directory" \
+  if ! ./mvnw -B -q -T4 -pl tools/cli -am -Dmaven.test.skip=true "-Ddist.directory=$staging_directory" \
     package >&2 </dev/null 9>&-; then
     echo "The build failed. A first build needs access to Maven Central." >&2
     return 1
   fi
-  cp cli/target/foldlake-cli-*.jar "$staging_directory"
+  cp tools/cli/target/foldlake-cli-*.jar "$staging_directory"
   # Builds share the libraries that did not change.
   local jar previous_build
   previous_build=$(list_builds | sed -n 1p)

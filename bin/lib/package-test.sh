@@ -12,7 +12,7 @@ run_isolated_maven() {
 check_outside_program() {
   local project=$work_directory/$1 output
   mkdir -p "$project/src/main/java"
-  cp integration-tests/src/test/outside-project/pom.xml "$project"
+  cp tests/integration/src/test/outside-project/pom.xml "$project"
   cp "$2" "$project/src/main/java"
   run_isolated_maven -f "$project" "-P$1" "-Dfoldlake.version=$version" \
     "-Dfoldlake.repository=file://$work_directory/repository" \
@@ -49,7 +49,7 @@ test_package() {
   "$launcher" cluster start --data-dir "$work_directory/cluster" --secure --nodes 1 --memory 1g --base-port "$base_port"
   export FOLDLAKE_CA_FILE=$work_directory/cluster/credentials/ca.crt
   export FOLDLAKE_TOKEN_FILE=$work_directory/cluster/credentials/admin.token
-  check_outside_program client integration-tests/src/test/java/io/foldlake/outside/ClientProgram.java \
+  check_outside_program client tests/integration/src/test/java/io/foldlake/outside/ClientProgram.java \
     "rows=10000 changes=10000 {id=2, status=sent}"
   check_outside_program flink connectors/flink-tests/src/test/java/io/foldlake/outside/FlinkProgram.java \
     "+I[sent, 10000]"

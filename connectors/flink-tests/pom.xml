@@ -54,15 +54,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- ProcessCluster expects the project root one level up. -->
-          <workingDirectory>${project.basedir}/..</workingDirectory>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

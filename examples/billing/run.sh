@@ -10,7 +10,7 @@ select_jdk
 
 # Each build has its own directory, because a running job opens its jars lazily.
 checksum=$(cd "$PROJECT_ROOT" &&
-  find pom.xml {common,client,connectors/flink,examples/billing}/{pom.xml,src/main} -type f -exec cksum {} + |
+  find pom.xml {core/common,client,connectors/flink,examples/billing}/{pom.xml,src/main} -type f -exec cksum {} + |
   LC_ALL=C sort | cksum | tr ' ' -)
 build_directory=$PROJECT_ROOT/dist/billing-$checksum
 if [[ ! -d $build_directory ]]; then

@@ -1,4 +1,4 @@
-"""Iceberg clients behind one interface. Spark and Trino run as child processes; see engine-tests/."""
+"""Iceberg clients behind one interface. Spark and Trino run as child processes; see tests/engine/."""
 
 import json
 import os
@@ -73,7 +73,7 @@ class SqlEngine:
     def __init__(self, cluster, name):
         self.name = name
         self.has_nanoseconds = name == "trino"
-        module = PROJECT_ROOT / "engine-tests" / name
+        module = PROJECT_ROOT / "tests/engine" / name
         self.process = subprocess.Popen(
             [
                 f"{os.environ['JAVA_HOME']}/bin/java",

@@ -1,0 +1,83 @@
+// A secured cluster of real node processes, controlled through bin/foldlake.
+import { execFile } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../../bin/foldlake", import.meta.url));
+const NODE_COUNT = 3;
+const PORTS_PER_NODE = 10;
+const HTTP_PORT_OFFSET = 3;
+
+async function isPortFree(port) {
+  const server = createServer().listen(port, "127.0.0.1");
+  try {
+    await once(server, "listening");
+  } catch {
+    return false;
+  }
+  await once(server.close(), "close");
+  return true;
+}
+
+/** Returns the start of a free range below the ephemeral ports. */
+async function findBasePort() {
+  const basePort = randomInt(20_000, 24_000);
+  const results = await Promise.all(
+    Array.from({ length: NODE_COUNT * PORTS_PER_NODE }, (_, offset) =>
+      isPortFree(basePort + offset),
+    ),
+  );
+  return results.every(Boolean) ? basePort : findBasePort();
+}
+
+export async function createTestCluster() {
+  const directory = await mkdtemp(join(tmpdir(), "foldlake-console-"));
+  const dataDirectory = join(directory, "cluster");
+  const basePort = await findBasePort();
+  const env = { ...process.env };
+  const runCommand = (...commandArguments) =>
+    promisify(execFile)(LAUNCHER, commandArguments, { env });
+  return {
+    directory,
+    runCommand,
+    getUrl: (nodeIndex) =>
+      `https://127.0.0.1:${basePort + PORTS_PER_NODE * nodeIndex + HTTP_PORT_OFFSET}`,
+
+    async startNodes() {
+      await runCommand(
+        "cluster",
+        "start",
+        "--secure",
+        "--memory=1g",
+        `--data-dir=${dataDirectory}`,
+        `--base-port=${basePort}`,
+      );
+      env.FOLDLAKE_ENDPOINT = `grpc+tls://127.0.0.1:${basePort}`;
+      env.FOLDLAKE_CA_FILE = join(dataDirectory, "credentials", "ca.crt");
+      env.FOLDLAKE_TOKEN_FILE = join(dataDirectory, "credentials", "admin.token");
+    },
+
+    /** Returns a token that may monitor the tables of `pattern`. */
+    async createToken(name, pattern) {
+      const file = join(directory, `${name}.token`);
+      await runCommand("token", "create", name, `--monitor=${pattern}`, `--output=${file}`);
+      return (await readFile(file, "utf8")).trim();
+    },
+
+    async killNode(nodeIndex) {
+      const { nodes } = JSON.parse(await readFile(join(dataDirectory, "cluster.json"), "utf8"));
+      process.kill(nodes[nodeIndex].pid, "SIGKILL");
+    },
+
+    async deleteCluster() {
+      await runCommand("cluster", "stop", `--data-dir=${dataDirectory}`);
+      await rm(directory, { recursive: true });
+    },
+  };
+}
