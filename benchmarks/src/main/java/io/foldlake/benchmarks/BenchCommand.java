@@ -11,6 +11,7 @@ import io.foldlake.benchmarks.driver.ReadPhase;
 import io.foldlake.benchmarks.driver.RunListener;
 import io.foldlake.benchmarks.driver.TableExchange;
 import io.foldlake.benchmarks.metrics.Report;
+import io.foldlake.benchmarks.metrics.Target;
 import io.foldlake.benchmarks.shapes.NodeControl;
 import io.foldlake.benchmarks.shapes.Shape;
 import io.foldlake.benchmarks.shapes.ShapeBenchmark;
@@ -44,7 +45,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     description =
-        "Runs a workload, verifies its answers and reports its figures. Exits with 0 only if the run is verified.")
+        "Runs a workload, verifies its answers and reports its figures and targets. Exits with 0 only if the run is verified.")
 @SuppressWarnings("NullAway.Init")
 public final class BenchCommand implements Callable<Integer>, RunListener {
   private static final int PROGRESS_INTERVAL_SECONDS = 10;
@@ -174,13 +175,30 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     }
     if (compare) {
       Comparison comparison = compareSystems();
-      return printReport(comparison.createReport(), comparison.formatText());
+      Report summary = comparison.createReport();
+      Target.addResults(summary, ProfileTargets.COMPARISON, isStandardRun(workload));
+      return printReport(summary, comparison.formatText() + "\n" + summary.formatText());
     }
     Report report =
         endpoints == null
             ? runLocally(workload, outputDirectory)
             : runOnCluster(endpoints, workload, outputDirectory, null);
+    Target.addResults(
+        report,
+        ProfileTargets.listTargets(
+            workloadOptions.getProfile(), workload.traffic().changesPerSecond()),
+        isStandardRun(workload)
+            && report.fields().path("replicas").asInt(Integer.MAX_VALUE)
+                >= workloadOptions.getProfile().getDefaultReplicaCount());
     return printReport(report, report.formatText());
+  }
+
+  private boolean isStandardRun(Workload workload) {
+    Profile profile = workloadOptions.getProfile();
+    return workloadOptions.isStandardWorkload(workload)
+        && pins.isEmpty()
+        && (nodeCount == null || nodeCount == profile.getDefaultNodeCount())
+        && (replicaCount == null || replicaCount == profile.getDefaultReplicaCount());
   }
 
   private void checkOptions() {

@@ -145,6 +145,18 @@ final class WorkloadOptions {
                     sizes.durationSeconds()));
   }
 
+  /** Returns whether {@code workload} is one for which the profile's targets are defined. */
+  boolean isStandardWorkload(Workload workload) {
+    WorkloadOptions standard = new WorkloadOptions();
+    standard.profile = profile;
+    standard.seed = workload.traffic().seed();
+    if (ProfileTargets.isHeadroomRun(profile, workload.traffic().changesPerSecond())) {
+      standard.changesPerSecond = ProfileTargets.HEADROOM_CHANGES_PER_SECOND;
+      standard.durationSeconds = (long) ProfileTargets.HEADROOM_SECONDS;
+    }
+    return standard.createWorkload().equals(workload);
+  }
+
   static void checkRange(String option, long value, long min, long max) {
     if (value < min || value > max) {
       throw FoldlakeException.invalidArgument(

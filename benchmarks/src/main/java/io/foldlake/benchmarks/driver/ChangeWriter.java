@@ -13,9 +13,13 @@ import io.foldlake.client.TableWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.arrow.memory.BufferAllocator;
@@ -30,12 +34,21 @@ final class ChangeWriter {
   private static final double COMMIT_INTERVAL_SECONDS = 0.05;
   private static final int MAX_COMMIT_ROW_COUNT = 4096;
 
-  /** The acknowledged commits of all writers of one driver. Thread-safe. */
+  /**
+   * The writes of a commit to sampled keys.
+   *
+   * @param earlierSnapshotId a snapshot that was published before the commit was sent
+   */
+  private record SentCommit(long earlierSnapshotId, List<Map.Entry<Long, Long>> sampledVersions) {}
+
+  /** The commits of all writers of one driver. Thread-safe. */
   static final class Statistics {
     final LatencySeries latencies = new LatencySeries();
     private final long[] changeCounts;
     private final long[] gapMicros;
     private final List<KeyEvent> sampledWrites = new ArrayList<>();
+    private final Set<SentCommit> unacknowledgedCommits =
+        Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** The last element of each array stands for the time after the run. */
     Statistics(int totalSeconds) {
@@ -59,16 +72,30 @@ final class ChangeWriter {
       return List.copyOf(sampledWrites);
     }
 
+    /**
+     * Returns for each sampled key of a commit without an acknowledgement the last snapshot that
+     * certainly lacks that commit. A later snapshot may or may not contain it.
+     */
+    synchronized Map<Long, Long> getLastKnownSnapshotIds() {
+      Map<Long, Long> snapshotIds = new HashMap<>();
+      for (SentCommit commit : unacknowledgedCommits) {
+        commit.sampledVersions.forEach(
+            write -> snapshotIds.merge(write.getKey(), commit.earlierSnapshotId, Math::min));
+      }
+      return snapshotIds;
+    }
+
+    private synchronized void recordSend(SentCommit commit) {
+      unacknowledgedCommits.add(commit);
+    }
+
     private synchronized void recordCommit(
-        long nowMicros,
-        long previousMicros,
-        int rowCount,
-        CommitResult result,
-        List<Map.Entry<Long, Long>> sampledVersions) {
+        long nowMicros, long previousMicros, int rowCount, CommitResult result, SentCommit commit) {
+      unacknowledgedCommits.remove(commit);
       int second = Math.clamp(nowMicros / 1_000_000, 0, changeCounts.length - 1);
       changeCounts[second] += rowCount;
       gapMicros[second] = Math.max(gapMicros[second], nowMicros - previousMicros);
-      sampledVersions.forEach(write ->
+      commit.sampledVersions.forEach(write ->
           sampledWrites.add(
               new KeyEvent(
                   write.getKey(), result.snapshotId(), result.commitIndex(), write.getValue())));
@@ -138,11 +165,13 @@ final class ChangeWriter {
         }
         VectorSchemaRoot batch = sample.mergeRule().selectSentColumns(builder.buildBatch());
         clock.waitUntil(sendMicros);
+        SentCommit sent = new SentCommit(context.acknowledgedSnapshotId().get(), sampledVersions);
+        statistics.recordSend(sent);
         inFlight.addLast(
             writer
                 .commitRowsAsync(batch)
-                .thenAccept(result ->
-                    recordCommit(sendMicros, clock.getElapsedMicros(), result, sampledVersions)));
+                .thenAccept(
+                    result -> recordCommit(sendMicros, clock.getElapsedMicros(), result, sent)));
         while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
           inFlight.removeFirst().get();
         }
@@ -164,7 +193,6 @@ final class ChangeWriter {
    * improve a percentile. Call it after the writer has stopped.
    */
   synchronized void recordUnsentCommits(LatencySeries latencies) {
-
     for (long index = sentCount; getSendMicros(index) < endMicros; index++) {
       latencies.recordLatency(
           getSendMicros(index), Math.max(endMicros, acknowledgedMicros) - getSendMicros(index));
@@ -172,15 +200,12 @@ final class ChangeWriter {
   }
 
   private synchronized void recordCommit(
-      long sendMicros,
-      long nowMicros,
-      CommitResult result,
-      List<Map.Entry<Long, Long>> sampledVersions) {
+      long sendMicros, long nowMicros, CommitResult result, SentCommit commit) {
     scheduledMicros.add(sendMicros);
     snapshotIds.add(result.snapshotId());
     context.acknowledgedSnapshotId().accumulate(result.snapshotId());
     statistics.latencies.recordLatency(sendMicros, nowMicros - sendMicros);
-    statistics.recordCommit(nowMicros, acknowledgedMicros, commitRowCount, result, sampledVersions);
+    statistics.recordCommit(nowMicros, acknowledgedMicros, commitRowCount, result, commit);
     acknowledgedMicros = nowMicros;
   }
 

@@ -233,13 +233,14 @@ public final class Driver {
         new RunClock(
             leaderClock.startEpochMicros(), leaderClock.startLocalMicros() + clockOffsetMicros);
     long endSnapshotId;
+    boolean isComplete;
     try (traffic) {
       listener.reportStep("Starting the traffic");
       traffic.startTraffic(clock, monitor, listener);
       sideTables.startWriters(clock);
-      boolean complete = runStep(traffic::awaitRequests);
+      isComplete = runStep(traffic::awaitRequests);
       runStep(() -> sideTables.finishWriters(listener::reportStep));
-      if (!complete) {
+      if (!isComplete) {
         traffic.close();
       }
       exchange.awaitBarrier("requests-ended");
@@ -247,9 +248,7 @@ public final class Driver {
           exchange.broadcastValue(
               "end-snapshot", Long.class, () -> table.describeTable().snapshotId());
       endSnapshotId = latestSnapshotId;
-      if (complete) {
-        runStep(() -> traffic.awaitReaders(latestSnapshotId));
-      }
+      isComplete = isComplete && runStep(() -> traffic.awaitReaders(latestSnapshotId));
     }
     exchange.publishValue(
         "deliveries", traffic.getDeliveredMicros(endSnapshotId, clock.getElapsedMicros()));
@@ -260,7 +259,10 @@ public final class Driver {
     List<RowSummary> finalRows = new ArrayList<>();
     runStep(() -> finalRows.add(loader.scanRows(violations, listener::reportStep)));
     return traffic.createResult(
-        deliveredMicros, RowSummary.mergeSummaries(finalRows), clockDriftMicros);
+        deliveredMicros,
+        isComplete,
+        finalRows.isEmpty() ? null : finalRows.getFirst(),
+        clockDriftMicros);
   }
 
   private interface Step {

@@ -8,15 +8,21 @@ import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one driver observed, or all of them together.
  *
  * @param changeCounts acknowledged changes by second; the last element is the time after the run
  * @param gapMicros by second, the longest time between two acknowledgements of one writer
- * @param finalRows the summary of the table after the last change
+ * @param lastKnownSnapshotIds see {@link ChangeWriter.Statistics#getLastKnownSnapshotIds}
+ * @param isComplete whether every request was answered and every reader reached the last snapshot
+ * @param finalRows the summary of the table after the last change, or null if its scan failed
  * @param cpuSeconds the driver's own CPU time during the measurement
  * @param clockDriftMicros how far the driver's clock moved against driver 0's during the run
  */
@@ -28,9 +34,11 @@ record DriverResult(
     LatencySeries lookupLatencies,
     List<Analysts.Scan> scans,
     List<KeyEvent> sampledWrites,
+    Map<Long, Long> lastKnownSnapshotIds,
     List<KeyEvent> sampledLookups,
     List<StreamReader.Position> readers,
-    RowSummary finalRows,
+    boolean isComplete,
+    @Nullable RowSummary finalRows,
     double cpuSeconds,
     long clockDriftMicros,
     List<String> violations) {
@@ -43,6 +51,8 @@ record DriverResult(
     Arrays.setAll(
         gapMicros,
         second -> parts.stream().mapToLong(part -> part.gapMicros[second]).max().orElseThrow());
+    List<RowSummary> finalRows =
+        parts.stream().map(DriverResult::finalRows).filter(Objects::nonNull).toList();
     return new DriverResult(
         changeCounts,
         gapMicros,
@@ -51,9 +61,13 @@ record DriverResult(
         LatencySeries.mergeSeries(parts.stream().map(DriverResult::lookupLatencies).toList()),
         concatenateLists(parts, DriverResult::scans),
         concatenateLists(parts, DriverResult::sampledWrites),
+        parts.stream()
+            .flatMap(part -> part.lastKnownSnapshotIds.entrySet().stream())
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)),
         concatenateLists(parts, DriverResult::sampledLookups),
         concatenateLists(parts, DriverResult::readers),
-        RowSummary.mergeSummaries(parts.stream().map(DriverResult::finalRows).toList()),
+        parts.stream().allMatch(DriverResult::isComplete),
+        finalRows.size() == parts.size() ? RowSummary.mergeSummaries(finalRows) : null,
         parts.stream().mapToDouble(DriverResult::cpuSeconds).sum(),
         parts.stream().mapToLong(part -> Math.abs(part.clockDriftMicros)).max().orElseThrow(),
         concatenateLists(parts, DriverResult::violations));
@@ -61,28 +75,40 @@ record DriverResult(
 
   /**
    * Compares what readers, lookups and scans returned with each other and with the acknowledged
-   * writes.
+   * writes. An incomplete run is checked as far as its readers came.
    */
   List<String> findWrongAnswers(RowSummary base, ChangelogAudit audit) {
     Violations found = new Violations();
-    for (StreamReader.Position reader : readers) {
-      found.checkEqual(
-          "The fold of reader_index=%d differs from the final snapshot"
-              .formatted(reader.readerIndex()),
-          finalRows.getDigest(reader.projection()),
-          reader.fold());
+    long endSnapshotId = isComplete ? Long.MAX_VALUE : audit.getFinishedSnapshotId();
+    if (isComplete && finalRows != null) {
+      for (StreamReader.Position reader : readers) {
+        found.checkEqual(
+            "The fold of reader_index=%d differs from the final snapshot"
+                .formatted(reader.readerIndex()),
+            finalRows.getDigest(reader.projection()),
+            reader.fold());
+      }
     }
     for (Analysts.Scan scan : scans) {
-      found.checkEqual(
-          "A scan of snapshot_id=%d differs from the fold".formatted(scan.snapshotId()),
-          audit.getScanDigest(scan.snapshotId()),
-          scan.digest());
+      if (scan.snapshotId() <= endSnapshotId) {
+        found.checkEqual(
+            "A scan of snapshot_id=%d differs from the fold".formatted(scan.snapshotId()),
+            audit.getScanDigest(scan.snapshotId()),
+            scan.digest());
+      }
     }
     KeyHistory history =
-        new KeyHistory(base.sampledVersions(), sampledWrites, audit.getMergeRule(), found);
-    history.checkChangelog(audit.getEvents());
+        new KeyHistory(
+            base.sampledVersions(),
+            sampledWrites,
+            lastKnownSnapshotIds,
+            audit.getMergeRule(),
+            found);
+    history.checkChangelog(audit.getEvents(), endSnapshotId);
     history.checkLookups(sampledLookups);
-    history.checkFinalVersions(finalRows.sampledVersions());
+    if (finalRows != null) {
+      history.checkFinalVersions(finalRows.sampledVersions());
+    }
     return Stream.concat(violations.stream(), found.getMessages().stream()).toList();
   }
 

@@ -138,7 +138,11 @@ public final class ReadBenchmark {
     listener.reportStep("Folding the changelog to verify the reads");
     verifyObservations(table, context);
     new KeyHistory(
-            base.sampledVersions(), statistics.getSampledWrites(), MergeRule.LAST_WRITE, violations)
+            base.sampledVersions(),
+            statistics.getSampledWrites(),
+            statistics.getLastKnownSnapshotIds(),
+            MergeRule.LAST_WRITE,
+            violations)
         .checkLookups(sampledLookups);
     report.putValue("checked_lookup_count", sampledLookups.size());
     report.putValue("checked_digest_count", observations.size());

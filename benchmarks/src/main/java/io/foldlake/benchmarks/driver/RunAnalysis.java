@@ -168,10 +168,12 @@ final class RunAnalysis {
             monitor.deletedFraction,
             start,
             end);
-    Digest finalDigest = result.finalRows().getDigest(Projection.FULL_ROW);
     report.putValue("total_change_count", LongStream.of(result.changeCounts()).sum());
-    report.putValue("final_row_count", finalDigest.rowCount());
-    report.putValue("final_charge_cents", finalDigest.chargeCents());
+    if (result.finalRows() != null) {
+      Digest finalDigest = result.finalRows().getDigest(Projection.FULL_ROW);
+      report.putValue("final_row_count", finalDigest.rowCount());
+      report.putValue("final_charge_cents", finalDigest.chargeCents());
+    }
     report.putValue("checked_write_count", result.sampledWrites().size());
     report.putValue("checked_lookup_count", result.sampledLookups().size());
     report.putValue("checked_scan_count", result.scans().size());

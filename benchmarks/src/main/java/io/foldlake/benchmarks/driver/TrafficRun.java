@@ -229,7 +229,14 @@ final class TrafficRun implements AutoCloseable {
   }
 
   /** {@code deliveredMicros} covers the live readers of all drivers. */
-  DriverResult createResult(long[] deliveredMicros, RowSummary finalRows, long clockDriftMicros) {
+  DriverResult createResult(
+      long[] deliveredMicros,
+      boolean isComplete,
+      @Nullable RowSummary finalRows,
+      long clockDriftMicros) {
+    // Read before the acknowledged writes, so that a late acknowledgement is in at least one of
+    // them.
+    Map<Long, Long> lastKnownSnapshotIds = writeStatistics.getLastKnownSnapshotIds();
     LatencySeries deliveries = new LatencySeries();
     writers.forEach(writer -> writer.recordDeliveries(deliveredMicros, deliveries));
     writers.forEach(writer -> writer.recordUnsentCommits(writeStatistics.latencies));
@@ -241,8 +248,10 @@ final class TrafficRun implements AutoCloseable {
         analysts.getLookupLatencies(),
         analysts.getScans(),
         writeStatistics.getSampledWrites(),
+        lastKnownSnapshotIds,
         analysts.getSampledLookups(),
         listReaders().stream().map(StreamReader::getPosition).toList(),
+        isComplete,
         finalRows,
         cpuSeconds.getIncrease(
             workload.schedule().warmupSeconds(), workload.schedule().getEndSecond()),

@@ -54,8 +54,10 @@ public record Report(ObjectNode fields) {
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       JsonNode value = field.getValue();
       if (value.isArray()) {
-        value.forEach(
-            element -> text.append("%-44s %s%n".formatted(field.getKey(), element.asText())));
+        for (JsonNode element : value) {
+          String line = element.isObject() ? Target.formatResult(element) : element.asText();
+          text.append("%-44s %s%n".formatted(field.getKey(), line));
+        }
       } else if (value.isValueNode() && !value.isNull()) {
         text.append("%-44s %s%n".formatted(field.getKey(), value.asText()));
       }

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.shapes;
 
+import java.util.Locale;
 import java.util.SplittableRandom;
 
 /** The workloads of the {@code shapes} profile, which docs/commit-shapes.md describes. */
@@ -38,12 +39,17 @@ public enum Shape {
       int minRowCount,
       int maxRowCount) {}
 
+  /** Returns the prefix of the shape's table name and of its fields in the report. */
+  public String getName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
   /** Returns whether the shape stops and starts processes, which needs a local cluster. */
   public boolean isFault() {
     return compareTo(KILL_LEADER) >= 0;
   }
 
-  boolean isPause() {
+  public boolean isPause() {
     return compareTo(PAUSE_LEADER) >= 0;
   }
 

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -66,11 +65,11 @@ public final class ShapeBenchmark {
     report.putValue("profile", workload.profile());
     report.putValue("seed", workload.traffic().seed());
     for (Shape shape : shapes) {
-      listener.reportStep("Running the shape " + getName(shape));
+      listener.reportStep("Running the shape " + shape.getName());
       ShapeTable table =
           new ShapeTable(
               client,
-              getName(shape) + "_" + workload.traffic().seed(),
+              shape.getName() + "_" + workload.traffic().seed(),
               shape.getRowShape(),
               shape.getBucketCount(workload.bucketCount()),
               workload.traffic().seed());
@@ -84,10 +83,6 @@ public final class ShapeBenchmark {
     report.putValue("verified", violations.getMessages().isEmpty());
     report.putValue("violations", violations.getMessages());
     return report;
-  }
-
-  private static String getName(Shape shape) {
-    return shape.name().toLowerCase(Locale.ROOT);
   }
 
   private void runShape(Shape shape, ShapeTable table) throws IOException, InterruptedException {
@@ -181,7 +176,7 @@ public final class ShapeBenchmark {
                   .orElse(committer);
         };
     report.putValue(
-        getName(shape) + "_node",
+        shape.getName() + "_node",
         "%s leader=%b committer=%b owner=%b"
             .formatted(
                 nodeId,
@@ -248,7 +243,7 @@ public final class ShapeBenchmark {
     }
     ToDoubleFunction<String> increase =
         name -> endCounters.getOrDefault(name, 0.0) - startCounters.getOrDefault(name, 0.0);
-    String prefix = getName(shape);
+    String prefix = shape.getName();
     double seconds = (double) (endMicros - startMicros) / MICROS_PER_SECOND;
     report.putNumber(prefix + "_commits_per_second", commitCount / seconds);
     report.putNumber(prefix + "_changes_per_second", changeCount / seconds);

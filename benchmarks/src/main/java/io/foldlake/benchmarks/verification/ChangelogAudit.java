@@ -4,6 +4,7 @@ import io.foldlake.benchmarks.workload.KeySample;
 import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,10 @@ public final class ChangelogAudit {
 
   public void finishSnapshot(long snapshotId) {
     scanDigests.put(snapshotId, scanDigest);
+  }
+
+  public long getFinishedSnapshotId() {
+    return Collections.max(scanDigests.keySet());
   }
 
   /** Returns the digest of the scan projection at a snapshot that the reader has finished. */

@@ -17,11 +17,22 @@ import java.util.Set;
 public final class KeyHistory {
   private final Map<Long, Long> baseVersions;
   private final Map<Long, List<KeyEvent>> transitions;
+  private final Map<Long, Long> lastKnownSnapshotIds;
   private final Violations violations;
 
-  /** Takes the writes of {@link MergeRule#encodeWrite}: commits in any order, each in its own. */
+  /**
+   * Takes the writes of {@link MergeRule#encodeWrite}: commits in any order, each in its own.
+   *
+   * @param lastKnownSnapshotIds by key, the snapshot after which an unacknowledged commit may have
+   *     changed it; later states of that key are not checked
+   */
   public KeyHistory(
-      Map<Long, Long> baseVersions, List<KeyEvent> writes, MergeRule rule, Violations violations) {
+      Map<Long, Long> baseVersions,
+      List<KeyEvent> writes,
+      Map<Long, Long> lastKnownSnapshotIds,
+      MergeRule rule,
+      Violations violations) {
+    this.lastKnownSnapshotIds = lastKnownSnapshotIds;
     this.baseVersions = baseVersions;
     this.violations = violations;
     Map<Long, Long> states = new HashMap<>(baseVersions);
@@ -41,13 +52,14 @@ public final class KeyHistory {
   }
 
   /**
-   * Checks that a reader saw each commit's net change to each sampled key, in order, and no other.
+   * Checks that a reader saw each commit's net change to each sampled key, in order, and no other,
+   * up to {@code endSnapshotId}.
    */
-  public void checkChangelog(List<KeyEvent> events) {
+  public void checkChangelog(List<KeyEvent> events, long endSnapshotId) {
     Map<Long, List<KeyEvent>> observed = computeTransitions(events);
     for (long key : unionKeys(transitions, observed)) {
-      List<KeyEvent> expected = transitions.getOrDefault(key, List.of());
-      List<KeyEvent> actual = observed.getOrDefault(key, List.of());
+      List<KeyEvent> expected = selectKnownEvents(transitions, key, endSnapshotId);
+      List<KeyEvent> actual = selectKnownEvents(observed, key, endSnapshotId);
       int index = Arrays.mismatch(expected.toArray(), actual.toArray());
       if (index >= 0) {
         violations.checkEqual(
@@ -61,7 +73,8 @@ public final class KeyHistory {
   /** Checks lookup results, each at the snapshot that it read. */
   public void checkLookups(List<KeyEvent> results) {
     for (KeyEvent result : results) {
-      if (result.version() != getVersion(result.key(), result.snapshotId())) {
+      if (isKnown(result.key(), result.snapshotId())
+          && result.version() != getVersion(result.key(), result.snapshotId())) {
         violations.checkEqual(
             "A lookup differs from the acknowledged writes, " + result,
             getVersion(result.key(), result.snapshotId()),
@@ -74,12 +87,24 @@ public final class KeyHistory {
   public void checkFinalVersions(Map<Long, Long> versions) {
     Set<Long> keys = unionKeys(baseVersions, transitions);
     keys.addAll(versions.keySet());
+    keys.removeAll(lastKnownSnapshotIds.keySet());
     for (long key : keys) {
       violations.checkEqual(
           "The final snapshot differs from the acknowledged writes, key=" + key,
           getVersion(key, Long.MAX_VALUE),
           versions.getOrDefault(key, KeyEvent.ABSENT));
     }
+  }
+
+  private boolean isKnown(long key, long snapshotId) {
+    return snapshotId <= lastKnownSnapshotIds.getOrDefault(key, Long.MAX_VALUE);
+  }
+
+  private List<KeyEvent> selectKnownEvents(
+      Map<Long, List<KeyEvent>> events, long key, long endSnapshotId) {
+    return events.getOrDefault(key, List.of()).stream()
+        .filter(event -> event.snapshotId() <= endSnapshotId && isKnown(key, event.snapshotId()))
+        .toList();
   }
 
   private long getVersion(long key, long snapshotId) {

@@ -66,7 +66,9 @@ class VerificationTest {
   private final List<KeyEvent> writes = new ArrayList<>();
   private final List<KeyEvent> lookups = new ArrayList<>();
   private final List<Analysts.Scan> scans = new ArrayList<>();
+  private final Map<Long, Long> lastKnownSnapshotIds = new HashMap<>();
   private RowSummary base;
+  private int readSnapshotId = SNAPSHOT_COUNT;
 
   @BeforeEach
   void runModel() {
@@ -151,6 +153,26 @@ class VerificationTest {
   }
 
   @Test
+  void acceptsPublishedCommitsWhoseWriterTimedOut() throws IOException {
+    dropAcknowledgementsAfter(15);
+    assertThat(verifyRun()).isEmpty();
+  }
+
+  @Test
+  void acceptsReadersThatWereStoppedByATimeout() throws IOException {
+    readSnapshotId = 12;
+    assertThat(verifyRun()).isEmpty();
+  }
+
+  @Test
+  void rejectsAWriteThatWasLostBeforeATimeout() throws IOException {
+    writes.add(new KeyEvent(SAMPLE.hottestKey(), 10, 3, 999_999));
+    dropAcknowledgementsAfter(15);
+    readSnapshotId = 12;
+    assertThat(verifyRun()).anyMatch(message -> message.startsWith("The changelog differs"));
+  }
+
+  @Test
   void rejectsALookupOrAScanOfAnotherSnapshot() throws IOException {
     lookups.add(
         new KeyEvent(
@@ -174,6 +196,13 @@ class VerificationTest {
       checker.checkRows("A scan", rows);
       assertThat(violations.getMessages()).hasSize(1);
     }
+  }
+
+  private void dropAcknowledgementsAfter(long snapshotId) {
+    List<KeyEvent> dropped =
+        writes.stream().filter(write -> write.snapshotId() > snapshotId).toList();
+    dropped.forEach(write -> lastKnownSnapshotIds.put(write.key(), snapshotId));
+    writes.removeAll(dropped);
   }
 
   private void assertFoldsDiffer() throws IOException {
@@ -219,7 +248,7 @@ class VerificationTest {
     ChangelogAudit audit =
         new ChangelogAudit(SAMPLE, base, 0, Projection.FILTERED_CHARGES, violations);
     Map<Projection, Digest> folds = new HashMap<>(base.digests());
-    for (int snapshotId = 1; snapshotId <= SNAPSHOT_COUNT; snapshotId++) {
+    for (int snapshotId = 1; snapshotId <= readSnapshotId; snapshotId++) {
       try (VectorSchemaRoot changes = buildChanges(snapshotId)) {
         folds.replaceAll(
             (projection, fold) -> fold.addDigest(new RowHasher(projection).computeDigest(changes)));
@@ -230,9 +259,9 @@ class VerificationTest {
     List<StreamReader.Position> readers =
         List.of(
             new StreamReader.Position(
-                0, Projection.FULL_ROW, SNAPSHOT_COUNT, folds.get(Projection.FULL_ROW)),
+                0, Projection.FULL_ROW, readSnapshotId, folds.get(Projection.FULL_ROW)),
             new StreamReader.Position(
-                1, Projection.BILLING, SNAPSHOT_COUNT, folds.get(Projection.BILLING)));
+                1, Projection.BILLING, readSnapshotId, folds.get(Projection.BILLING)));
     LatencySeries none = new LatencySeries();
     DriverResult result =
         new DriverResult(
@@ -243,8 +272,10 @@ class VerificationTest {
             none,
             scans,
             writes,
+            lastKnownSnapshotIds,
             lookups,
             readers,
+            readSnapshotId == SNAPSHOT_COUNT && lastKnownSnapshotIds.isEmpty(),
             summarizeTable(),
             0,
             0,

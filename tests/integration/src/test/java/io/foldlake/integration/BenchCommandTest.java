@@ -49,6 +49,10 @@ class BenchCommandTest {
                     "checked_scan_count",
                     "server_cores"))
             .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
+        assertThat(report.get("targets").findValuesAsText("field"))
+            .isNotEmpty()
+            .allMatch(report::has);
+        assertThat(report.get("targets_met").asBoolean()).isFalse();
         assertThat(follower.get().exitCode()).isEqualTo(leader.get().exitCode());
         assertThat(follower.get().output()).isEmpty();
         assertThat(client.listTables()).isEmpty();
@@ -95,6 +99,9 @@ class BenchCommandTest {
       assertThat(
               List.of("checked_lookup_count", "checked_digest_count", "catch_up_rows_per_second"))
           .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
+      assertThat(report.get("targets").findValuesAsText("field"))
+          .isNotEmpty()
+          .allMatch(report::has);
     }
   }
 
