@@ -86,7 +86,8 @@ class AlertingJob:
         alerts = []
         latest_snapshot_id = 0
         consumer_deadline = 0.0
-        for snapshot in self.source.read_changes(self.position.snapshot_id, columns=COLUMNS):
+        start = foldlake.SnapshotId(self.position.snapshot_id, self.position.table_id)
+        for snapshot in self.source.read_changes(start, columns=COLUMNS):
             alerts.append(convert_changes(snapshot.rows))
             if (
                 snapshot.snapshot_id < latest_snapshot_id

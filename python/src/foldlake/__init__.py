@@ -19,6 +19,7 @@ from foldlake.errors import (
     TemporarilyRefusedError,
     UnauthenticatedError,
 )
+from foldlake.positions import SnapshotId
 from foldlake.scan import Scan
 from foldlake.schema import add_column, drop_column, make_nullable, rename_column, widen_column
 from foldlake.table import Table
@@ -40,6 +41,7 @@ __all__ = [
     "SequenceError",
     "SnapshotChanges",
     "SnapshotExpiredError",
+    "SnapshotId",
     "SnapshotNotFoundError",
     "Table",
     "TableExistsError",

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
+from foldlake.positions import SnapshotId
 from foldlake.streams import read_sections
 
 if TYPE_CHECKING:
@@ -21,7 +22,7 @@ class SnapshotChanges:
     A snapshot with `is_schema_change` has no rows, and the rows of later ones can have other columns.
     """
 
-    snapshot_id: int
+    snapshot_id: SnapshotId
     rows: pa.Table
     is_schema_change: bool = False
 
@@ -32,7 +33,7 @@ class ChangeStream:
     It continues through another gateway after a failure. `position` is the last snapshot that it returned.
     """
 
-    def __init__(self, table: Table, after_snapshot_id: int, fields: Mapping[str, Any]) -> None:
+    def __init__(self, table: Table, after_snapshot_id: SnapshotId, fields: Mapping[str, Any]) -> None:
         self.position = after_snapshot_id
         self._table = table
         self._fields = {"op": "changes", **fields}
@@ -55,7 +56,7 @@ class ChangeStream:
         ):
             batches.append(batch)
             if metadata:
-                self.position = metadata["end_of_snapshot"]
+                self.position = SnapshotId(metadata["end_of_snapshot"], self._table.table_id)
                 rows = pa.Table.from_batches(batches).replace_schema_metadata()
                 yield SnapshotChanges(self.position, rows, metadata.get("schema_changed", False))
                 batches = []

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.positions import SnapshotId
 from foldlake.streams import read_sections
 
 if TYPE_CHECKING:
@@ -41,7 +42,7 @@ class Scan:
         # A scan of no buckets validates the request, and names the snapshot and the schema.
         ticket = flight.Ticket(table.encode_request(**self._fields, snapshot_id=snapshot_id, buckets=[]))
         schema = table.pool.run_request(lambda connection: connection.do_get(ticket).read_all()).schema
-        self.snapshot_id = int(schema.metadata[b"snapshot_id"])
+        self.snapshot_id = SnapshotId(int(schema.metadata[b"snapshot_id"]), table.table_id)
         self.schema: pa.Schema = schema.remove_metadata()
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:

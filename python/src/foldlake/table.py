@@ -20,6 +20,7 @@ from foldlake.errors import (
     SnapshotNotFoundError,
 )
 from foldlake.gateways import GatewayPool, encode_request
+from foldlake.positions import SnapshotId, resolve_position
 from foldlake.scan import Condition, Scan
 from foldlake.schema import ColumnChange, SchemaVersion
 from foldlake.writer import CommitResult, Writer, WriterDescription
@@ -35,6 +36,7 @@ class Table:
         self.table_id: str = description["table_id"]
         self.bucket_count: int = description["bucket_count"]
         self.schema_version = self._read_schema(description)
+        self._max_dropped_snapshot_id: int = description["max_dropped_snapshot_id"]
         self._idle_writers: list[Writer] = []
         self._consumer_versions: dict[str, int] = {}
 
@@ -61,7 +63,7 @@ class Table:
             writer_id=f"alter-{uuid.uuid4()}",
         )
         self.refresh_schema()
-        return int(reply["snapshot_id"])
+        return SnapshotId(reply["snapshot_id"], self.table_id)
 
     def upsert_rows(self, rows: Rows) -> CommitResult:
         """Commit whole rows atomically, with safe retries. Rows whose column `_op` is `D` are deletes."""
@@ -99,7 +101,8 @@ class Table:
     def describe_writer(self, writer_id: str) -> WriterDescription:
         """Return the last published commit of a writer."""
         reply = self._run_action("describe_writer", writer_id=writer_id)
-        return WriterDescription(reply["sequence"], reply.get("snapshot_id", 0), reply.get("source_position"))
+        snapshot_id = SnapshotId(reply.get("snapshot_id", 0), self.table_id)
+        return WriterDescription(reply["sequence"], snapshot_id, reply.get("source_position"))
 
     def scan_rows(
         self,
@@ -131,7 +134,7 @@ class Table:
 
     def read_changes(
         self,
-        after_snapshot_id: int,
+        after_snapshot_id: int | str,
         end_snapshot_id: int | None = None,
         columns: Sequence[str] | None = None,
         buckets: Sequence[int] | None = None,
@@ -141,6 +144,9 @@ class Table:
         schema_snapshot_id: int | None = None,
     ) -> ChangeStream:
         """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits.
+
+        The position is a snapshot id, or the text of its `format_position`. A plain number that a dropped
+        table of this name can have issued raises `TableNotFoundError`.
 
         A row that enters `filters` arrives as an insert, and one that leaves them as a delete. Columns are
         named as at `schema_snapshot_id`, to whose schema earlier changes are converted. The default is
@@ -158,16 +164,17 @@ class Table:
             "skip_unchanged_updates": skip_unchanged_updates,
             "schema_snapshot_id": schema_snapshot_id,
         }
-        return ChangeStream(self, after_snapshot_id, fields)
+        return ChangeStream(self, self._resolve_position(after_snapshot_id), fields)
 
-    def set_consumer(self, consumer: str, snapshot_id: int) -> None:
+    def set_consumer(self, consumer: str, snapshot_id: int | str) -> None:
         """Store a position. The table keeps the changelog after it."""
-        self._update_consumer("set_consumer", consumer, snapshot_id)
+        self._update_consumer("set_consumer", consumer, self._resolve_position(snapshot_id))
 
     def list_consumers(self) -> dict[str, int]:
         """Return the position of each consumer."""
         return {
-            item["consumer"]: item["snapshot_id"] for item in self._run_action("list_consumers")["consumers"]
+            item["consumer"]: SnapshotId(item["snapshot_id"], self.table_id)
+            for item in self._run_action("list_consumers")["consumers"]
         }
 
     def delete_consumer(self, consumer: str) -> None:
@@ -177,11 +184,14 @@ class Table:
         """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
         tagged_id: int = self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
         self._run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
-        return tagged_id
+        return SnapshotId(tagged_id, self.table_id)
 
     def list_tags(self) -> dict[str, int]:
         """Return the snapshot id of each tag."""
-        return {item["tag"]: item["snapshot_id"] for item in self._run_action("list_tags")["tags"]}
+        return {
+            item["tag"]: SnapshotId(item["snapshot_id"], self.table_id)
+            for item in self._run_action("list_tags")["tags"]
+        }
 
     def delete_tag(self, tag: str) -> None:
         # Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
@@ -198,11 +208,15 @@ class Table:
             base_snapshot_id=self.describe_table()["snapshot_id"],
             writer_id=f"restore-{uuid.uuid4()}",
         )
-        return int(reply["snapshot_id"])
+        return SnapshotId(reply["snapshot_id"], self.table_id)
 
     def describe_table(self) -> dict[str, Any]:
         """Return the reply of the action `describe_table`."""
-        return self._run_action("describe_table")
+        reply = self._run_action("describe_table")
+        return {
+            name: SnapshotId(value, self.table_id) if name.endswith("snapshot_id") else value
+            for name, value in reply.items()
+        }
 
     def drop_table(self) -> None:
         self._run_action("drop_table", has_effect=True)
@@ -249,6 +263,9 @@ class Table:
         """Keep a writer after a success only: after an error its sequence may or may not be used."""
         self._idle_writers.append(writer)
         return result
+
+    def _resolve_position(self, position: int | str) -> SnapshotId:
+        return resolve_position(position, self.name, self.table_id, self._max_dropped_snapshot_id)
 
     def _resolve_snapshot(self, snapshot_id: int | None, tag: str | None) -> int | None:
         if tag is None:

@@ -21,6 +21,7 @@ from foldlake.conversion import (
     split_batches,
 )
 from foldlake.gateways import encode_request
+from foldlake.positions import SnapshotId
 
 if TYPE_CHECKING:
     from foldlake.table import Table
@@ -30,7 +31,7 @@ if TYPE_CHECKING:
 class CommitResult:
     """The position of a published commit. `is_duplicate` means that an earlier attempt had published it."""
 
-    snapshot_id: int
+    snapshot_id: SnapshotId
     commit_index: int
     is_duplicate: bool
 
@@ -111,7 +112,8 @@ class Writer:
                 writer.done_writing()
                 reply = replies.read()
             fields = json.loads(reply.to_pybytes())
-            return CommitResult(fields["snapshot_id"], fields["commit_index"], fields["duplicate"])
+            snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
+            return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
         with self._lock:
             result = self._table.pool.run_request(send_commit, has_effect=True)

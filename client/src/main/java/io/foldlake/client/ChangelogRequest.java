@@ -1,12 +1,13 @@
 package io.foldlake.client;
 
+import io.foldlake.common.ChangelogPosition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a changelog reader reads. A null component selects no end, every column or every bucket.
  *
- * @param afterSnapshotId the last snapshot that the caller has processed
+ * @param start the last snapshot that the caller has processed
  * @param endSnapshotId the last snapshot to read, inclusive
  * @param filters conditions that all hold; a row that enters them arrives as an insert, and one
  *     that leaves them as a delete
@@ -16,81 +17,57 @@ import org.jspecify.annotations.Nullable;
  *     snapshot
  */
 public record ChangelogRequest(
-    long afterSnapshotId,
+    ChangelogPosition start,
     @Nullable Long endSnapshotId,
     @Nullable List<String> columns,
     @Nullable List<Integer> buckets,
     List<Filter> filters,
     boolean skipsUnchangedUpdates,
     @Nullable Long schemaSnapshotId) {
-  /** Returns a request that follows every change after the snapshot. */
+  /**
+   * Returns a request that follows every change after the snapshot. It is refused if a dropped
+   * table of the same name can have issued that id.
+   */
   public static ChangelogRequest startAfter(long snapshotId) {
-    return new ChangelogRequest(snapshotId, null, null, null, List.of(), false, null);
+    return startAfter(new ChangelogPosition(null, snapshotId));
+  }
+
+  /** Returns a request that follows every change after the position. */
+  public static ChangelogRequest startAfter(ChangelogPosition position) {
+    return new ChangelogRequest(position, null, null, null, List.of(), false, null);
+  }
+
+  public long afterSnapshotId() {
+    return start.snapshotId();
   }
 
   public ChangelogRequest withEndSnapshotId(@Nullable Long endSnapshotId) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 
   public ChangelogRequest withColumns(@Nullable List<String> columns) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 
   public ChangelogRequest withBuckets(@Nullable List<Integer> buckets) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 
   public ChangelogRequest withFilters(List<Filter> filters) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 
   public ChangelogRequest withSkipUnchangedUpdates(boolean skipsUnchangedUpdates) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 
   public ChangelogRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
     return new ChangelogRequest(
-        afterSnapshotId,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId);
+        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
   }
 }

@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -240,8 +241,21 @@ public final class Table {
     return new LookupSession(this, snapshotId, List.copyOf(columns));
   }
 
+  /**
+   * Returns the position of a snapshot id that this handle has returned. Its text can be stored.
+   */
+  public ChangelogPosition createPosition(long snapshotId) {
+    return new ChangelogPosition(getTableId(), snapshotId);
+  }
+
+  /** Throws TABLE_NOT_FOUND if another table, such as a dropped one, can have issued a position. */
+  public void checkPosition(ChangelogPosition position) {
+    position.checkTable(getName(), getTableId(), definition.maxDroppedSnapshotId());
+  }
+
   /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
   public ChangelogReader openChangelogReader(ChangelogRequest request) {
+    checkPosition(request.start());
     return new ChangelogReader(this, request);
   }
 

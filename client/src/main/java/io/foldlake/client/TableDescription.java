@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxSortedRunCount the sorted runs of the bucket that has the most
  * @param storedRowCount the rows in data files, deleted ones included
  * @param schemaSnapshotId the snapshot that introduced {@code columns}
+ * @param maxDroppedSnapshotId no dropped table of this name issued a higher snapshot id
  */
 public record TableDescription(
     String table,
@@ -31,7 +32,8 @@ public record TableDescription(
     Map<String, String> options,
     @Nullable String committer,
     List<String> bucketOwners,
-    long schemaSnapshotId) {
+    long schemaSnapshotId,
+    long maxDroppedSnapshotId) {
 
   /** One column of a table. */
   public record ColumnDescription(

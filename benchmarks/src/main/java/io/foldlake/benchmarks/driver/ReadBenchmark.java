@@ -348,7 +348,7 @@ public final class ReadBenchmark {
 
   private static ChangelogReader openReader(Table table, long afterSnapshotId) {
     return table.openChangelogReader(
-        ChangelogRequest.startAfter(afterSnapshotId)
+        ChangelogRequest.startAfter(table.createPosition(afterSnapshotId))
             .withEndSnapshotId(table.describeTable().snapshotId()));
   }
 

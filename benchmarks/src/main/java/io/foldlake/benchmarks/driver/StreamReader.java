@@ -55,7 +55,7 @@ final class StreamReader {
     Digest fold = position.fold();
     try (ChangelogReader reader =
         table.openChangelogReader(
-            ChangelogRequest.startAfter(context.baseSnapshotId())
+            ChangelogRequest.startAfter(table.createPosition(context.baseSnapshotId()))
                 .withColumns(projection.getColumns()))) {
       while (reader.getPosition() < endSnapshotId) {
         ChangelogBatch batch = reader.readBatch(END_CHECK_INTERVAL);

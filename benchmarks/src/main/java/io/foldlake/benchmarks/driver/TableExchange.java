@@ -159,7 +159,8 @@ public final class TableExchange implements Exchange, AutoCloseable {
     long[] arrivals = new long[BEACON_COUNT];
     try (ChangelogReader reader =
             table.openChangelogReader(
-                ChangelogRequest.startAfter(table.describeTable().snapshotId())
+                ChangelogRequest.startAfter(
+                        table.createPosition(table.describeTable().snapshotId()))
                     .withColumns(List.of("name")));
         TaskGroup tasks = new TaskGroup()) {
       CompletableFuture<Void> listening =

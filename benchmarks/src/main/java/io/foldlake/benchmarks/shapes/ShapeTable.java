@@ -187,7 +187,8 @@ final class ShapeTable {
   /** Each thread reads a range of snapshots. */
   private Digest digestChanges(int threadIndex, long snapshotId, Violations violations) {
     ChangelogRequest request =
-        ChangelogRequest.startAfter(snapshotId * threadIndex / VERIFICATION_THREAD_COUNT)
+        ChangelogRequest.startAfter(
+                table.createPosition(snapshotId * threadIndex / VERIFICATION_THREAD_COUNT))
             .withEndSnapshotId(snapshotId * (threadIndex + 1) / VERIFICATION_THREAD_COUNT);
     Digest digest = Digest.EMPTY;
     try (ChangelogReader reader = table.openChangelogReader(request)) {

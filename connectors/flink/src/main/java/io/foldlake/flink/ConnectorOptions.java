@@ -32,6 +32,8 @@ public final class ConnectorOptions {
       key("scan.mode").enumType(ScanMode.class).defaultValue(ScanMode.SNAPSHOT);
   public static final ConfigOption<Long> SCAN_SNAPSHOT_ID =
       key("scan.snapshot-id").longType().noDefaultValue();
+  public static final ConfigOption<String> SCAN_TABLE_ID =
+      key("scan.table-id").stringType().noDefaultValue();
   public static final ConfigOption<Long> SCAN_STOP_SNAPSHOT_ID =
       key("scan.stop-snapshot-id").longType().noDefaultValue();
   public static final ConfigOption<String> SCAN_CONSUMER =

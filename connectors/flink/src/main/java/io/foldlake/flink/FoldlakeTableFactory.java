@@ -49,6 +49,7 @@ public final class FoldlakeTableFactory
         List.of(
             ConnectorOptions.SCAN_MODE,
             ConnectorOptions.SCAN_SNAPSHOT_ID,
+            ConnectorOptions.SCAN_TABLE_ID,
             ConnectorOptions.SCAN_STOP_SNAPSHOT_ID,
             ConnectorOptions.SCAN_CONSUMER,
             ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,

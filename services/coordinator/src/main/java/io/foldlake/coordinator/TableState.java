@@ -1,5 +1,6 @@
 package io.foldlake.coordinator;
 
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param collectionEpoch the epoch that new objects carry in their names
  * @param orphanFloor head updates that add an object of an earlier epoch are refused
  * @param tags snapshot ids by tag name
+ * @param maxDroppedSnapshotId no dropped table of this name issued a higher snapshot id
  */
 public record TableState(
     String tableId,
@@ -31,7 +33,8 @@ public record TableState(
     long collectionEpoch,
     long orphanFloor,
     SortedMap<String, ConsumerPosition> consumers,
-    SortedMap<String, Long> tags) {
+    SortedMap<String, Long> tags,
+    long maxDroppedSnapshotId) {
   /**
    * A consumer has read up to {@code snapshotId}. It is expired when that is below the changelog
    * floor. Each update gives it a higher {@code version}.
@@ -47,6 +50,12 @@ public record TableState(
   public long getConsumerVersion(String consumerName) {
     ConsumerPosition position = consumers.get(consumerName);
     return position == null ? 0 : position.version();
+  }
+
+  /** Throws TABLE_NOT_FOUND if another table can have issued the position. */
+  public void checkPosition(@Nullable String positionTableId, long snapshotId) {
+    new ChangelogPosition(positionTableId, snapshotId)
+        .checkTable(tableName, tableId, maxDroppedSnapshotId);
   }
 
   /** Throws SNAPSHOT_EXPIRED or SNAPSHOT_NOT_FOUND unless those changes can be read. */

@@ -102,6 +102,7 @@ final class ChangeSource implements MessageSource {
     this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
     TableState state = table.readHead().state();
+    state.checkPosition(request.findString("table_id"), afterSnapshotId);
     state.checkChangelogRange(afterSnapshotId, requestedEnd);
     this.latestSnapshotId = state.headSnapshotId();
     this.listedSnapshotId = afterSnapshotId;

@@ -80,6 +80,7 @@ final class TableActions {
     reply.put("snapshot_id", head.snapshot().getSnapshotId());
     reply.put("earliest_snapshot_id", head.state().snapshotFloor());
     reply.put("earliest_after_snapshot_id", head.state().changelogFloor());
+    reply.put("max_dropped_snapshot_id", head.state().maxDroppedSnapshotId());
     reply.put(
         "max_sorted_run_count",
         buckets.stream().mapToInt(bucket -> bucket.runs().size()).max().orElse(0));
@@ -141,10 +142,12 @@ final class TableActions {
   private Object updateConsumer(JsonRequest request, @Nullable Long snapshotId) {
     String consumer = request.getName("consumer");
     Long expectedVersion = request.findLong("expected_version", 0, Long.MAX_VALUE);
+    TableHandle table = context.openTable(request);
+    if (snapshotId != null && request.findString("table_id") == null) {
+      table.readHead().state().checkPosition(null, snapshotId);
+    }
     TableState.ConsumerUpdate update =
-        getCoordinator()
-            .updateConsumer(
-                context.openTable(request).getTableId(), consumer, snapshotId, expectedVersion);
+        getCoordinator().updateConsumer(table.getTableId(), consumer, snapshotId, expectedVersion);
     return buildObject("applied", update.isApplied(), "version", update.version());
   }
 

@@ -155,7 +155,8 @@ final class FakeTable {
             0,
             0,
             new TreeMap<>(),
-            new TreeMap<>()),
+            new TreeMap<>(),
+            0),
         null);
   }
 

@@ -98,7 +98,10 @@ final class QueryCatalog implements AutoCloseable {
     if (function == TableFunction.TABLES) {
       return SystemTable.listTables(service.listTables());
     }
-    String tableName = (String) getArgument(function, arguments, 0);
+    // NAME/TABLE_ID gives the table id of a position. A table name has no slash.
+    String[] nameAndId = ((String) getArgument(function, arguments, 0)).split("/", 2);
+    String tableName = nameAndId[0];
+    String tableId = nameAndId.length > 1 ? nameAndId[1] : null;
     if (isSchemaOnly && function == TableFunction.READ_TABLE) {
       // The head is not needed, which saves a round trip to the coordinator.
       TableHandle handle = openTable(tableName);
@@ -107,6 +110,12 @@ final class QueryCatalog implements AutoCloseable {
     BoundTable table = resolveTable(tableName);
     TableState state = table.state();
     long latestId = state.headSnapshotId();
+    if (tableId != null && !tableId.equals(state.tableId())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table=%s has table_id=%s, not table_id=%s"
+              .formatted(tableName, state.tableId(), tableId));
+    }
     return switch (function) {
       case SNAPSHOTS -> SystemTable.listSnapshots(table.handle(), state);
       case FILES -> SystemTable.listFiles(state.tableId(), table.snapshot());
@@ -122,6 +131,7 @@ final class QueryCatalog implements AutoCloseable {
                   latestId)
               : createChangesSource(
                   table,
+                  tableId,
                   (Long) getArgument(function, arguments, 1),
                   (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
       default -> {
@@ -200,7 +210,8 @@ final class QueryCatalog implements AutoCloseable {
   }
 
   private RowSource createChangesSource(
-      BoundTable table, long afterSnapshotId, long endSnapshotId) {
+      BoundTable table, @Nullable String tableId, long afterSnapshotId, long endSnapshotId) {
+    table.state().checkPosition(tableId, afterSnapshotId);
     table.state().checkChangelogRange(afterSnapshotId, Math.max(afterSnapshotId, endSnapshotId));
     if (endSnapshotId < afterSnapshotId) {
       throw FoldlakeException.invalidArgument(

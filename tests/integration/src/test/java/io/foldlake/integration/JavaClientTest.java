@@ -17,6 +17,7 @@ import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterDescription;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
@@ -291,6 +292,30 @@ class JavaClientTest extends RunningClusterTest {
     CounterTable.createTable(client, "errors", Map.of());
     assertErrorCode(ErrorCode.TABLE_NOT_FOUND, table::describeTable);
     assertErrorCode(ErrorCode.TABLE_NOT_FOUND, () -> table.openScanner(ScanRequest.ALL_ROWS));
+  }
+
+  @Test
+  void refusesPositionsThatADroppedTableCanHaveIssued() {
+    Table dropped = CounterTable.createTable(client, "recreated", Map.of());
+    String storedText =
+        dropped.createPosition(commitRows(dropped, List.of(1, 1)).snapshotId()).toString();
+    dropped.dropTable();
+    Table table = CounterTable.createTable(client, "recreated", Map.of());
+    commitRows(table, List.of(2, 2));
+    commitRows(table, List.of(3, 3));
+
+    for (String text : List.of(storedText, "1")) {
+      assertErrorCode(
+          ErrorCode.TABLE_NOT_FOUND,
+          () ->
+              table.openChangelogReader(
+                  ChangelogRequest.startAfter(ChangelogPosition.parsePosition(text))));
+    }
+    try (ChangelogReader reader =
+        table.openChangelogReader(ChangelogRequest.startAfter(table.createPosition(1)))) {
+      assertThat(reader.readBatch().snapshotId()).isEqualTo(2);
+    }
+    assertThat(CounterTable.foldChanges(table)).isEqualTo(Map.of(2L, 2L, 3L, 3L));
   }
 
   @Test

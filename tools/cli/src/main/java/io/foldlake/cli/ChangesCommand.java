@@ -22,10 +22,10 @@ final class ChangesCommand extends SingleTableCommand {
 
   @Option(
       names = {"--after", "--after-snapshot-id"},
-      paramLabel = "ID",
+      paramLabel = "[TABLE_ID:]ID",
       description =
           "Start after this snapshot. Default: the consumer's position, else the oldest retained change.")
-  @Nullable Long afterSnapshotId;
+  @Nullable String afterPosition;
 
   @Option(
       names = {"--end", "--end-snapshot-id"},
@@ -61,7 +61,7 @@ final class ChangesCommand extends SingleTableCommand {
       throw FoldlakeException.invalidArgument(
           "--format json needs an end; use --format jsonl with --follow");
     }
-    Long start = afterSnapshotId;
+    Long start = afterPosition == null ? null : resolvePosition(table, afterPosition);
     if (start == null && consumer != null) {
       start = table.findConsumer(consumer).map(ConsumerDescription::snapshotId).orElse(null);
     }
@@ -73,7 +73,8 @@ final class ChangesCommand extends SingleTableCommand {
     }
     long schemaSnapshotId = Math.min(description.snapshotId(), end == null ? Long.MAX_VALUE : end);
     ChangelogRequest request =
-        ChangelogRequest.startAfter(start != null ? start : description.earliestAfterSnapshotId())
+        ChangelogRequest.startAfter(
+                table.createPosition(start != null ? start : description.earliestAfterSnapshotId()))
             .withEndSnapshotId(end)
             .withColumns(selection.columns)
             .withBuckets(selection.buckets)

@@ -44,13 +44,16 @@ final class ConsumerCommand {
     @Parameters(
         index = "2",
         arity = "0..1",
-        paramLabel = "SNAPSHOT_ID",
+        paramLabel = "[TABLE_ID:]SNAPSHOT_ID",
         description = "The last processed snapshot. Default: the latest.")
-    @Nullable Long snapshotId;
+    @Nullable String positionText;
 
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
-      long position = snapshotId != null ? snapshotId : table.describeTable().snapshotId();
+      long position =
+          positionText != null
+              ? resolvePosition(table, positionText)
+              : table.describeTable().snapshotId();
       table.setConsumer(consumer, position);
       printer.printResult(
           Map.of("consumer", consumer, "snapshot_id", position),

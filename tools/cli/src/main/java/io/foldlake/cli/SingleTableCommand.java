@@ -2,6 +2,7 @@ package io.foldlake.cli;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
+import io.foldlake.common.ChangelogPosition;
 import java.io.IOException;
 import org.apache.arrow.memory.BufferAllocator;
 import picocli.CommandLine.Parameters;
@@ -13,6 +14,15 @@ abstract class SingleTableCommand extends ClientCommand {
 
   /** Runs the command and returns its exit code. */
   abstract int runCommand(Table table, BufferAllocator allocator) throws IOException;
+
+  /**
+   * Returns the snapshot id of {@code [TABLE_ID:]SNAPSHOT_ID}, unless it can be of another table.
+   */
+  static long resolvePosition(Table table, String text) {
+    ChangelogPosition position = ChangelogPosition.parsePosition(text);
+    table.checkPosition(position);
+    return position.snapshotId();
+  }
 
   @Override
   final int runCommand(FoldlakeClient client) throws IOException {

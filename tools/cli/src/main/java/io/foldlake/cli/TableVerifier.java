@@ -98,7 +98,7 @@ final class TableVerifier {
         TableScanner latest = table.openScanner(ScanRequest.ALL_ROWS);
         ChangelogReader changes =
             table.openChangelogReader(
-                ChangelogRequest.startAfter(base.getSnapshotId())
+                ChangelogRequest.startAfter(table.createPosition(base.getSnapshotId()))
                     .withEndSnapshotId(latest.getSnapshotId()))) {
       if (table.describeTable(latest.getSnapshotId()).schemaSnapshotId() != schemaSnapshotId) {
         throw new FoldlakeException(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.flink.ConnectorOptions.ScanMode;
@@ -95,6 +96,9 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
           .snapshotId();
     }
     if (settings.snapshotId() != null) {
+      if (settings.mode() == ScanMode.CHANGES || settings.tableId() != null) {
+        table.checkPosition(new ChangelogPosition(settings.tableId(), settings.snapshotId()));
+      }
       return settings.snapshotId();
     }
     return Math.min(

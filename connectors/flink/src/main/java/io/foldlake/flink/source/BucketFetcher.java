@@ -123,7 +123,7 @@ final class BucketFetcher implements Runnable {
       Table table, List<Integer> buckets, long afterSnapshotId, @Nullable Long endSnapshotId)
       throws InterruptedException {
     ChangelogRequest request =
-        ChangelogRequest.startAfter(afterSnapshotId)
+        ChangelogRequest.startAfter(table.createPosition(afterSnapshotId))
             .withSchemaSnapshotId(source.table().schemaSnapshotId())
             .withColumns(source.rowType().getFieldNames())
             .withFilters(filters)

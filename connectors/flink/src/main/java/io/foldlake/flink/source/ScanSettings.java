@@ -12,6 +12,7 @@ record ScanSettings(
     boolean isBatch,
     ScanMode mode,
     @Nullable Long snapshotId,
+    @Nullable String tableId,
     @Nullable Long stopSnapshotId,
     @Nullable String consumer,
     boolean skipsUnchangedUpdates)
@@ -23,6 +24,7 @@ record ScanSettings(
             isBatch,
             options.get(ConnectorOptions.SCAN_MODE),
             options.get(ConnectorOptions.SCAN_SNAPSHOT_ID),
+            options.get(ConnectorOptions.SCAN_TABLE_ID),
             options.get(ConnectorOptions.SCAN_STOP_SNAPSHOT_ID),
             options.get(ConnectorOptions.SCAN_CONSUMER),
             options.get(ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES));

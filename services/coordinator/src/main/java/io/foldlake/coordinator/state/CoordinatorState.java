@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
-      new RecordEnvelope<>("FLCS", 1, Image.class);
+      new RecordEnvelope<>("FLCS", 2, Image.class);
 
   record NodeRecord(NodeInfo node, long modifiedVersion) {}
 
@@ -38,12 +38,14 @@ public final class CoordinatorState {
       List<String> droppedTableIds,
       long tokenChangeVersion,
       List<TokenState> tokens,
-      RequestHistory.Image requests) {}
+      RequestHistory.Image requests,
+      DroppedNames.@Nullable Image droppedNames) {}
 
   private final SortedMap<String, NodeRecord> nodes = new TreeMap<>();
   private final SortedMap<String, TableRecord> tablesById = new TreeMap<>();
   private final SortedMap<String, TableRecord> tablesByName = new TreeMap<>();
   private final Set<String> droppedTableIds = new TreeSet<>();
+  private final DroppedNames droppedNames = new DroppedNames(Limits.MAX_DROPPED_TABLE_COUNT);
   private final SortedMap<String, TokenState> tokens = new TreeMap<>();
   private final RequestHistory requests = new RequestHistory();
   private @Nullable PlacementMap placement;
@@ -73,7 +75,12 @@ public final class CoordinatorState {
           yield outcome;
         }
         case Command.CreateTable command ->
-            addTable(TableRecord.createTable(command, entry.timeMillis(), version));
+            addTable(
+                TableRecord.createTable(
+                    command,
+                    droppedNames.getMaxSnapshotId(command.tableName()),
+                    entry.timeMillis(),
+                    version));
         case Command.ImportTable command ->
             addTable(TableRecord.importTable(command.table(), version));
         case Command.DropTable command -> dropTable(command.tableId());
@@ -163,7 +170,9 @@ public final class CoordinatorState {
   }
 
   private Outcome dropTable(String tableId) {
-    tablesByName.remove(getTableRecord(tableId).getAssignment().tableName());
+    TableState table = getTableRecord(tableId).getState();
+    droppedNames.recordDrop(table);
+    tablesByName.remove(table.tableName());
     tablesById.remove(tableId);
     droppedTableIds.add(tableId);
     tableRemovalVersion = version;
@@ -295,7 +304,8 @@ public final class CoordinatorState {
         List.copyOf(droppedTableIds),
         tokenChangeVersion,
         List.copyOf(tokens.values()),
-        requests.createImage());
+        requests.createImage(),
+        droppedNames.createImage());
   }
 
   /** Throws DATA_UNAVAILABLE if {@code bytes} are corrupt. */
@@ -324,5 +334,8 @@ public final class CoordinatorState {
     tokens.clear();
     image.tokens().forEach(token -> tokens.put(token.tokenId(), token));
     requests.restoreImage(image.requests());
+    droppedNames.restoreImage(
+        Objects.requireNonNullElse(
+            image.droppedNames(), new DroppedNames.Image(new TreeMap<>(), 0)));
   }
 }

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /**
  * A stored record: four magic bytes, a version byte, the record as CBOR, and a CRC-32C of all
- * these.
+ * these. A later version only adds fields, which are null or 0 in the records of earlier ones.
  */
 public record RecordEnvelope<T>(String magic, int formatVersion, Class<T> type) {
   private static final int HEADER_BYTES = 5;
@@ -53,9 +53,9 @@ public record RecordEnvelope<T>(String magic, int formatVersion, Class<T> type) 
           "Corrupt %s record of length=%d: wrong magic number or checksum"
               .formatted(magic, bytes.length));
     }
-    if (bytes[HEADER_BYTES - 1] != formatVersion) {
+    if (bytes[HEADER_BYTES - 1] < 1 || bytes[HEADER_BYTES - 1] > formatVersion) {
       throw new UnsupportedVersionException(
-          "%s record has formatVersion=%d; this release reads formatVersion=%d"
+          "%s record has formatVersion=%d; this release reads up to formatVersion=%d"
               .formatted(magic, bytes[HEADER_BYTES - 1], formatVersion));
     }
   }

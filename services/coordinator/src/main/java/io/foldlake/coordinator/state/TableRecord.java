@@ -63,7 +63,8 @@ final class TableRecord {
     assignedVersion = image.assignedVersion();
   }
 
-  static TableRecord createTable(Command.CreateTable command, long timeMillis, long version) {
+  static TableRecord createTable(
+      Command.CreateTable command, long maxDroppedSnapshotId, long timeMillis, long version) {
     TableState state =
         new TableState(
             command.tableId(),
@@ -79,7 +80,8 @@ final class TableRecord {
             0,
             0,
             new TreeMap<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            maxDroppedSnapshotId);
     return new TableRecord(new Image(state, new TreeMap<>(), version, version));
   }
 
@@ -108,7 +110,8 @@ final class TableRecord {
         collectionEpoch,
         orphanFloor,
         consumers,
-        tags);
+        tags,
+        initialState.maxDroppedSnapshotId());
   }
 
   TableAssignment getAssignment() {

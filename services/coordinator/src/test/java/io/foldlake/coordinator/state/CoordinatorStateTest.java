@@ -254,10 +254,36 @@ class CoordinatorStateTest {
             .hasMessageStartingWith("DATA_UNAVAILABLE");
       }
     }
-    byte[] laterVersion = new RecordEnvelope<>("FLCS", 2, String.class).encodeRecord("");
+    byte[] laterVersion = new RecordEnvelope<>("FLCS", 3, String.class).encodeRecord("");
     assertThatThrownBy(() -> state.restoreSnapshot(laterVersion))
         .isInstanceOf(RecordEnvelope.UnsupportedVersionException.class);
     assertThat(state.encodeSnapshot()).isEqualTo(snapshot);
+  }
+
+  @Test
+  void keepsTheLastSnapshotIdOfADroppedNameInItsSnapshot() {
+    applyCommand(new Command.DropTable(TABLE_ID));
+    applyCommand(new Command.ForgetDroppedTable(TABLE_ID));
+    CoordinatorState restored = new CoordinatorState();
+    restored.restoreSnapshot(state.encodeSnapshot());
+    for (String name : List.of("orders", "other")) {
+      restored.applyEntry(
+          new LogEntry(timeMillis, null, new Command.CreateTable(name, name, new byte[0])));
+    }
+    assertThat(restored.listTables())
+        .extracting(TableState::maxDroppedSnapshotId)
+        .containsExactly(10L, 0L);
+  }
+
+  @Test
+  void appliesTheSnapshotIdOfAnEvictedNameToEveryName() {
+    DroppedNames names = new DroppedNames(1);
+    names.recordDrop(state.listTables().getFirst());
+    applyCommand(new Command.CreateTable("short", "short", new byte[0]));
+    names.recordDrop(applyCommand(new Command.UpdateHead("short", 0, 1, "m1", 0)).table());
+    assertThat(List.of("orders", "short", "other"))
+        .extracting(names::getMaxSnapshotId)
+        .containsExactly(10L, 1L, 1L);
   }
 
   @Test

@@ -23,7 +23,7 @@ record CatalogCopy(
   private static final Pattern NAME =
       Pattern.compile(NAMESPACE + "/0/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
   private static final RecordEnvelope<CatalogCopy> ENVELOPE =
-      new RecordEnvelope<>("FLCC", 1, CatalogCopy.class);
+      new RecordEnvelope<>("FLCC", 2, CatalogCopy.class);
 
   /** The name of a copy. Of one cluster's copies, that with the highest sequence is the newest. */
   record Name(String clusterId, long sequence, long randomId) {

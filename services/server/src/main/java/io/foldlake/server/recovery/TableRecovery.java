@@ -97,7 +97,8 @@ final class TableRecovery {
         objects.findMaxEpoch(copy.collectionEpoch()) + 1,
         copy.orphanFloor(),
         moveConsumers(changelogFloor),
-        tags);
+        tags,
+        copy.maxDroppedSnapshotId());
   }
 
   /**
