@@ -11,6 +11,7 @@ from pyarrow import flight
 
 from foldlake.conversion import Rows, convert_rows
 from foldlake.credentials import read_credentials
+from foldlake.errors import guard_follow_up
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.sql import execute_statement
 from foldlake.table import Table
@@ -72,7 +73,8 @@ class Client:
         self._pool.run_request(
             lambda connection: connection.do_put(descriptor, schema)[0].close(), has_effect=True
         )
-        return self.open_table(name)
+        with guard_follow_up("create_table"):
+            return self.open_table(name)
 
     def open_table(self, name: str) -> Table:
         return Table(self._pool, name)

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 
 class FoldlakeError(Exception):
@@ -123,3 +125,14 @@ def parse_error(message: str) -> FoldlakeError | None:
     error = _ERROR_TYPES[match[1]](match[2])
     error.code = match[1]
     return error
+
+
+@contextmanager
+def guard_follow_up(request_name: str) -> Iterator[None]:
+    """Keep the failure of a read that follows an applied request from being taken for its refusal."""
+    try:
+        yield
+    except FoldlakeError as error:
+        raise CommitUnknownError(
+            f"{request_name} took effect, but reading the table afterwards failed: {error}"
+        ) from error

@@ -27,6 +27,9 @@ from foldlake.errors import (
 
 Result = TypeVar("Result")
 
+# pyarrow raises a plain OSError from the calls that do not use its Flight exceptions, such as get_schema.
+CALL_ERRORS = (pa.ArrowException, OSError)
+
 # Pings end the calls of a paused or unreachable gateway, however long a healthy one takes to answer them.
 _CHANNEL_OPTIONS = [
     ("grpc.keepalive_time_ms", 1000),
@@ -113,7 +116,7 @@ class GatewayPool:
             endpoint, connection = self.get_connection()
             try:
                 return request(connection)
-            except pa.ArrowException as error:
+            except CALL_ERRORS as error:
                 retry.wait_for_retry(endpoint, error)
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
@@ -149,7 +152,8 @@ class RetryPolicy:
                 f"the certificate of endpoint={endpoint} is not trusted; "
                 "set FOLDLAKE_CA_FILE to the cluster's ca.crt"
             )
-        if self._has_effect and (error is None or isinstance(error, CommitUnknownError)):
+        was_sent = "failed to connect to all addresses" not in str(cause)
+        if self._has_effect and (was_sent if error is None else isinstance(error, CommitUnknownError)):
             self._is_outcome_unknown = True
         if error is None:
             error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")

@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 import json
+import time
 from collections.abc import Callable, Generator
 from typing import Any
 
 import pyarrow as pa
 from pyarrow import flight
 
-from foldlake.gateways import GatewayPool, RetryPolicy
+from foldlake.errors import parse_error
+from foldlake.gateways import CALL_ERRORS, GatewayPool, RetryPolicy
+
+_ESTABLISHED_STREAM_SECONDS = 1
 
 # gRPC leaves buffers unaligned, for each of which pyarrow's scanner logs a warning when DuckDB reads it.
 CALL_OPTIONS = flight.FlightCallOptions(
@@ -31,8 +35,10 @@ def read_sections(
     while True:
         endpoint, connection = pool.get_connection()
         reader = None
+        accepted_time = None
         try:
             reader = connection.do_get(flight.Ticket(encode_ticket()), CALL_OPTIONS)
+            accepted_time = time.monotonic()
             received_row_count = 0
             for chunk in reader:
                 metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
@@ -43,7 +49,14 @@ def read_sections(
                     retry = RetryPolicy(pool)
                     yield batch, metadata
             return
-        except pa.ArrowException as error:
+        except CALL_ERRORS as error:
+            # A stream of an idle table delivers nothing, but one that stayed open was not a failed attempt.
+            if (
+                accepted_time is not None
+                and time.monotonic() - accepted_time > _ESTABLISHED_STREAM_SECONDS
+                and parse_error(str(error)) is None
+            ):
+                retry = RetryPolicy(pool)
             retry.wait_for_retry(endpoint, error)
         finally:
             if reader is not None:

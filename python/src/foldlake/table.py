@@ -18,6 +18,7 @@ from foldlake.errors import (
     SchemaChangedError,
     SequenceError,
     SnapshotNotFoundError,
+    guard_follow_up,
 )
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.positions import SnapshotId, resolve_position
@@ -62,7 +63,8 @@ class Table:
             options=options,
             writer_id=f"alter-{uuid.uuid4()}",
         )
-        self.refresh_schema()
+        with guard_follow_up("alter_table"):
+            self.refresh_schema()
         return SnapshotId(reply["snapshot_id"], self.table_id)
 
     def upsert_rows(self, rows: Rows) -> CommitResult:

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * throws {@link CancellationException}.
  */
 public final class FoldlakeClient implements AutoCloseable {
+  private static final List<String> READ_ACTION_PREFIXES =
+      List.of("describe_", "diagnose_", "list_", "verify_");
   private static final long DISCOVERY_TIMEOUT_MILLIS = 2000;
 
   private final GatewayPool pool;
@@ -84,7 +86,7 @@ public final class FoldlakeClient implements AutoCloseable {
         FlightMethod.DO_PUT,
         MessageEncoder.encodeSchema(command, schema),
         ErrorCode.TABLE_EXISTS);
-    return openTable(name);
+    return UnaryCall.runFollowUp("create_table", () -> openTable(name));
   }
 
   public Table openTable(String name) {
@@ -184,8 +186,12 @@ public final class FoldlakeClient implements AutoCloseable {
   }
 
   JsonNode runAction(String type, byte[] body) {
+    boolean isRead = READ_ACTION_PREFIXES.stream().anyMatch(type::startsWith);
     return Gateway.parseActionResult(
         UnaryCall.executeCall(
-            pool, FlightMethod.DO_ACTION, Gateway.encodeAction(type, body), null));
+            pool,
+            FlightMethod.DO_ACTION,
+            Gateway.encodeAction(type, body),
+            isRead ? null : ErrorCode.COMMIT_UNKNOWN));
   }
 }

@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import io.grpc.ClientCall;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
     return call.isReady();
   }
 
-  /** Returns false if the call never had a connection, so that no server saw it. */
+  /** Returns false if the closed call never had a connection, so that no server saw it. */
   boolean wasConnected() {
     return wasConnected;
   }
@@ -94,12 +95,13 @@ final class GatewayCall extends ClientCall.Listener<byte[]> {
 
   @Override
   public void onReady() {
-    wasConnected = true;
     listener.handleReady(this);
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
+    // onReady is no evidence of a connection: gRPC omits it for calls with one request message.
+    wasConnected = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) != null;
     gateway.removeCall(this, status);
     listener.handleClose(
         this, status.isOk() ? null : CallFailure.parseStatus(gateway.getEndpoint(), status));

@@ -136,8 +136,12 @@ public final class Table {
                 "alter-" + UUID.randomUUID())
             .required("snapshot_id")
             .asLong();
-    refreshSchema();
-    return snapshotId;
+    return UnaryCall.runFollowUp(
+        "alter_table",
+        () -> {
+          refreshSchema();
+          return snapshotId;
+        });
   }
 
   /** Returns a handle whose schema later calls on this one do not move. */

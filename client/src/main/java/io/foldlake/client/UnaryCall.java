@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,9 @@ final class UnaryCall implements GatewayCall.Listener {
    * Runs a request.
    *
    * @param repetitionCode the error that a repetition of this request gets once it has taken
-   *     effect, or null if a repetition is harmless. After an attempt with an unknown outcome, that
-   *     error or the end of the retries is reported as COMMIT_UNKNOWN.
+   *     effect; COMMIT_UNKNOWN if a repetition succeeds, and null if the request only reads. After
+   *     an attempt with an unknown outcome, that error or the end of the retries is reported as
+   *     COMMIT_UNKNOWN.
    */
   static byte[] executeCall(
       GatewayPool pool, FlightMethod method, byte[] request, @Nullable ErrorCode repetitionCode) {
@@ -59,6 +61,18 @@ final class UnaryCall implements GatewayCall.Listener {
         }
         throw e;
       }
+    }
+  }
+
+  /** Runs a read that follows an applied request, whose failure must not look like a refusal. */
+  static <T> T runFollowUp(String requestName, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (FoldlakeException e) {
+      throw new FoldlakeException(
+          ErrorCode.COMMIT_UNKNOWN,
+          requestName + " took effect, but reading the table afterwards failed: " + e.getMessage(),
+          e);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.flight.Action;
@@ -105,6 +106,10 @@ final class ScriptedCluster implements AutoCloseable {
   final AtomicInteger streamCount = new AtomicInteger();
   final List<FakeGateway> gateways = new ArrayList<>();
   volatile Script script;
+
+  /** Selects, by their type, the actions that end without a reply. */
+  volatile Predicate<String> isActionLost = type -> false;
+
   private final BufferAllocator allocator = new RootAllocator();
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
@@ -171,6 +176,10 @@ final class ScriptedCluster implements AutoCloseable {
 
     @Override
     public void doAction(CallContext context, Action action, StreamListener<Result> listener) {
+      if (isActionLost.test(action.getType())) {
+        listener.onError(CallStatus.UNAVAILABLE.toRuntimeException());
+        return;
+      }
       listener.onNext(
           new Result(
               switch (action.getType()) {
@@ -194,6 +203,8 @@ final class ScriptedCluster implements AutoCloseable {
                         "t",
                         "table_id",
                         "1",
+                        "snapshot_id",
+                        7,
                         "bucket_count",
                         4,
                         "primary_key",
