@@ -27,9 +27,7 @@ gateway has; and a stage that is released during a fetch is reported as lost, wh
 
 ## Known limits
 
-- Retention ran on the committer's wall clock at the time of the review; it now uses the median of the nodes' clocks.
-  If most clocks jump forward by more than `writer_retention`, all writers are forgotten: they get `SEQUENCE_GAP`, and a
-  retry of sequence 1 is applied again. `SequenceScenarioTest` pins this behaviour.
+- Retention ran on the committer's wall clock at the time of the review; see [cluster-time.md](cluster-time.md).
 - If `writer_retention` becomes alterable, raising it can revive the history of a writer id's earlier use.
 - The memory scenario replaces whole rows, at 1/100 of the reported size.
 

@@ -1,5 +1,6 @@
 package io.foldlake.cluster;
 
+import io.foldlake.runtime.ClockSteps;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -19,20 +20,26 @@ public record ClusterView(
     SortedMap<String, NodeInfo> nodes,
     NavigableSet<String> suspectedNodeIds,
     PlacementMap placement,
-    SortedMap<String, TableAssignment> tables) {
+    SortedMap<String, TableAssignment> tables,
+    ClockSteps clockSteps) {
   /** Returns the view of a node that has not reached the coordinator yet. */
   public static ClusterView createEmpty() {
     return new ClusterView(
         Collections.emptySortedMap(),
         Collections.emptyNavigableSet(),
         new PlacementMap(0, 0, List.of()),
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        ClockSteps.NONE);
   }
 
   /** Returns a copy in which exactly {@code nodeIds} are suspected. */
   public ClusterView replaceSuspicions(Collection<String> nodeIds) {
     return new ClusterView(
-        nodes, Collections.unmodifiableNavigableSet(new TreeSet<>(nodeIds)), placement, tables);
+        nodes,
+        Collections.unmodifiableNavigableSet(new TreeSet<>(nodeIds)),
+        placement,
+        tables,
+        clockSteps);
   }
 
   public boolean isAlive(String nodeId) {

@@ -16,9 +16,9 @@ public interface Membership {
   ClusterView refreshView();
 
   /**
-   * Returns the median of the running nodes' wall clocks, or this node's own until that is known.
-   * It can step back slightly. Retention uses it, so that one wrong clock expires nothing early or
-   * late.
+   * Returns the time of snapshots and retention, which advances no faster than real time and can
+   * step back slightly. {@link ClusterView#clockSteps} converts it for users. It is 0 while the
+   * view is empty.
    */
   long getClusterTimeMillis();
 

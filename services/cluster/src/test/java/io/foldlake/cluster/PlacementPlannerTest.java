@@ -3,6 +3,7 @@ package io.foldlake.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.PlacementMap.Member;
+import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -143,7 +144,8 @@ class PlacementPlannerTest {
   private void advanceTime(long durationMillis) {
     for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
       nanoTime += Duration.ofMillis(STEP_MILLIS).toNanos();
-      ClusterView view = new ClusterView(nodes, suspectedNodeIds, map, new TreeMap<>());
+      ClusterView view =
+          new ClusterView(nodes, suspectedNodeIds, map, new TreeMap<>(), ClockSteps.NONE);
       map = planner.planPlacement(view, statuses, nanoTime).orElse(map);
     }
   }

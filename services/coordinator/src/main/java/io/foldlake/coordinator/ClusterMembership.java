@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,6 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile long viewVersion = ViewDelta.NO_VERSION;
   private volatile @Nullable StorageStatus storageStatus;
   private volatile long answeredAtNanos;
-  private volatile @Nullable Long clockOffsetMillis;
   private volatile boolean isClosed;
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
@@ -111,14 +109,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
 
   @Override
   public long getClusterTimeMillis() {
-    Long offsetMillis = clockOffsetMillis;
-    return offsetMillis == null
-        ? client.getScheduler().getCurrentTimeMillis()
-        : getMonotonicMillis() + offsetMillis;
-  }
-
-  private long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(client.getScheduler().getNanoTime());
+    return client.getClock().getTimeMillis();
   }
 
   @Override
@@ -177,7 +168,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           isSameTerm ? suspicionVersion : -1,
           isSameTerm ? List.of() : List.copyOf(view.suspectedNodeIds()),
           storageStatus,
-          client.getScheduler().getCurrentTimeMillis());
+          client.getScheduler().getCurrentTimeMillis(),
+          client.getClock().findInheritedTimeMillis(leader.term()));
     } finally {
       lock.unlock();
     }
@@ -186,9 +178,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   /** Ignores the parts of {@code update} that a concurrent response has overtaken. */
   private void applyUpdate(ViewUpdate update) {
     client.getConnection().observeVersion(update.stateVersion());
-    if (update.clusterTimeMillis() != null) {
-      clockOffsetMillis = update.clusterTimeMillis() - getMonotonicMillis();
-    }
+    client.getClock().applyUpdate(update);
     lock.lock();
     try {
       ClusterView next = view;

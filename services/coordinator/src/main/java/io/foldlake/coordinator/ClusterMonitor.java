@@ -10,6 +10,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,8 +23,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,13 +58,13 @@ final class ClusterMonitor {
     long suspicionTick;
     long heartbeatTick;
     boolean hasSentHeartbeat;
-    long clockOffsetMillis;
+    final LeaderClock.OffsetEstimate clockOffset = new LeaderClock.OffsetEstimate();
     @Nullable HeldHeartbeat heldHeartbeat;
     @Nullable StorageStatus storage;
   }
 
   private final ReplicatedLog.Leadership leadership;
-  private final LongSupplier nanoClock;
+  private final LeaderClock clock;
   private final PlacementMap initialPlacement;
   private final SortedMap<String, NodeState> nodes = new TreeMap<>();
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
@@ -76,11 +75,10 @@ final class ClusterMonitor {
   private long viewVersion = ViewDelta.NO_VERSION;
   private long suspicionVersion;
   private long tick;
-  private @Nullable Long medianClockOffsetMillis;
 
-  ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount, LongSupplier nanoClock) {
+  ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount, LeaderClock clock) {
     this.leadership = leadership;
-    this.nanoClock = nanoClock;
+    this.clock = clock;
     this.initialPlacement = PlacementMap.createEmpty(replicaCount);
     this.view = ClusterView.createEmpty();
     loadViewChanges();
@@ -95,7 +93,12 @@ final class ClusterMonitor {
     return leadership;
   }
 
+  LeaderClock getClock() {
+    return clock;
+  }
+
   CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
+    clock.observeInheritedTime(heartbeat.inheritedTimeMillis());
     HeldHeartbeat held = new HeldHeartbeat(heartbeat, new CompletableFuture<>());
     boolean hasChanged;
     synchronized (this) {
@@ -109,7 +112,7 @@ final class ClusterMonitor {
       node.suspicionTick = tick + chooseSuspicionTicks(node);
       node.heartbeatTick = tick;
       node.hasSentHeartbeat = true;
-      node.clockOffsetMillis = heartbeat.wallClockMillis() - getMonotonicMillis();
+      node.clockOffset.addSample(heartbeat.wallClockMillis(), clock.getMonotonicMillis());
       node.storage = heartbeat.storage();
       if (suspectedNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
@@ -155,7 +158,6 @@ final class ClusterMonitor {
     synchronized (this) {
       tick++;
       loadViewChanges();
-      updateClockOffset();
       released = new ArrayList<>(dueHeartbeats);
       dueHeartbeats.clear();
       for (Map.Entry<String, NodeState> entry : nodes.entrySet()) {
@@ -174,24 +176,23 @@ final class ClusterMonitor {
   }
 
   /**
-   * Returns the median of the running nodes' wall clocks, or null until most of them have reported.
+   * Compares the cluster time with the wall clocks, once most running nodes have reported theirs.
+   * Returns the steps that must be stored, or null if the stored ones are right.
    */
-  synchronized @Nullable Long findClusterTimeMillis() {
-    return medianClockOffsetMillis == null ? null : getMonotonicMillis() + medianClockOffsetMillis;
-  }
-
-  /** Of two middle values it takes the earlier, which can delay expiry but not hasten it. */
-  private void updateClockOffset() {
+  synchronized @Nullable ClockSteps followWallClocks() {
+    loadViewChanges();
     long[] offsets =
         nodes.entrySet().stream()
             .filter(entry ->
                 entry.getValue().hasSentHeartbeat && !suspectedNodeIds.contains(entry.getKey()))
-            .mapToLong(entry -> entry.getValue().clockOffsetMillis)
+            .mapToLong(entry -> entry.getValue().clockOffset.getOffsetMillis())
             .sorted()
             .toArray();
-    if (2 * offsets.length > nodes.size() - suspectedNodeIds.size()) {
-      medianClockOffsetMillis = offsets[(offsets.length - 1) / 2];
+    if (2 * offsets.length <= nodes.size() - suspectedNodeIds.size()) {
+      return null;
     }
+    ClockSteps steps = clock.followWallClocks(offsets, view.clockSteps(), !view.tables().isEmpty());
+    return steps.equals(view.clockSteps()) ? null : steps;
   }
 
   /** Notes whether a node's heartbeat is late, and returns how long to wait for its next one. */
@@ -210,10 +211,6 @@ final class ClusterMonitor {
     return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT
         ? OVERLOAD_SUSPICION_TICKS
         : SUSPICION_TICKS;
-  }
-
-  private long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong());
   }
 
   void suspectSilentNodes() {
@@ -287,7 +284,7 @@ final class ClusterMonitor {
         delta,
         suspicionVersion,
         knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds),
-        findClusterTimeMillis());
+        clock.getTimeMillis());
   }
 
   synchronized ClusterStatus getStatus(String leaderNodeId) {

@@ -1,5 +1,6 @@
 package io.foldlake.coordinator;
 
+import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,12 @@ public interface Coordinator {
 
   /** Adds a table with the given state. Throws TABLE_EXISTS if another table has its name. */
   void importTable(TableState state);
+
+  /**
+   * Continues the cluster time of the tables that are about to be imported from {@code timeMillis}.
+   * It has no effect on a cluster that has tables.
+   */
+  void importClock(long timeMillis, ClockSteps steps);
 
   /** Returns the id that the coordinators chose when they formed the cluster. */
   String getClusterId();

@@ -18,6 +18,7 @@ import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -45,6 +46,7 @@ public final class CoordinatorClient implements Coordinator {
   private final Transport transport;
   private final Scheduler scheduler;
   private final LeaderConnection connection;
+  private final FollowerClock clock;
   private final long clientId;
   private final TreeSet<Long> pendingSequences = new TreeSet<>();
   private final LinkedHashMap<TableKey, SharedRead<TableState>> tableReaders =
@@ -61,6 +63,7 @@ public final class CoordinatorClient implements Coordinator {
     this.transport = transport;
     this.scheduler = scheduler;
     this.connection = new LeaderConnection(transport, scheduler, coordinatorAddresses);
+    this.clock = new FollowerClock(scheduler);
     this.clientId = scheduler.generateRandomLong();
   }
 
@@ -76,6 +79,11 @@ public final class CoordinatorClient implements Coordinator {
   @Override
   public void importTable(TableState state) {
     submitCommand(new Command.ImportTable(state));
+  }
+
+  @Override
+  public void importClock(long timeMillis, ClockSteps steps) {
+    submitCommand(new Command.ImportClock(timeMillis, steps));
   }
 
   @Override
@@ -232,6 +240,10 @@ public final class CoordinatorClient implements Coordinator {
     return scheduler;
   }
 
+  FollowerClock getClock() {
+    return clock;
+  }
+
   LeaderConnection getConnection() {
     return connection;
   }
@@ -253,7 +265,11 @@ public final class CoordinatorClient implements Coordinator {
                 if (sentId.get() == null) {
                   sentId.set(beginRequest());
                 }
-                return new WriteRequest(leader.term(), requireNonNull(sentId.get()), command);
+                return new WriteRequest(
+                    leader.term(),
+                    requireNonNull(sentId.get()),
+                    command,
+                    clock.findInheritedTimeMillis(leader.term()));
               },
               WRITE_ATTEMPT_TIMEOUT);
     } catch (FoldlakeException e) {

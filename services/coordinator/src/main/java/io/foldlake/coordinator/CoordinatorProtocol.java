@@ -60,7 +60,9 @@ final class CoordinatorProtocol {
   /** {@code leader} is null unless the member leads; then one of {@code memberAddresses} can. */
   record ProbeResponse(@Nullable LeaderInfo leader, List<String> memberAddresses) {}
 
-  record WriteRequest(long term, RequestId requestId, Command command) {}
+  /** {@code inheritedTimeMillis} is as in a {@link Heartbeat}. */
+  record WriteRequest(
+      long term, RequestId requestId, Command command, @Nullable Long inheritedTimeMillis) {}
 
   record WriteResponse(long stateVersion, Outcome outcome) {}
 
@@ -85,6 +87,7 @@ final class CoordinatorProtocol {
   /**
    * @param suspicionVersion the last one received in {@code term}, or -1
    * @param suspectedNodeIds the sender's suspicions, in its first heartbeat of a term only
+   * @param inheritedTimeMillis the sender's cluster time, if it stems from an earlier term
    */
   record Heartbeat(
       long term,
@@ -93,11 +96,12 @@ final class CoordinatorProtocol {
       long suspicionVersion,
       List<String> suspectedNodeIds,
       @Nullable StorageStatus storage,
-      long wallClockMillis) {}
+      long wallClockMillis,
+      @Nullable Long inheritedTimeMillis) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in
-   * each term. {@code clusterTimeMillis} is null until most running nodes have sent a heartbeat.
+   * each term.
    */
   record ViewUpdate(
       long term,
@@ -105,7 +109,7 @@ final class CoordinatorProtocol {
       @Nullable ViewDelta delta,
       long suspicionVersion,
       @Nullable List<String> suspectedNodeIds,
-      @Nullable Long clusterTimeMillis) {}
+      long clusterTimeMillis) {}
 
   private CoordinatorProtocol() {}
 

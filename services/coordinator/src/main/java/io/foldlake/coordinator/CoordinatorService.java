@@ -22,14 +22,15 @@ import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,9 @@ public final class CoordinatorService implements AutoCloseable {
 
   private final Map<Long, CompletableFuture<ProbeResponse>> heldProbes = new LinkedHashMap<>();
   private long nextProbeId;
+
+  /** Held while the clock steps are being replaced, so that they match the leader's clock. */
+  private final ReentrantLock clockLock = new ReentrantLock();
 
   private volatile @Nullable ClusterMonitor monitor;
   private volatile boolean isClosed;
@@ -138,24 +142,39 @@ public final class CoordinatorService implements AutoCloseable {
   private CompletableFuture<WriteResponse> applyWrite(WriteRequest request) {
     ClusterMonitor current = getMonitor(request.term());
     Limits.checkCommand(request.command());
+    current.getClock().observeInheritedTime(request.inheritedTimeMillis());
     if (request.command() instanceof Command.RemoveNode remove) {
       prepareNodeRemoval(current.getStatus(nodeId).view(), remove.nodeId());
     } else if (request.command() instanceof Command.RegisterNode register) {
       current.clearStorageStatus(register.node().nodeId());
     }
-    return appendCommand(current, request.requestId(), request.command())
+    return (request.command() instanceof Command.ImportClock imported
+            ? CompletableFuture.completedFuture(importClock(current, request.requestId(), imported))
+            : appendCommand(current, request.requestId(), request.command()))
         .thenApply(
             outcome -> new WriteResponse(current.getLeadership().state().getVersion(), outcome));
+  }
+
+  private Outcome importClock(
+      ClusterMonitor current, RequestId requestId, Command.ImportClock command) {
+    clockLock.lock();
+    try {
+      Outcome outcome = Futures.join(appendCommand(current, requestId, command));
+      // The duplicate of a request gets the original's outcome, perhaps after tables were imported.
+      if (outcome.isApplied() && current.getStatus(nodeId).view().tables().isEmpty()) {
+        current.getClock().setTime(command.timeMillis());
+      }
+      return outcome;
+    } finally {
+      clockLock.unlock();
+    }
   }
 
   private CompletableFuture<Outcome> appendCommand(
       ClusterMonitor current, @Nullable RequestId requestId, Command command) {
     CoordinatorState state = current.getLeadership().state();
     long viewVersion = state.getViewVersion();
-    long timeMillis =
-        Objects.requireNonNullElseGet(
-            current.findClusterTimeMillis(), scheduler::getCurrentTimeMillis);
-    return log.appendEntry(new LogEntry(timeMillis, requestId, command))
+    return log.appendEntry(new LogEntry(current.getClock().getTimeMillis(), requestId, command))
         .thenApply(outcome -> {
           if (state.getViewVersion() != viewVersion) {
             current.publishChanges();
@@ -239,7 +258,12 @@ public final class CoordinatorService implements AutoCloseable {
           || (previous != null && previous.getLeadership().equals(leadership))) {
         return;
       }
-      started = new ClusterMonitor(leadership, replicaCount, scheduler::getNanoTime);
+      long lastTimeMillis = leadership.state().getTimeMillis();
+      var clock =
+          new LeaderClock(
+              scheduler::getNanoTime,
+              lastTimeMillis == 0 ? scheduler.getCurrentTimeMillis() : lastTimeMillis);
+      started = new ClusterMonitor(leadership, replicaCount, clock);
       monitor = started;
       probes = List.copyOf(heldProbes.values());
       heldProbes.clear();
@@ -250,6 +274,7 @@ public final class CoordinatorService implements AutoCloseable {
         "nodeId={} leads the coordinator group in term={}", nodeId, started.getLeadership().term());
     scheduler.execute(() -> detectFailures(started));
     scheduler.execute(() -> planPlacement(started));
+    scheduler.execute(() -> followWallClocks(started));
   }
 
   private void detectFailures(ClusterMonitor current) {
@@ -264,6 +289,25 @@ public final class CoordinatorService implements AutoCloseable {
       }
     }
     current.failHeartbeats(ReplicatedLog.createNotLeaderException(transport.getLocalAddress()));
+  }
+
+  private void followWallClocks(ClusterMonitor current) {
+    while (isLeading(current)) {
+      clockLock.lock();
+      try {
+        ClockSteps steps = current.followWallClocks();
+        if (steps != null) {
+          Futures.join(appendCommand(current, null, new Command.SetClockSteps(steps)));
+          LOG.info(
+              "The wall clocks lead the cluster time by offsetMillis={}", steps.getOffsetMillis());
+        }
+      } catch (RuntimeException e) {
+        LOG.warn("Cannot store a step of the wall clocks: {}", e.toString());
+      } finally {
+        clockLock.unlock();
+      }
+      scheduler.sleep(ClusterMonitor.TICK_INTERVAL);
+    }
   }
 
   private void planPlacement(ClusterMonitor current) {

@@ -30,7 +30,7 @@ class ClusterMonitorTest {
     return new ClusterMonitor(
         new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress),
         3,
-        () -> nanoTime);
+        new LeaderClock(() -> nanoTime, 4_500));
   }
 
   private void applyCommand(Command command) {
@@ -40,7 +40,8 @@ class ClusterMonitorTest {
   private CompletableFuture<ViewUpdate> sendHeartbeat(
       ClusterMonitor monitor, String nodeId, String... suspectedNodeIds) {
     return monitor.receiveHeartbeat(
-        new Heartbeat(1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, 0));
+        new Heartbeat(
+            1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, 0, null));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -102,13 +103,14 @@ class ClusterMonitorTest {
                   0,
                   List.of(),
                   null,
-                  wallClockMillis[index]));
-      advanceTicks(monitor, 1);
+                  wallClockMillis[index],
+                  null));
+      assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }
-    assertThat(times).containsExactly(null, null, 5_002L, 5_000L, 5_001L);
+    assertThat(times).containsExactly(4_500L, 4_500L, 5_002L, 5_000L, 5_001L);
     nanoTime += 7_000_000;
-    assertThat(monitor.findClusterTimeMillis()).isEqualTo(5_008);
+    assertThat(monitor.getClock().getTimeMillis()).isEqualTo(5_008);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.foldlake.gateway;
 
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.TableCatalog;
@@ -21,6 +22,11 @@ record PermittedTables(TableService tables, Caller caller, Right right) implemen
   public TableHandle openTable(String tableName, @Nullable String tableId) {
     caller.checkRight(right, tableName);
     return tables.openTable(tableName, tableId);
+  }
+
+  @Override
+  public ClockSteps getClockSteps() {
+    return tables.getCoordinator().getClusterStatus().view().clockSteps();
   }
 
   @Override

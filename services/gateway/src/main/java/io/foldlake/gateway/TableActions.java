@@ -153,8 +153,7 @@ final class TableActions {
 
   private Object listConsumers(JsonRequest request) {
     TableHandle table = context.openTable(request.allowFields());
-    long nowMillis = context.scheduler().getCurrentTimeMillis();
-    return buildObject("consumers", ConsumerLag.listConsumers(table, table.readHead(), nowMillis));
+    return buildObject("consumers", ConsumerLag.listConsumers(table, table.readHead()));
   }
 
   private Object deleteConsumer(JsonRequest request) {

@@ -2,6 +2,7 @@ package io.foldlake.iceberg;
 
 import io.foldlake.format.TableSchema;
 import io.foldlake.iceberg.ExportedFile.LiveSlice;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
@@ -13,11 +14,16 @@ import java.util.Map;
 /**
  * A snapshot as whole data files, which is how Iceberg sees it.
  *
+ * @param timestampMillis the wall-clock time of the snapshot
  * @param filesById in the order of their first buckets, so that neighbours share position lists
  */
 record ExportedSnapshot(
-    SnapshotLocation location, SnapshotReader reader, Map<Long, ExportedFile> filesById) {
-  static ExportedSnapshot collectFiles(SnapshotLocation location, SnapshotReader reader) {
+    SnapshotLocation location,
+    SnapshotReader reader,
+    long timestampMillis,
+    Map<Long, ExportedFile> filesById) {
+  static ExportedSnapshot collectFiles(
+      SnapshotLocation location, SnapshotReader reader, ClockSteps clockSteps) {
     Map<Long, ExportedFile> files = new LinkedHashMap<>();
     for (BucketState bucket : reader.getSnapshot().getBuckets()) {
       for (int runIndex = 0; runIndex < bucket.runs().size(); runIndex++) {
@@ -31,7 +37,11 @@ record ExportedSnapshot(
         }
       }
     }
-    return new ExportedSnapshot(location, reader, files);
+    return new ExportedSnapshot(
+        location,
+        reader,
+        clockSteps.convertToWallTime(reader.getSnapshot().getTimestampMillis()),
+        files);
   }
 
   TableSchema getSchema() {

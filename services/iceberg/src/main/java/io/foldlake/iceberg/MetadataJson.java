@@ -24,7 +24,7 @@ final class MetadataJson {
   static ObjectNode describeTable(ExportedSnapshot snapshot) {
     SnapshotLocation location = snapshot.location();
     long snapshotId = location.snapshotId();
-    long timestampMillis = snapshot.reader().getSnapshot().getTimestampMillis();
+    long timestampMillis = snapshot.timestampMillis();
     Schema schema = SchemaMapping.convertSchema(snapshot.getSchema());
     ObjectNode metadata =
         JsonNodeFactory.instance

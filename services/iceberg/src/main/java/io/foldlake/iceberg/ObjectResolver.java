@@ -9,6 +9,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -120,9 +121,10 @@ final class ObjectResolver {
   private NamedSnapshot loadSnapshot(SnapshotLocation location) {
     String tableName = tables.getCoordinator().getTable(location.tableId()).tableName();
     checkReadRight(tableName, location.tableId());
-    try (SnapshotReader reader =
-        tables.openTable(tableName, location.tableId()).openSnapshot(location.snapshotId())) {
-      return new NamedSnapshot(tableName, ExportedSnapshot.collectFiles(location, reader));
+    TableHandle table = tables.openTable(tableName, location.tableId());
+    try (SnapshotReader reader = table.openSnapshot(location.snapshotId())) {
+      return new NamedSnapshot(
+          tableName, ExportedSnapshot.collectFiles(location, reader, table.getClockSteps()));
     }
   }
 
@@ -158,13 +160,13 @@ final class ObjectResolver {
     return new ResolvedObject(
         file.object().sizeBytes(),
         (offset, length) -> snapshot.reader().readFileRange(file.object(), offset, length),
-        snapshot.reader().getSnapshot().getTimestampMillis());
+        snapshot.timestampMillis());
   }
 
   private static ResolvedObject wrapContent(ExportedSnapshot snapshot, byte[] content) {
     return new ResolvedObject(
         content.length,
         (offset, length) -> ByteBuffer.wrap(content, (int) offset, length),
-        snapshot.reader().getSnapshot().getTimestampMillis());
+        snapshot.timestampMillis());
   }
 }

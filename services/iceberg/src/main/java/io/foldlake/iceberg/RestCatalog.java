@@ -150,7 +150,7 @@ final class RestCatalog {
     try (SnapshotReader reader = table.openSnapshot(null)) {
       Snapshot snapshot = reader.getSnapshot();
       var location = new SnapshotLocation(table.getTableId(), snapshot.getSnapshotId());
-      var exported = ExportedSnapshot.collectFiles(location, reader);
+      var exported = ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());
       SchemaMapping.checkTimestamps(exported, scheduler);
       leases.extendLease(location);
       ObjectNode response =

@@ -128,6 +128,7 @@ public final class ClusterInspector {
     List<ClusterReport.Table> tableReports = readTables(states);
     return new ClusterReport(
         membership.getClusterTimeMillis(),
+        getWallClockOffsetMillis(),
         membership.getLocalNode().nodeId(),
         status.leaderNodeId(),
         List.of(),
@@ -164,6 +165,7 @@ public final class ClusterInspector {
                 .toList());
     return new ClusterReport(
         membership.getClusterTimeMillis(),
+        getWallClockOffsetMillis(),
         membership.getLocalNode().nodeId(),
         null,
         unreachable,
@@ -173,6 +175,13 @@ public final class ClusterInspector {
         describeNodes(probedView, Map.of()),
         List.of(),
         Futures.join(activity));
+  }
+
+  private long getWallClockOffsetMillis() {
+    ClusterView view = membership.getView();
+    return view.nodes().isEmpty()
+        ? scheduler.getCurrentTimeMillis()
+        : view.clockSteps().getOffsetMillis();
   }
 
   private int getReplicaCount(ClusterView view) {
@@ -250,7 +259,7 @@ public final class ClusterInspector {
                 buckets.stream()
                     .filter(bucket -> bucket.runs().size() >= options.getPacedSortedRuns())
                     .count(),
-            ConsumerLag.listConsumers(table, head, membership.getClusterTimeMillis())),
+            ConsumerLag.listConsumers(table, head)),
         null);
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the cluster as one gateway sees it.
  *
+ * @param timeMillis the cluster time, like every other time in the report
+ * @param wallClockOffsetMillis the wall-clock time minus {@code timeMillis}
  * @param servedBy the id of that gateway
  * @param leader null if the gateway reaches no coordinator leader; the nodes are then its last
  *     view, and there are no tables
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterReport(
     long timeMillis,
+    long wallClockOffsetMillis,
     String servedBy,
     @Nullable String leader,
     List<String> unreachableCoordinators,
@@ -63,6 +66,7 @@ record ClusterReport(
   ClusterReport filterTables(Predicate<String> isTableVisible) {
     return new ClusterReport(
         timeMillis,
+        wallClockOffsetMillis,
         servedBy,
         leader,
         unreachableCoordinators,

@@ -63,7 +63,11 @@ record TableDetail(
                 .distinct()
                 .mapToLong(file -> file.sizeBytes())
                 .sum();
-        snapshots.add(new RecentSnapshot(id, table.getTimestampMillis(id), changelogBytes));
+        snapshots.add(
+            new RecentSnapshot(
+                id,
+                table.getClockSteps().convertToWallTime(table.getTimestampMillis(id)),
+                changelogBytes));
       }
     } catch (FoldlakeException e) {
       // The floor can rise after the head was read.

@@ -53,6 +53,7 @@ class DiagnosisTest {
   private ClusterReport createReport() {
     return new ClusterReport(
         NOW_MILLIS,
+        0,
         "n0",
         "n0",
         List.of(),

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
@@ -96,7 +97,7 @@ final class QueryCatalog implements AutoCloseable {
   RowSource createSource(
       TableFunction function, List<@Nullable Object> arguments, boolean isSchemaOnly) {
     if (function == TableFunction.TABLES) {
-      return SystemTable.listTables(service.listTables());
+      return SystemTable.listTables(service.listTables(), service.getClockSteps());
     }
     // NAME/TABLE_ID gives the table id of a position. A table name has no slash.
     String[] nameAndId = ((String) getArgument(function, arguments, 0)).split("/", 2);
@@ -119,7 +120,7 @@ final class QueryCatalog implements AutoCloseable {
     return switch (function) {
       case SNAPSHOTS -> SystemTable.listSnapshots(table.handle(), state);
       case FILES -> SystemTable.listFiles(state.tableId(), table.snapshot());
-      case CONSUMERS -> SystemTable.listConsumers(state);
+      case CONSUMERS -> SystemTable.listConsumers(state, table.handle().getClockSteps());
       case TAGS -> SystemTable.listTags(state);
       case CHANGES ->
           isSchemaOnly
@@ -187,7 +188,8 @@ final class QueryCatalog implements AutoCloseable {
   /** Returns the last snapshot that was committed at or before a time. */
   private static long findSnapshotAt(BoundTable table, long timeMillis) {
     long lowId = table.state().snapshotFloor();
-    long earliestMillis = table.handle().getTimestampMillis(lowId);
+    ClockSteps steps = table.handle().getClockSteps();
+    long earliestMillis = steps.convertToWallTime(table.handle().getTimestampMillis(lowId));
     if (timeMillis < earliestMillis) {
       throw new FoldlakeException(
           lowId == 0 ? ErrorCode.SNAPSHOT_NOT_FOUND : ErrorCode.SNAPSHOT_EXPIRED,
@@ -200,7 +202,7 @@ final class QueryCatalog implements AutoCloseable {
     }
     for (long highId = table.state().headSnapshotId(); lowId < highId; ) {
       long middleId = (lowId + highId + 1) >>> 1;
-      if (table.handle().getTimestampMillis(middleId) <= timeMillis) {
+      if (steps.convertToWallTime(table.handle().getTimestampMillis(middleId)) <= timeMillis) {
         lowId = middleId;
       } else {
         highId = middleId - 1;

@@ -7,6 +7,7 @@ import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
@@ -43,26 +44,28 @@ final class SystemTable<T> implements RowSource {
     return addColumn(name, SqlTypes.BIGINT, getter);
   }
 
-  private SystemTable<T> addTime(String name, java.util.function.ToLongFunction<T> getMillis) {
+  private SystemTable<T> addTime(
+      String name, ClockSteps steps, java.util.function.ToLongFunction<T> getMillis) {
     return addColumn(
         name,
         SqlTypes.INSTANT,
-        item -> TimeUnit.MILLISECONDS.toMicros(getMillis.applyAsLong(item)));
+        item ->
+            TimeUnit.MILLISECONDS.toMicros(steps.convertToWallTime(getMillis.applyAsLong(item))));
   }
 
-  static RowSource listTables(List<TableState> tables) {
+  static RowSource listTables(List<TableState> tables, ClockSteps steps) {
     return new SystemTable<>(tables)
         .addColumn("table_name", SqlTypes.STRING, TableState::tableName)
         .addColumn("table_id", SqlTypes.STRING, TableState::tableId)
         .addInteger("snapshot_id", TableState::headSnapshotId)
-        .addTime("created_at", TableState::createdAtMillis);
+        .addTime("created_at", steps, TableState::createdAtMillis);
   }
 
   static RowSource listSnapshots(TableHandle table, TableState state) {
     return new SystemTable<>(
             LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).boxed().toList())
         .addInteger("snapshot_id", snapshotId -> snapshotId)
-        .addTime("committed_at", table::getTimestampMillis);
+        .addTime("committed_at", table.getClockSteps(), table::getTimestampMillis);
   }
 
   static RowSource listFiles(String tableId, Snapshot snapshot) {
@@ -83,13 +86,13 @@ final class SystemTable<T> implements RowSource {
         .addInteger("row_count", item -> item.slice().rowCount());
   }
 
-  static RowSource listConsumers(TableState state) {
+  static RowSource listConsumers(TableState state, ClockSteps steps) {
     return new SystemTable<>(List.copyOf(state.consumers().entrySet()))
         .addColumn("consumer", SqlTypes.STRING, Map.Entry::getKey)
         .addInteger("snapshot_id", entry -> entry.getValue().snapshotId())
         .addInteger(
             "lag_snapshots", entry -> state.headSnapshotId() - entry.getValue().snapshotId())
-        .addTime("updated_at", entry -> entry.getValue().updatedAtMillis())
+        .addTime("updated_at", steps, entry -> entry.getValue().updatedAtMillis())
         .addColumn(
             "expired",
             ColumnType.of(ColumnType.Kind.BOOLEAN),

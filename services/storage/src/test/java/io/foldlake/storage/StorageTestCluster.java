@@ -8,6 +8,7 @@ import io.foldlake.cluster.Placement;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.PlacementPlanner;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.runtime.ClockSteps;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +176,8 @@ final class StorageTestCluster implements AutoCloseable {
     SortedMap<String, NodeInfo> infos = new TreeMap<>();
     nodes.forEach((nodeId, node) -> infos.put(nodeId, node.getLocalNode()));
     ClusterView next =
-        new ClusterView(infos, new TreeSet<>(suspectedNodeIds), map, new TreeMap<>());
+        new ClusterView(
+            infos, new TreeSet<>(suspectedNodeIds), map, new TreeMap<>(), ClockSteps.NONE);
     if (!next.equals(view)) {
       view = next;
       nodes.values().forEach(TestNode::notifyListeners);

@@ -6,6 +6,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.ClockSteps;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the coordinator state. Type and component names are part of the stored format. */
@@ -30,7 +31,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RegisterNode.class),
   @JsonSubTypes.Type(Command.SetNodeDraining.class),
   @JsonSubTypes.Type(Command.RemoveNode.class),
-  @JsonSubTypes.Type(Command.SetPlacement.class)
+  @JsonSubTypes.Type(Command.SetPlacement.class),
+  @JsonSubTypes.Type(Command.SetClockSteps.class),
+  @JsonSubTypes.Type(Command.ImportClock.class)
 })
 public sealed interface Command {
   /** A change of one existing table. */
@@ -102,4 +105,9 @@ public sealed interface Command {
 
   /** Replaces the placement map if its version is {@code expectedVersion}. */
   record SetPlacement(long expectedVersion, PlacementMap placement) implements Command {}
+
+  record SetClockSteps(ClockSteps steps) implements Command {}
+
+  /** Continues the cluster time of lost coordinators, unless the cluster has tables of its own. */
+  record ImportClock(long timeMillis, ClockSteps steps) implements Command {}
 }

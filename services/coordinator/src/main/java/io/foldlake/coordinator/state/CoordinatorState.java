@@ -6,6 +6,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.ClockSteps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,9 @@ public final class CoordinatorState {
       List<String> droppedTableIds,
       long tokenChangeVersion,
       List<TokenState> tokens,
+      long timeMillis,
+      long clockChangeVersion,
+      @Nullable ClockSteps clockSteps,
       RequestHistory.Image requests,
       DroppedNames.@Nullable Image droppedNames) {}
 
@@ -56,9 +60,13 @@ public final class CoordinatorState {
   private long tableRemovalVersion;
   private long placementChangeVersion;
   private long tokenChangeVersion;
+  private long timeMillis;
+  private long clockChangeVersion;
+  private ClockSteps clockSteps = ClockSteps.NONE;
 
   public synchronized Outcome applyEntry(LogEntry entry) {
     version++;
+    timeMillis = entry.timeMillis();
     RequestId requestId = entry.requestId();
     return requestId == null
         ? applyCommand(entry)
@@ -115,6 +123,14 @@ public final class CoordinatorState {
           yield Outcome.APPLIED;
         }
         case Command.SetPlacement command -> setPlacement(command);
+        case Command.SetClockSteps command -> setClockSteps(command.steps());
+        case Command.ImportClock command -> {
+          if (!tablesById.isEmpty()) {
+            yield Outcome.NOT_APPLIED;
+          }
+          timeMillis = command.timeMillis();
+          yield setClockSteps(command.steps());
+        }
       };
     } catch (FoldlakeException e) {
       return Outcome.createFailure(e.getCode(), e.getDetail());
@@ -207,6 +223,13 @@ public final class CoordinatorState {
     return Outcome.APPLIED;
   }
 
+  private Outcome setClockSteps(ClockSteps steps) {
+    clockSteps = steps;
+    clockChangeVersion = version;
+    viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
   private NodeInfo getNode(String nodeId) {
     NodeInfo node = findNode(nodeId);
     if (node == null) {
@@ -230,6 +253,11 @@ public final class CoordinatorState {
 
   public synchronized long getVersion() {
     return version;
+  }
+
+  /** Returns the cluster time of the last entry, or 0 if none is known. */
+  public synchronized long getTimeMillis() {
+    return timeMillis;
   }
 
   public synchronized long getViewVersion() {
@@ -283,7 +311,8 @@ public final class CoordinatorState {
             .map(TableRecord::getAssignment)
             .toList(),
         tableRemovalVersion > knownVersion ? List.copyOf(tablesById.keySet()) : null,
-        placementChangeVersion > knownVersion ? currentPlacement : null);
+        placementChangeVersion > knownVersion ? currentPlacement : null,
+        clockChangeVersion > knownVersion ? clockSteps : null);
   }
 
   public byte[] encodeSnapshot() {
@@ -304,6 +333,9 @@ public final class CoordinatorState {
         List.copyOf(droppedTableIds),
         tokenChangeVersion,
         List.copyOf(tokens.values()),
+        timeMillis,
+        clockChangeVersion,
+        clockSteps,
         requests.createImage(),
         droppedNames.createImage());
   }
@@ -333,6 +365,9 @@ public final class CoordinatorState {
     tokenChangeVersion = image.tokenChangeVersion();
     tokens.clear();
     image.tokens().forEach(token -> tokens.put(token.tokenId(), token));
+    timeMillis = image.timeMillis();
+    clockChangeVersion = image.clockChangeVersion();
+    clockSteps = Objects.requireNonNullElse(image.clockSteps(), ClockSteps.NONE);
     requests.restoreImage(image.requests());
     droppedNames.restoreImage(
         Objects.requireNonNullElse(

@@ -50,7 +50,11 @@ public final class Limits {
       }
       case Command.SetNodeDraining set -> checkName("nodeId", set.nodeId());
       case Command.RemoveNode remove -> checkName("nodeId", remove.nodeId());
-      case Command.RaiseFloors _, Command.AdvanceCollectionEpoch _, Command.SetPlacement _ -> {}
+      case Command.RaiseFloors _,
+          Command.AdvanceCollectionEpoch _,
+          Command.SetPlacement _,
+          Command.SetClockSteps _,
+          Command.ImportClock _ -> {}
     }
   }
 

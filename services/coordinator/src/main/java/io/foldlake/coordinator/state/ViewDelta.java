@@ -4,6 +4,7 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.TableAssignment;
+import io.foldlake.runtime.ClockSteps;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param retainedNodeIds all node ids, if a node was removed; otherwise null
  * @param retainedTableIds all table ids, if a table was dropped; otherwise null
  * @param placement null if unchanged
+ * @param clockSteps null if unchanged
  */
 public record ViewDelta(
     long version,
@@ -27,7 +29,8 @@ public record ViewDelta(
     @Nullable List<String> retainedNodeIds,
     List<TableAssignment> changedTables,
     @Nullable List<String> retainedTableIds,
-    @Nullable PlacementMap placement) {
+    @Nullable PlacementMap placement,
+    @Nullable ClockSteps clockSteps) {
   /** The version of a receiver that has no view yet. */
   public static final long NO_VERSION = -1;
 
@@ -36,7 +39,8 @@ public record ViewDelta(
         mergeEntries(view.nodes(), changedNodes, NodeInfo::nodeId, retainedNodeIds),
         view.suspectedNodeIds(),
         placement == null ? view.placement() : placement,
-        mergeEntries(view.tables(), changedTables, TableAssignment::tableId, retainedTableIds));
+        mergeEntries(view.tables(), changedTables, TableAssignment::tableId, retainedTableIds),
+        clockSteps == null ? view.clockSteps() : clockSteps);
   }
 
   private static <V> SortedMap<String, V> mergeEntries(

@@ -53,7 +53,7 @@ async function refreshPage() {
   const { cluster, problems } = await fetchJson("api/cluster");
   latestCluster = cluster;
   getElement("updated").textContent =
-    `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis)}`;
+    `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis + cluster.wall_clock_offset_millis)}`;
   renderSummary(getElement("summary"), cluster);
   setProblems(problems);
   // Without a leader, the tables are unknown rather than absent.

@@ -161,8 +161,12 @@ export function createPlots(container) {
   const plots = PLOTS.map(createPlot);
   container.append(...plots.map((plot) => plot.element));
   return (cluster) => {
+    const points = cluster.activity.points.map((point) => ({
+      ...point,
+      time_millis: point.time_millis + cluster.wall_clock_offset_millis,
+    }));
     for (const plot of plots) {
-      plot.setActivity(cluster.activity);
+      plot.setActivity({ ...cluster.activity, points });
     }
   };
 }

@@ -8,6 +8,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
@@ -202,6 +203,16 @@ final class ClusterTable implements TableHandle {
         () ->
             resolver.readThroughHead(
                 head -> table.snapshotLog().getTimestampMillis(head, snapshotId)));
+  }
+
+  @Override
+  public long getClusterTimeMillis() {
+    return context.membership().getClusterTimeMillis();
+  }
+
+  @Override
+  public ClockSteps getClockSteps() {
+    return context.membership().getView().clockSteps();
   }
 
   @Override

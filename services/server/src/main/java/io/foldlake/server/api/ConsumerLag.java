@@ -24,8 +24,8 @@ public record ConsumerLag(
     @JsonProperty("expired") boolean isExpired) {
 
   /** Returns the consumers of {@code head} in name order. Can block on reads of manifests. */
-  public static List<ConsumerLag> listConsumers(
-      TableHandle table, TableHandle.TableHead head, long nowMillis) {
+  public static List<ConsumerLag> listConsumers(TableHandle table, TableHandle.TableHead head) {
+    long nowMillis = table.getClusterTimeMillis();
     return head.state().consumers().entrySet().stream()
         .map(entry -> measureLag(table, head, entry.getKey(), entry.getValue(), nowMillis))
         .toList();

@@ -1,6 +1,7 @@
 package io.foldlake.server.api;
 
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.ClockSteps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,4 +14,7 @@ public interface TableCatalog {
   TableHandle openTable(String tableName, @Nullable String tableId);
 
   List<TableState> listTables();
+
+  /** Returns the conversion of the cluster times in {@link #listTables} into wall-clock times. */
+  ClockSteps getClockSteps();
 }

@@ -6,6 +6,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
@@ -100,8 +101,14 @@ public interface TableHandle {
   /** Reads the rows that {@link ChangelogFile#skippedRows} lists, which must not be null. */
   BitSet readSkippedRows(long snapshotId, ChangelogFile file);
 
-  /** Returns the timestamp of a snapshot that is not below the changelog floor. */
+  /** Returns the cluster time of a snapshot that is not below the changelog floor. */
   long getTimestampMillis(long snapshotId);
+
+  /** Returns the cluster time, against which the ages of snapshots and consumers are measured. */
+  long getClusterTimeMillis();
+
+  /** Returns the conversion of cluster times into the wall-clock times that users see. */
+  ClockSteps getClockSteps();
 
   /** Returns the node id of each bucket's owner, as a locality hint; empty when unknown. */
   List<String> getBucketOwners();

@@ -53,7 +53,8 @@ public final class CatalogCopier implements AutoCloseable {
       return;
     }
     List<TableState> tables = context.coordinator().listTables();
-    byte[] content = RecordCodec.encodeRecord(List.of(tables, view.placement().version()));
+    byte[] content =
+        RecordCodec.encodeRecord(List.of(tables, view.placement().version(), view.clockSteps()));
     if (!Arrays.equals(content, writtenContent)
         || nowNanos - writtenNanos > REWRITE_INTERVAL_NANOS) {
       replaceCopy(context, tables);
@@ -74,6 +75,7 @@ public final class CatalogCopier implements AutoCloseable {
     PlacementMap placement = context.membership().getView().placement();
     new CatalogCopy(
             context.membership().getClusterTimeMillis(),
+            context.membership().getView().clockSteps(),
             placement.replicaCount(),
             List.copyOf(placement.listNodeIds()),
             tables,

@@ -2,12 +2,15 @@ package io.foldlake.server.recovery;
 
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.state.RecordEnvelope;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's tables at one time, kept in the object store for the case that all coordinators
@@ -15,6 +18,7 @@ import java.util.regex.Pattern;
  */
 record CatalogCopy(
     long timeMillis,
+    @Nullable ClockSteps clockSteps,
     int replicaCount,
     List<String> storageNodeIds,
     List<TableState> tables,
@@ -32,6 +36,14 @@ record CatalogCopy(
       return "%s/0/%s.%s.%s"
           .formatted(NAMESPACE, clusterId, hex.toHexDigits(sequence), hex.toHexDigits(randomId));
     }
+  }
+
+  ClockSteps getClockSteps() {
+    return Objects.requireNonNullElse(clockSteps, ClockSteps.NONE);
+  }
+
+  long getWallTimeMillis() {
+    return getClockSteps().convertToWallTime(timeMillis);
   }
 
   /** Returns the copies of all clusters, and those of one cluster by rising sequence. */

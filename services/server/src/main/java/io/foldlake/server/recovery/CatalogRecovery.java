@@ -17,9 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the tables that lost coordinators left in the object store to a new cluster's catalog. */
 public final class CatalogRecovery {
+  /** {@code timeMillis} is the latest cluster time that the table is known to have reached. */
+  private record RecoveredTable(
+      @Nullable TableState state, long timeMillis, RecoveryReport report) {}
+
   private final ServerContext context;
 
   public CatalogRecovery(ServerContext context) {
@@ -46,15 +51,24 @@ public final class CatalogRecovery {
     }
     Set<String> knownTableIds = new HashSet<>(status.view().tables().keySet());
     knownTableIds.addAll(context.coordinator().listDroppedTableIds());
-    List<RecoveryReport> reports = new ArrayList<>();
+    List<RecoveredTable> tables = new ArrayList<>();
     for (CatalogCopy copy : copies) {
       knownTableIds.addAll(copy.droppedTableIds());
       for (TableState table : copy.tables()) {
         if (knownTableIds.add(table.tableId())) {
-          reports.add(recoverTable(table, copy.timeMillis(), isDryRun));
+          tables.add(recoverTable(table, copy));
         }
       }
     }
+    if (!isDryRun && !tables.isEmpty()) {
+      context
+          .coordinator()
+          .importClock(
+              tables.stream().mapToLong(RecoveredTable::timeMillis).max().orElseThrow(),
+              copies.getFirst().getClockSteps());
+    }
+    List<RecoveryReport> reports =
+        tables.stream().map(table -> isDryRun ? table.report() : importTable(table)).toList();
     if (!isDryRun && reports.stream().allMatch(report -> report.error() == null)) {
       copies.forEach(copy ->
           copy.droppedTableIds()
@@ -71,30 +85,50 @@ public final class CatalogRecovery {
     names.forEach(name -> newestNames.put(name.clusterId(), name));
     return newestNames.values().stream()
         .map(name -> CatalogCopy.readCopy(context.store(), name))
-        .sorted(Comparator.comparingLong(CatalogCopy::timeMillis).reversed())
+        .sorted(Comparator.comparingLong(CatalogCopy::getWallTimeMillis).reversed())
         .toList();
   }
 
-  private RecoveryReport recoverTable(TableState copiedState, long timeMillis, boolean isDryRun) {
+  private RecoveredTable recoverTable(TableState copiedState, CatalogCopy copy) {
     try {
       var recovery = new TableRecovery(context, copiedState);
       TableState state = recovery.computeState();
-      if (!isDryRun) {
-        context.coordinator().importTable(state);
-      }
-      return new RecoveryReport(
-          state.tableName(),
-          null,
-          timeMillis,
-          state.headSnapshotId(),
-          recovery.getTimestampMillis(state),
-          state.snapshotFloor(),
-          state.changelogFloor(),
-          recovery.getNotes());
+      long headTimeMillis = recovery.getTimestampMillis(state);
+      return new RecoveredTable(
+          state,
+          Math.max(copy.timeMillis(), headTimeMillis),
+          new RecoveryReport(
+              state.tableName(),
+              null,
+              copy.getWallTimeMillis(),
+              state.headSnapshotId(),
+              copy.getClockSteps().convertToWallTime(headTimeMillis),
+              state.snapshotFloor(),
+              state.changelogFloor(),
+              recovery.getNotes()));
     } catch (FoldlakeException e) {
-      return new RecoveryReport(
-          copiedState.tableName(), e.getMessage(), timeMillis, 0, 0, 0, 0, List.of());
+      return new RecoveredTable(
+          null,
+          copy.timeMillis(),
+          reportFailure(copiedState.tableName(), copy.getWallTimeMillis(), e));
     }
+  }
+
+  private RecoveryReport importTable(RecoveredTable table) {
+    try {
+      if (table.state() != null) {
+        context.coordinator().importTable(table.state());
+      }
+      return table.report();
+    } catch (FoldlakeException e) {
+      return reportFailure(table.report().tableName(), table.report().catalogTimeMillis(), e);
+    }
+  }
+
+  private static RecoveryReport reportFailure(
+      String tableName, long catalogTimeMillis, FoldlakeException failure) {
+    return new RecoveryReport(
+        tableName, failure.getMessage(), catalogTimeMillis, 0, 0, 0, 0, List.of());
   }
 
   /** A listing can miss a copy that is moving, and a read one that is not yet at its replicas. */

@@ -143,33 +143,21 @@ class SequenceScenarioTest {
   }
 
   @Test
-  void forgetsWriterOnlyWhenMostClocksPassWriterRetention() {
+  void forgetsWriterAfterWriterRetention() {
     runScenario(
-        Map.of("writer_retention", "10m"),
+        Map.of("writer_retention", "60s"),
         scenario -> {
           scenario.commitSequence(1, put(1, "a"));
           scenario.commitSequence(2, put(1, "b"));
-          shiftClocks(scenario, List.of(scenario.findCommitter()), 60);
+          scenario.sleepSeconds(55);
+          scenario.commitRows();
           assertThat(scenario.commitSequence(2, put(1, "b")).isDuplicate()).isTrue();
-          for (int offsetMinutes : List.of(-60, 9)) {
-            shiftClocks(scenario, scenario.cluster.getNodes(), offsetMinutes);
-            assertThat(scenario.commitSequence(2, put(1, "b")).isDuplicate()).isTrue();
-          }
-          shiftClocks(scenario, scenario.cluster.getNodes(), 11);
+          scenario.sleepSeconds(6);
+          scenario.commitRows();
           assertFailure(ErrorCode.SEQUENCE_GAP, () -> scenario.commitSequence(2, put(1, "b")));
           assertThat(scenario.commitSequence(1, put(1, "c")).isDuplicate()).isFalse();
-          // The history of the writer's first use stays expired when the clock returns.
-          shiftClocks(scenario, scenario.cluster.getNodes(), 0);
           assertThat(scenario.commitSequence(2, put(1, "d")).isDuplicate()).isFalse();
           assertThat(scenario.commitSequence(1, put(1, "c")).isDuplicate()).isTrue();
         });
-  }
-
-  /** Sets the clocks, lets heartbeats report them, and publishes a snapshot at the new time. */
-  private static void shiftClocks(Scenario scenario, List<SimulatedNode> nodes, int offsetMinutes) {
-    nodes.forEach(
-        node -> node.getProcess().shiftClock(Duration.ofMinutes(offsetMinutes).toMillis()));
-    scenario.sleepSeconds(2);
-    scenario.commitRows();
   }
 }

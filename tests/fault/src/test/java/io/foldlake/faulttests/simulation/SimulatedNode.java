@@ -33,6 +33,7 @@ final class SimulatedNode {
   private TableServer server;
   private ObjectStore store;
   private boolean isDestroyed;
+  private Duration clockOffset = Duration.ZERO;
 
   SimulatedNode(SimulatedCluster cluster, String nodeId) {
     this.cluster = cluster;
@@ -50,6 +51,12 @@ final class SimulatedNode {
 
   SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Sets the error of the machine's wall clock, which outlasts a restart. */
+  void shiftClock(Duration offset) {
+    clockOffset = offset;
+    process.shiftClock(offset.toMillis());
   }
 
   SimulatedDisk getDisk() {
@@ -89,6 +96,7 @@ final class SimulatedNode {
     }
     SimulatedProcess started = new SimulatedProcess(cluster.getLoop());
     process = started;
+    shiftClock(clockOffset);
     server = null;
     isCoordinatorRunning = false;
     Transport transport = cluster.getNetwork().connectProcess(getAddress(), started);

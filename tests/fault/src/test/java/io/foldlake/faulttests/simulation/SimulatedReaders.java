@@ -90,7 +90,7 @@ final class SimulatedReaders {
   /** Returns whether the scan was answered. */
   boolean scanSnapshot(Long snapshotId, boolean canExpire) {
     long minimumSnapshotId = snapshotId == null ? history.latestAcknowledgedSnapshotId : snapshotId;
-    // A pin is a lease, so a scan of the latest snapshot can also expire when a clock jumps.
+    // A pin is a lease, so a scan of the latest snapshot can also expire when its node is cut off.
     return callTable(
             (_, table) -> {
               try (SnapshotReader reader = table.openSnapshotLazily(snapshotId)) {
