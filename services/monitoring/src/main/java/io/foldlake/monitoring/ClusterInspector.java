@@ -12,6 +12,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.ConsumerLag;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.table.metadata.BucketState;
@@ -100,7 +101,7 @@ public final class ClusterInspector {
     try {
       if (latestReport == null || latestStartNanos - earliestStartNanos < 0) {
         long startNanos = scheduler.getNanoTime();
-        latestReport = readReport();
+        latestReport = readReport(maxAge.isZero());
         latestStartNanos = startNanos;
       }
       return latestReport;
@@ -109,7 +110,7 @@ public final class ClusterInspector {
     }
   }
 
-  private ClusterReport readReport() {
+  private ClusterReport readReport(boolean refreshesAudits) {
     CompletableFuture<Activity> activity = collector.fetchActivity();
     if (!membership.hasReachedLeaderWithin(LEADER_TIMEOUT)) {
       return readReportWithoutLeader(activity);
@@ -125,7 +126,7 @@ public final class ClusterInspector {
       }
       return readReportWithoutLeader(activity);
     }
-    List<ClusterReport.Table> tableReports = readTables(states);
+    List<ClusterReport.Table> tableReports = readTables(states, refreshesAudits);
     return new ClusterReport(
         membership.getClusterTimeMillis(),
         getWallClockOffsetMillis(),
@@ -204,7 +205,10 @@ public final class ClusterInspector {
   }
 
   /** A table that cannot be read must not hide the nodes, whose state is the likely cause. */
-  private List<ClusterReport.Table> readTables(List<TableState> states) {
+  private List<ClusterReport.Table> readTables(List<TableState> states, boolean refreshesAudits) {
+    CompletableFuture<Map<String, MissingObjects>> survey =
+        scheduler.submit(
+            () -> MissingObjectSurvey.surveyTables(scheduler, tables, states, refreshesAudits));
     Queue<TableState> unread = new ConcurrentLinkedQueue<>(states);
     Map<String, ClusterReport.Table> reports = new ConcurrentHashMap<>();
     Set<String> droppedTableIds = ConcurrentHashMap.newKeySet();
@@ -231,11 +235,15 @@ public final class ClusterInspector {
       Futures.join(readers);
     }
     unread.clear();
+    Map<String, MissingObjects> missingObjects = Futures.join(survey);
     String timeoutError = "not read within timeout=%ds".formatted(TABLE_READ_TIMEOUT.toSeconds());
     return states.stream()
         .filter(state -> !droppedTableIds.contains(state.tableId()))
         .map(state ->
-            reports.getOrDefault(state.tableId(), describeTable(state, null, timeoutError)))
+            reports
+                .getOrDefault(state.tableId(), describeTable(state, null, timeoutError))
+                .withMissingObjects(
+                    missingObjects.getOrDefault(state.tableId(), MissingObjects.NONE)))
         .sorted(Comparator.comparing(ClusterReport.Table::name))
         .toList();
   }
@@ -271,6 +279,7 @@ public final class ClusterInspector {
         state.snapshotFloor(),
         state.committerNodeId(),
         content,
-        error);
+        error,
+        MissingObjects.NONE);
   }
 }

@@ -3,6 +3,7 @@ package io.foldlake.monitoring;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.server.api.ConsumerLag;
+import io.foldlake.server.api.MissingObjects;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,12 @@ record ClusterReport(
       long earliestSnapshotId,
       @Nullable String committer,
       @Nullable TableContent content,
-      @Nullable String error) {}
+      @Nullable String error,
+      MissingObjects missingObjects) {
+    Table withMissingObjects(MissingObjects found) {
+      return new Table(name, snapshotId, earliestSnapshotId, committer, content, error, found);
+    }
+  }
 
   /**
    * @param delayedBucketCount the buckets with so many runs that their commits are paced

@@ -180,6 +180,20 @@ final class Diagnosis {
   }
 
   private void checkTable(ClusterReport.Table table) {
+    if (table.missingObjects().count() > 0) {
+      addProblem(
+          Code.FILES_MISSING,
+          "Files of table \"%s\" that %s: %d, such as %s. Reads that need them fail."
+              .formatted(
+                  table.name(),
+                  report.replicaCount() > 0 ? "no reachable node holds" : "the object store lacks",
+                  table.missingObjects().count(),
+                  joinNames(table.missingObjects().examples())),
+          report.replicaCount() > 0
+              ? "Restart the storage nodes that are down, with their disks. If no disk has the files, restore the table from a backup. To see what is affected, run:"
+              : "Restore the files in the object store, or the table from a backup. To see what is affected, run:",
+          formatCommand("verify", table.name()));
+    }
     ClusterReport.TableContent content = table.content();
     if (content == null) {
       addProblem(

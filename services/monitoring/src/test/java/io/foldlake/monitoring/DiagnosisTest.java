@@ -7,6 +7,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.monitoring.Problem.Code;
 import io.foldlake.server.api.ConsumerLag;
+import io.foldlake.server.api.MissingObjects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ class DiagnosisTest {
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
     var content =
         new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, List.of(consumers));
-    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null));
+    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE));
   }
 
   private ClusterReport createReport() {
@@ -187,7 +188,9 @@ class DiagnosisTest {
 
   @Test
   void hiddenTablesAppearInNoProblemOrMetric() throws IOException {
-    tables.add(new ClusterReport.Table("secret", 9, 0, "n0", null, "DATA_UNAVAILABLE"));
+    tables.add(
+        new ClusterReport.Table(
+            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE));
     addTable("public", 0);
     assertThat(findCodes()).containsExactly(Code.TABLE_UNREADABLE);
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -14,10 +15,13 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -139,6 +143,39 @@ class MonitoringTest extends RunningClusterTest {
     String json = waitForStatus("consumer_expired", "json");
     assertThat(ProcessCluster.parseJson(json).findValuesAsText("code"))
         .contains("consumer_expired");
+  }
+
+  @Test
+  void statusReportsAFileThatEveryReplicaHasLost() throws Exception {
+    Table table = CounterTable.createTable(client, "damaged", Map.of());
+    commitRows(table, List.of(1, 10));
+    assertThat(client.diagnoseCluster().hasProblem("files_missing")).isFalse();
+    waitUntil(() -> findDataFiles(table).size() == 3);
+    List<Path> copies = findDataFiles(table);
+    byte[] content = Files.readAllBytes(copies.getFirst());
+    for (Path copy : copies) {
+      Files.delete(copy);
+    }
+
+    assertThat(waitForStatus("files_missing", "text"))
+        .contains("CRITICAL files_missing", "\"damaged\" that no reachable node holds: 1, such as");
+    waitUntil(() ->
+        sendRequest(1, "GET", "/metrics/cluster")
+            .body()
+            .contains("{code=\"files_missing\",severity=\"critical\"} 1"));
+    Files.write(copies.getFirst(), content);
+    waitUntil(() -> !client.diagnoseCluster().hasProblem("files_missing"));
+    table.dropTable();
+  }
+
+  private List<Path> findDataFiles(Table table) {
+    return IntStream.range(0, 3)
+        .mapToObj(index ->
+            Path.of(cluster.getDataDirectory(), "n" + index, "storage/objects", table.getTableId()))
+        .flatMap(directory -> Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of))
+        .map(File::toPath)
+        .filter(path -> path.getFileName().toString().endsWith(".parquet"))
+        .toList();
   }
 
   @Test

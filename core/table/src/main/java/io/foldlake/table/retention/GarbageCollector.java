@@ -55,6 +55,9 @@ public final class GarbageCollector {
     }
   }
 
+  /** The stored objects that a retention does not keep, and the kept ones that are not stored. */
+  public record Inventory(Set<String> unreferencedNames, Set<String> missingNames) {}
+
   /** The floors that the table's options allow, as arguments of the coordinator's floor update. */
   public record FloorTargets(
       long snapshotFloor, long changelogFloor, long minimumConsumerSnapshotId) {}
@@ -168,13 +171,35 @@ public final class GarbageCollector {
    * retention} was read. Returns their number.
    */
   public int collectOrphans(Retention retention, long orphanFloor) {
-    Set<String> orphanNames = new LinkedHashSet<>();
-    for (String name : store.list(tableId)) {
-      if (ObjectRef.parseName(name).filter(object -> object.epoch() < orphanFloor).isPresent()) {
-        orphanNames.add(name);
-      }
-    }
-    visitLiveObjects(retention, object -> orphanNames.remove(object.getName(tableId)));
+    return deleteOrphans(compareWithStore(retention), orphanFloor);
+  }
+
+  /** Lists the store, after {@code retention} was read, and so after its objects were written. */
+  public Inventory compareWithStore(Retention retention) {
+    Set<String> storedNames = new LinkedHashSet<>(store.list(tableId));
+    var inventory = new Inventory(new LinkedHashSet<>(storedNames), new TreeSet<>());
+    visitLiveObjects(
+        retention,
+        object -> {
+          String name = object.getName(tableId);
+          if (storedNames.contains(name)) {
+            inventory.unreferencedNames().remove(name);
+          } else {
+            inventory.missingNames().add(name);
+          }
+        });
+    return inventory;
+  }
+
+  /** The second step of {@link #collectOrphans}. */
+  public int deleteOrphans(Inventory inventory, long orphanFloor) {
+    List<String> orphanNames =
+        inventory.unreferencedNames().stream()
+            .filter(name ->
+                ObjectRef.parseName(name)
+                    .filter(object -> object.epoch() < orphanFloor)
+                    .isPresent())
+            .toList();
     var deleter = new BatchDeleter();
     orphanNames.forEach(deleter::addName);
     deleter.deleteBatch();

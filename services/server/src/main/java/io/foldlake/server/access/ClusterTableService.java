@@ -8,19 +8,25 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.TableRegistry;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.recovery.CatalogRecovery;
 import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves table names through the coordinator and keeps one handle per table id. */
 public final class ClusterTableService implements TableService, AutoCloseable {
+  private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(2);
+
   private final ServerContext context;
   private final TableRegistry registry;
   private final StagingArea stagingArea;
@@ -68,6 +74,19 @@ public final class ClusterTableService implements TableService, AutoCloseable {
             state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
     handle.observeState(state);
     return handle;
+  }
+
+  @Override
+  public CompletableFuture<MissingObjects> findMissingObjects(
+      TableState table, boolean isRefreshed) {
+    String committerNodeId = table.committerNodeId();
+    return committerNodeId == null || context.isSuspected(committerNodeId)
+        ? CompletableFuture.completedFuture(MissingObjects.NONE)
+        : context.callNode(
+            committerNodeId,
+            CommitterProtocol.AUDIT,
+            new CommitterProtocol.AuditRequest(table.tableId(), isRefreshed),
+            AUDIT_TIMEOUT);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package io.foldlake.server.api;
 
 import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,12 @@ public interface TableService {
    * TABLE_NOT_FOUND.
    */
   TableHandle openTable(String tableName, @Nullable String tableId);
+
+  /**
+   * Asks a table's committer for its last comparison of the table with the store, which each orphan
+   * collection makes. With {@code isRefreshed}, it first makes another if that takes little time.
+   */
+  CompletableFuture<MissingObjects> findMissingObjects(TableState table, boolean isRefreshed);
 
   /** Adds the tables that lost coordinators left in the object store. */
   List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes);

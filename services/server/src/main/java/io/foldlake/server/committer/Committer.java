@@ -12,6 +12,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.MergeOptions;
@@ -183,6 +184,10 @@ final class Committer {
         throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, describeStop());
       }
     }
+  }
+
+  MissingObjects findMissingObjects(boolean isRefreshed) {
+    return maintenance.findMissingObjects(isRefreshed);
   }
 
   void wakeUp() {

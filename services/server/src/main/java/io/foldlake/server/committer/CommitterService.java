@@ -80,6 +80,9 @@ public final class CommitterService implements AutoCloseable {
           getCommitter(request.tableId()).runMaintenance(request.task());
           return new Empty();
         });
+    transport.register(
+        CommitterProtocol.AUDIT,
+        request -> getCommitter(request.tableId()).findMissingObjects(request.isRefreshed()));
     periodicTasks =
         List.of(
             new PeriodicTask(

@@ -7,6 +7,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.retention.GarbageCollector;
 import java.time.Duration;
@@ -36,6 +37,7 @@ final class TableMaintenance implements AutoCloseable {
   private final LongSupplier minimumRunningSnapshotId;
   private final Consumer<TableState> stateListener;
   private final GarbageCollector collector;
+  private final ObjectAudit audit;
   private final ReentrantLock lock = new ReentrantLock();
   private final PeriodicTask expiryTask;
   private final PeriodicTask orphanTask;
@@ -57,6 +59,14 @@ final class TableMaintenance implements AutoCloseable {
     this.stateListener = stateListener;
     term = state.term();
     collector = new GarbageCollector(table.tableId(), table.snapshotLog(), context.store());
+    audit =
+        new ObjectAudit(
+            context.scheduler(),
+            context.store(),
+            table.tableId(),
+            () ->
+                runExclusively(() ->
+                    auditObjects(loadRetention(context.coordinator().getTable(table.tableId())))));
     previousRetention = describeRetention(state, head);
     long intervalMillis =
         Math.clamp(
@@ -104,6 +114,28 @@ final class TableMaintenance implements AutoCloseable {
       checkTerm(context.coordinator().advanceCollectionEpoch(table.tableId(), term, 0));
       collectOrphans();
     });
+  }
+
+  MissingObjects findMissingObjects(boolean isRefreshed) {
+    return audit.getResult(isRefreshed);
+  }
+
+  private GarbageCollector.Inventory auditObjects(GarbageCollector.Retention retention) {
+    try {
+      GarbageCollector.Inventory inventory = collector.compareWithStore(retention);
+      if (!inventory.missingNames().isEmpty()) {
+        // A successor may have deleted what has expired since.
+        checkTerm(context.coordinator().getTable(table.tableId()));
+      }
+      audit.recordComparison(inventory.missingNames());
+      return inventory;
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+        checkTerm(context.coordinator().getTable(table.tableId()));
+        audit.recordUnreadableManifest(e.getDetail());
+      }
+      throw e;
+    }
   }
 
   private void runExclusively(Runnable action) {
@@ -160,7 +192,7 @@ final class TableMaintenance implements AutoCloseable {
             .advanceCollectionEpoch(table.tableId(), term, minimumRunningEpoch.getAsLong());
     GarbageCollector.Retention retention = loadRetention(state);
     deleteExpiredObjects(retention);
-    int orphanCount = collector.collectOrphans(retention, state.orphanFloor());
+    int orphanCount = collector.deleteOrphans(auditObjects(retention), state.orphanFloor());
     if (orphanCount > 0) {
       LOG.info("deleted orphanCount={} objects of table={}", orphanCount, table.tableName());
     }

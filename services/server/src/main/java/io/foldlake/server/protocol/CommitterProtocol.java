@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,8 @@ public final class CommitterProtocol {
       new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
   public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =
       new RpcMethod<>("committer.maintain", MaintenanceRequest.class, Empty.class);
+  public static final RpcMethod<AuditRequest, MissingObjects> AUDIT =
+      new RpcMethod<>("committer.audit", AuditRequest.class, MissingObjects.class);
 
   /** How long a poll is held when there is nothing to report. */
   public static final Duration POLL_HOLD_TIME = Duration.ofMillis(700);
@@ -116,6 +119,9 @@ public final class CommitterProtocol {
     COMPACT,
     EXPIRE
   }
+
+  /** Asks for the latest comparison of a table with the store, or for a new one. */
+  public record AuditRequest(String tableId, boolean isRefreshed) {}
 
   /** Asks for a task, and is answered when it is done. */
   public record MaintenanceRequest(String tableId, MaintenanceTask task) {}

@@ -1,0 +1,81 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.api.MissingObjects;
+import io.foldlake.storage.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Remembers which of a table's live objects the store lacks. Storage nodes compare only the copies
+ * that they hold, so none of them notices an object that all have lost. Thread-safe.
+ */
+final class ObjectAudit {
+  private static final int MAX_REPORTED_NAME_COUNT = 3;
+
+  /** Audits on request take at most the inverse of this as a share of the time. */
+  private static final int PAUSE_FACTOR = 20;
+
+  private static final Duration RESULT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final ObjectStore store;
+  private final String tableId;
+  private final Runnable runAudit;
+  private volatile MissingObjects result = MissingObjects.NONE;
+
+  // Guarded by this.
+  private CompletableFuture<?> requestedAudit = CompletableFuture.completedFuture(null);
+  private long earliestRequestNanos;
+
+  /** {@code runAudit} compares the table with the store and calls {@link #recordComparison}. */
+  ObjectAudit(Scheduler scheduler, ObjectStore store, String tableId, Runnable runAudit) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.tableId = tableId;
+    this.runAudit = runAudit;
+    earliestRequestNanos = scheduler.getNanoTime();
+  }
+
+  /** One listing can miss a copy that is moving, so a second one must lack the object too. */
+  void recordComparison(Set<String> unlistedNames) {
+    Set<String> names = new TreeSet<>(unlistedNames);
+    if (!names.isEmpty()) {
+      store.list(tableId).forEach(names::remove);
+    }
+    result =
+        new MissingObjects(names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList());
+  }
+
+  void recordUnreadableManifest(String errorDetail) {
+    result = new MissingObjects(1, List.of(errorDetail));
+  }
+
+  /**
+   * Returns the latest result. If {@code isRefreshed}, or if that result is not empty, it first
+   * starts another audit and waits briefly for it.
+   */
+  MissingObjects getResult(boolean isRefreshed) {
+    if (isRefreshed || result.count() > 0) {
+      scheduler.await(requestAudit(), RESULT_TIMEOUT);
+    }
+    return result;
+  }
+
+  private synchronized CompletableFuture<?> requestAudit() {
+    long startNanos = scheduler.getNanoTime();
+    if (requestedAudit.isDone() && startNanos - earliestRequestNanos >= 0) {
+      requestedAudit =
+          CompletableFuture.runAsync(runAudit, scheduler::execute)
+              .whenComplete((_, _) -> pauseRequests(startNanos));
+    }
+    return requestedAudit;
+  }
+
+  private synchronized void pauseRequests(long startNanos) {
+    earliestRequestNanos = startNanos + PAUSE_FACTOR * (scheduler.getNanoTime() - startNanos);
+  }
+}
