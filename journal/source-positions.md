@@ -23,8 +23,7 @@ Sequences already are a compare-and-set: commit n + 1 is accepted once. Two deta
 - Without a fence the result is still right, but a killed instance's last commit can land after its successor has read the
   position, and the successor then fails. `resume_writer` therefore takes the next sequence with an empty commit.
 
-An epoch for each writer would let the newer instance win also against one that always has a commit in flight. It needs another
-stored field and error code, and we judged it enough that the newer one fails with a clear error in that case.
+That was wrong: the empty commit could be repeated by the former instance. [writer-fencing.md](writer-fencing.md) replaces it.
 
 ## Expiry
 

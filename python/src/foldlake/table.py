@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 import uuid
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -13,10 +12,8 @@ from pyarrow import flight
 from foldlake.changes import ChangeStream
 from foldlake.conversion import Rows, convert_keys, flatten_encodings, split_batches
 from foldlake.errors import (
-    CommitUnknownError,
     InvalidArgumentError,
     SchemaChangedError,
-    SequenceError,
     SnapshotNotFoundError,
     guard_follow_up,
 )
@@ -87,18 +84,19 @@ class Table:
     def resume_writer(self, writer_id: str) -> Writer:
         """Return the writer of a job, which continues from the writer's `source_position`.
 
-        It takes the next sequence with an empty commit, so the commits of a former instance of the job, in
-        flight or yet to come, fail.
+        It begins a new epoch of the writer id, so the commits of a former instance of the job, in flight or
+        yet to come, fail with SEQUENCE_REUSED.
         """
-        deadline = time.monotonic() + self.pool.retry_timeout_seconds
+        # The condition keeps an abandoned attempt from fencing this instance or a later one.
+        epoch = 0
         while True:
-            writer = self.open_writer(writer_id)
-            try:
-                writer.commit_position(writer.source_position)
-                return writer
-            except (SequenceError, CommitUnknownError):
-                if time.monotonic() >= deadline:
-                    raise
+            reply = self._run_action(
+                "resume_writer", has_effect=True, writer_id=writer_id, expected_epoch=epoch
+            )
+            epoch = reply["writer_epoch"]
+            if reply["applied"]:
+                last = reply["writer"]
+                return Writer(self, writer_id, last["sequence"] + 1, last.get("source_position"), epoch)
 
     def describe_writer(self, writer_id: str) -> WriterDescription:
         """Return the last published commit of a writer."""

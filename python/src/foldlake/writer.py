@@ -63,7 +63,9 @@ class Writer:
         writer_id: str | None = None,
         next_sequence: int = 1,
         source_position: str | None = None,
+        writer_epoch: int | None = None,
     ) -> None:
+        self._writer_epoch = writer_epoch
         self.source_position = source_position
         self.writer_id = writer_id or str(uuid.uuid4())
         self.next_sequence = next_sequence
@@ -101,6 +103,7 @@ class Writer:
             command = self._table.encode_request(
                 op="commit",
                 writer_id=self.writer_id,
+                writer_epoch=self._writer_epoch,
                 sequence=self.next_sequence,
                 schema_snapshot_id=self.schema_version.snapshot_id,
             )

@@ -35,10 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Table {
   private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** An unknown outcome hides a conflict that a retry of the commit ran into. */
-  private static final List<ErrorCode> SEQUENCE_CONFLICTS =
-      List.of(ErrorCode.SEQUENCE_REUSED, ErrorCode.SEQUENCE_TOO_OLD, ErrorCode.COMMIT_UNKNOWN);
-
   private final FoldlakeClient client;
   private final Map<Long, Schema> schemasBySnapshotId = new ConcurrentHashMap<>();
   private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
@@ -171,29 +167,24 @@ public final class Table {
   /** Opens a writer that continues after the last published commit of {@code writerId}. */
   public TableWriter openWriter(String writerId) {
     WriterDescription last = describeWriter(writerId);
-    return new TableWriter(this, writerId, last.sequence() + 1, last.sourcePosition());
+    return new TableWriter(this, writerId, null, last.sequence() + 1, last.sourcePosition());
   }
 
   /**
-   * Opens the writer of a job, which continues from {@link TableWriter#getSourcePosition}. It takes
-   * the next sequence with an empty commit, so the commits of a former instance of the job, in
-   * flight or yet to come, fail.
+   * Opens the writer of a job, which continues from {@link TableWriter#getSourcePosition}. It
+   * begins a new epoch of the writer id, so the commits of a former instance of the job, in flight
+   * or yet to come, fail with SEQUENCE_REUSED.
    */
   public TableWriter resumeWriter(String writerId) {
-    RetryPolicy retryPolicy = getPool().createRetryPolicy();
-    while (true) {
-      TableWriter writer = openWriter(writerId);
-      try {
-        writer.commitNoRows(writer.getSourcePosition());
-        return writer;
-      } catch (FoldlakeException e) {
-        writer.abandonWriter();
-        if (!SEQUENCE_CONFLICTS.contains(e.getCode())
-            || !retryPolicy.recordFailure(new CallFailure(null, e.getDetail()))) {
-          throw e;
-        }
-      }
-    }
+    // The condition keeps an abandoned attempt from fencing this instance or a later one.
+    long epoch = 0;
+    JsonNode reply;
+    do {
+      reply = runAction("resume_writer", "writer_id", writerId, "expected_epoch", epoch);
+      epoch = reply.required("writer_epoch").asLong();
+    } while (!reply.required("applied").asBoolean());
+    WriterDescription last = Json.convertValue(reply.required("writer"), WriterDescription.class);
+    return new TableWriter(this, writerId, epoch, last.sequence() + 1, last.sourcePosition());
   }
 
   /**
@@ -201,7 +192,7 @@ public final class Table {
    * last commits (at most 64) after a crash gets their original results, marked as duplicates.
    */
   public TableWriter openWriter(String writerId, long firstSequence) {
-    return new TableWriter(this, writerId, firstSequence, null);
+    return new TableWriter(this, writerId, null, firstSequence, null);
   }
 
   /** Returns the sequence of a writer's last published commit, or 0. */

@@ -32,15 +32,21 @@ public final class TableWriter implements AutoCloseable {
 
   private final Table table;
   private final String writerId;
+  private final @Nullable Long writerEpoch;
   private final @Nullable String initialSourcePosition;
   private final long schemaSnapshotId;
   private final RequestPipeline<CommitResult> pipeline;
 
   TableWriter(
-      Table table, String writerId, long firstSequence, @Nullable String initialSourcePosition) {
+      Table table,
+      String writerId,
+      @Nullable Long writerEpoch,
+      long firstSequence,
+      @Nullable String initialSourcePosition) {
     this.initialSourcePosition = initialSourcePosition;
     this.table = table;
     this.writerId = writerId;
+    this.writerEpoch = writerEpoch;
     this.schemaSnapshotId = table.getSchemaSnapshotId();
     this.pipeline =
         new RequestPipeline<>(
@@ -71,7 +77,9 @@ public final class TableWriter implements AutoCloseable {
 
   /** Commits a source position without rows. */
   public CommitResult commitPosition(String sourcePosition) {
-    return commitNoRows(sourcePosition);
+    byte[] message = MessageEncoder.addMetadata(new byte[0], encodeMarker(sourcePosition));
+    return UnaryCall.awaitResult(
+        pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
   }
 
   /** Starts an atomic commit. Blocks while 64 commits or 64 MiB are in flight. */
@@ -113,17 +121,6 @@ public final class TableWriter implements AutoCloseable {
     } finally {
       pipeline.closePipeline();
     }
-  }
-
-  /** Ends the stream without reporting an earlier failure again. */
-  void abandonWriter() {
-    pipeline.closePipeline();
-  }
-
-  CommitResult commitNoRows(@Nullable String sourcePosition) {
-    byte[] message = MessageEncoder.addMetadata(new byte[0], encodeMarker(sourcePosition));
-    return UnaryCall.awaitResult(
-        pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
   }
 
   private static byte[] encodeMarker(@Nullable String sourcePosition) {
@@ -183,6 +180,8 @@ public final class TableWriter implements AutoCloseable {
           "commit_stream",
           "writer_id",
           writerId,
+          "writer_epoch",
+          writerEpoch,
           "sequence",
           sequence,
           "schema_snapshot_id",

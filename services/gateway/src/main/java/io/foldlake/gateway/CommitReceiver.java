@@ -9,10 +9,13 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriterCommit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.apache.arrow.flight.impl.Flight;
@@ -32,10 +35,24 @@ final class CommitReceiver implements CallListener {
 
   private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
 
+  /**
+   * A call with columns that the table no longer has can repeat the commits up to {@code
+   * lastSequence}. A later one gets {@code refusal}.
+   */
+  private record FormerSchema(long lastSequence, FoldlakeException refusal) {}
+
   private final FlightCall call;
   private final boolean isStream;
-  private final RowDecoder decoder;
+  private final TableHandle table;
+  private final @Nullable String writerId;
+  private final @Nullable Long writerEpoch;
+  private RowDecoder decoder;
   private CommitBuilder builder;
+
+  /** The sequence of {@link #builder}. */
+  private long sequence;
+
+  private @Nullable FormerSchema formerSchema;
   private boolean isSubmitted;
   private volatile boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
@@ -48,27 +65,42 @@ final class CommitReceiver implements CallListener {
   private @Nullable Throwable inputFailure;
 
   CommitReceiver(GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
-    request.allowFields("writer_id", "sequence", ColumnBinding.SCHEMA_SNAPSHOT_ID);
-    String writerId = request.findName("writer_id");
-    Long sequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
-    if (isStream || writerId != null || sequence != null) {
+    request.allowFields("writer_id", "sequence", "writer_epoch", ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    this.writerId = request.findName("writer_id");
+    this.writerEpoch = request.findLong("writer_epoch", 0, Long.MAX_VALUE);
+    Long firstSequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
+    if (isStream || writerId != null || firstSequence != null || writerEpoch != null) {
       JsonRequest.requireField("writer_id", writerId);
-      nextReplySequence = JsonRequest.requireField("sequence", sequence);
+      sequence = JsonRequest.requireField("sequence", firstSequence);
+      nextReplySequence = sequence;
     }
-    TableHandle table = context.openTable(request);
+    this.table = context.openTable(request);
     this.call = call;
     this.isStream = isStream;
     TableDefinition definition =
         TableHandle.readCommitDefinition(
             () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
-    this.decoder =
-        new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
-    decoder.chargeDictionariesTo(call::retainBytes);
-    decoder.allowMissingColumns(definition.history().collectAddedFieldIds());
-    this.builder = table.beginCommit(definition, writerId, nextReplySequence);
+    this.decoder = createDecoder(definition);
+    this.builder = beginCommit(definition);
     if (isStream) {
       call.allowInlineEvents(MAX_INLINE_BYTES);
     }
+  }
+
+  private RowDecoder createDecoder(TableDefinition definition) {
+    var created =
+        new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
+    created.chargeDictionariesTo(call::retainBytes);
+    created.allowMissingColumns(definition.history().collectAddedFieldIds());
+    return created;
+  }
+
+  private CommitBuilder beginCommit(TableDefinition definition) {
+    CommitBuilder commit = table.beginCommit(definition, writerId, sequence);
+    if (writerEpoch != null) {
+      commit.setWriterEpoch(writerEpoch);
+    }
+    return commit;
   }
 
   @Override
@@ -92,7 +124,7 @@ final class CommitReceiver implements CallListener {
     }
     try {
       FlightData data = FlightData.parseMessage(message);
-      if (decoder.decodeMessage(data, this::appendChanges)) {
+      if (decodeMessage(data)) {
         hasRecordBatch = true;
       }
       call.reserveBytes(JsonRequest.estimateParsedBytes(data.metadata().getLength()));
@@ -148,6 +180,44 @@ final class CommitReceiver implements CallListener {
     builder.close();
   }
 
+  private boolean decodeMessage(FlightData data) {
+    try {
+      return decoder.decodeMessage(data, this::appendChanges);
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT
+          || decoder.hasFields()
+          || isSubmitted
+          || formerSchema != null) {
+        throw e;
+      }
+      adoptSchemaOfOriginal(e);
+      return decodeMessage(data);
+    }
+  }
+
+  /**
+   * Lets a restarted writer repeat a published commit with the columns that it had. Throws {@code
+   * refusal}, the error of the call's Arrow schema, unless the sequence is published.
+   */
+  private void adoptSchemaOfOriginal(FoldlakeException refusal) {
+    if (writerId == null || table.getDefinition().history().revisions().isEmpty()) {
+      throw refusal;
+    }
+    Snapshot head = table.readHead().snapshot();
+    List<WriterCommit> history = head.getWriterCommits(writerId);
+    WriterCommit original =
+        history.stream()
+            .filter(commit -> commit.sequence() == sequence)
+            .findFirst()
+            .orElseThrow(() -> refusal);
+    TableDefinition definition =
+        head.getDefinition().revertColumnsTo(original.getSchemaSnapshotId());
+    formerSchema = new FormerSchema(history.getLast().sequence(), refusal);
+    decoder = createDecoder(definition);
+    builder.close();
+    builder = beginCommit(definition);
+  }
+
   private void appendChanges(ChangeBatch changes) {
     CommitBuilder commit = getOpenBuilder();
     commit.setWriteMode(decoder.getWriteMode());
@@ -159,7 +229,11 @@ final class CommitReceiver implements CallListener {
       if (!isStream) {
         throw new IllegalStateException("the commit is already submitted");
       }
+      if (formerSchema != null && sequence >= formerSchema.lastSequence()) {
+        throw formerSchema.refusal();
+      }
       awaitFreeSlot();
+      sequence++;
       CommitBuilder previous = builder;
       builder = previous.beginNextCommit();
       previous.close();

@@ -57,6 +57,7 @@ final class FlightRouter {
     new TableActions(context).registerActions(actions);
     new PinActions(context).registerActions(actions);
     new TagActions(context).registerActions(actions);
+    new WriterActions(context).registerActions(actions);
     actions.put("alter_table", request -> AlterAction.alterTable(context, request));
     new ClusterActions(context).registerActions(actions);
     new TokenActions(context.admission().findTokens()).registerActions(actions);

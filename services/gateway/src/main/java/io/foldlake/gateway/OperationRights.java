@@ -51,6 +51,7 @@ final class OperationRights {
           entry("unpin_snapshot", TABLE_READ),
           entry("commit", TABLE_WRITE),
           entry("commit_stream", TABLE_WRITE),
+          entry("resume_writer", TABLE_WRITE),
           entry("create_tag", TABLE_WRITE),
           entry("delete_tag", TABLE_ADMIN),
           entry("restore_table", TABLE_ADMIN),

@@ -111,6 +111,11 @@ final class RowDecoder {
     retainBytes = account;
   }
 
+  /** Returns whether the stream's schema has been received and accepted. */
+  boolean hasFields() {
+    return fields != null;
+  }
+
   /** Lets upserts omit these columns, which are then null. */
   void allowMissingColumns(Set<Integer> fieldIds) {
     optionalFieldIds = fieldIds;

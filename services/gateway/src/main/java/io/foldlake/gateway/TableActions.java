@@ -15,7 +15,6 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
-import io.foldlake.table.metadata.WriterCommit;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,7 +37,6 @@ final class TableActions {
     actions.put("list_tables", this::listTables);
     actions.put("describe_table", this::describeTable);
     actions.put("drop_table", this::dropTable);
-    actions.put("describe_writer", this::describeWriter);
     actions.put("set_consumer", this::setConsumer);
     actions.put("list_consumers", this::listConsumers);
     actions.put("delete_consumer", this::deleteConsumer);
@@ -117,21 +115,6 @@ final class TableActions {
   private Object dropTable(JsonRequest request) {
     getCoordinator().dropTable(context.openTable(request.allowFields()).getTableId());
     return Map.of();
-  }
-
-  private Object describeWriter(JsonRequest request) {
-    String writerId = request.allowFields("writer_id").getName("writer_id");
-    WriterCommit last =
-        context.openTable(request).readHead().snapshot().getLastWriterCommit(writerId).orElse(null);
-    return last == null
-        ? buildObject("sequence", 0)
-        : buildObject(
-            "sequence",
-            last.sequence(),
-            "snapshot_id",
-            last.snapshotId(),
-            "source_position",
-            last.sourcePosition());
   }
 
   private Object setConsumer(JsonRequest request) {

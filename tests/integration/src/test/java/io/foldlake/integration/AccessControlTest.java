@@ -120,7 +120,7 @@ class AccessControlTest {
                     "pin_snapshot",
                     "unpin_snapshot",
                     "delete_consumer"),
-            "write", listActions(field, "create_tag"),
+            "write", listActions(field, "create_tag", "resume_writer"),
             "admin",
                 listActions(
                     field + ",'unknown_field':0",

@@ -59,6 +59,7 @@ class JavaClientTest extends RunningClusterTest {
       former.commitRows(changes, "2");
       try (TableWriter current = table.resumeWriter("job")) {
         assertThat(current.getSourcePosition()).isEqualTo("2");
+        assertErrorCode(ErrorCode.SEQUENCE_REUSED, () -> former.commitPosition("2"));
         assertErrorCode(ErrorCode.SEQUENCE_REUSED, () -> former.commitRows(changes, "3"));
         assertErrorCode(ErrorCode.INVALID_ARGUMENT, () -> current.commitRows(changes));
         long snapshotId = current.commitPosition("4").snapshotId();

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
@@ -260,6 +261,37 @@ class SchemaChangeTest extends RunningClusterTest {
     table.alterTable(List.of(dropColumn("t")));
     assertThat(commitSequence(original, 1, row))
         .isEqualTo(new CommitResult(1, snapshotId, 0, true));
+    assertThat(commitSequence(table, 1, Arrays.asList(1, -0.25, "-1.50", null)))
+        .isEqualTo(new CommitResult(1, snapshotId, 0, true));
+    assertThatThrownBy(() -> commitSequence(table, 1, Arrays.asList(1, -0.25, "-1.51", null)))
+        .hasMessageStartingWith("SEQUENCE_REUSED");
+  }
+
+  @Test
+  void continuesStreamAfterRepetitionOnlyWithoutDroppedColumn() {
+    Table table = createTable("restarted", "id:int64; x:string; y:string");
+    Schema formerSchema = table.getSchema();
+    List<Object> formerRow = List.of(1, "a", "b");
+    commitSequence(table, 1, formerRow);
+    table.alterTable(List.of(dropColumn("x")));
+
+    try (TableWriter writer = table.openWriter("writer", 1);
+        VectorSchemaRoot formerRows =
+            ArrowValues.createBatch(formerSchema, List.of(formerRow), client.getAllocator())) {
+      assertThat(writer.commitRows(formerRows).isDuplicate()).isTrue();
+      assertThatThrownBy(() -> writer.commitRows(formerRows))
+          .hasMessageStartingWith("INVALID_ARGUMENT")
+          .hasMessageContaining("column=x");
+    }
+    try (TableWriter writer = table.openWriter("writer", 1);
+        VectorSchemaRoot rows =
+            ArrowValues.createBatch(
+                table.getSchema(), List.of(List.of(1, "b")), client.getAllocator())) {
+      assertThat(
+              Stream.of(writer.commitRowsAsync(rows), writer.commitRowsAsync(rows))
+                  .map(commit -> commit.join().isDuplicate()))
+          .containsExactly(true, false);
+    }
   }
 
   /**

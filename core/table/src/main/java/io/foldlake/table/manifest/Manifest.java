@@ -48,8 +48,7 @@ record Manifest(
           output.writeString(commit.writerId());
           output.writeVarint(commit.sequence());
           output.writeLong(commit.contentHash());
-          output.writeVarint(commit.commitIndex());
-          output.writeOptionalString(commit.sourcePosition());
+          WriterCodec.writeDetails(output, commit);
         });
   }
 
@@ -69,13 +68,12 @@ record Manifest(
             input.readList(_ -> TableDefinition.decodeDefinition(input.readBytes()))),
         input.readList(BucketCodec::readDelta),
         input.readList(_ ->
-            new WriterCommit(
+            WriterCodec.readDetails(
+                input,
                 input.readString(),
                 input.readVarint(),
                 input.readLong(),
-                summary.snapshotId(),
-                input.readInt(),
-                input.readOptionalString())));
+                summary.snapshotId())));
   }
 
   private static <T> @Nullable T getOptionalElement(List<T> elements) {

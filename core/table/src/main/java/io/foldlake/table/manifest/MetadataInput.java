@@ -41,8 +41,9 @@ final class MetadataInput {
       return "the magic number is missing";
     }
     byte version = block.get();
-    if (version != MetadataOutput.VERSION) {
-      return "format version=%d; supported version=%d".formatted(version, MetadataOutput.VERSION);
+    if (version < 1 || version > MetadataOutput.VERSION) {
+      return "format version=%d; supported up to version=%d"
+          .formatted(version, MetadataOutput.VERSION);
     }
     int checksumOffset = block.limit() - Integer.BYTES;
     var checksum = new CRC32C();
@@ -54,6 +55,10 @@ final class MetadataInput {
         block.get() == MetadataOutput.KINDS.indexOf(object.kind())
             && block.getLong() == object.id();
     return isExpectedObject ? null : "it holds the content of another object";
+  }
+
+  int getVersion() {
+    return buffer.get(Integer.BYTES);
   }
 
   /** Returns an independent input at {@code position}, for values that use no dictionary. */

@@ -21,8 +21,7 @@ record TimedCommit(WriterCommit commit, long timestampMillis) {
       output.writeVarint(next.commit.sequence() - previous.commit.sequence());
       output.writeLong(next.commit.contentHash());
       output.writeVarint(next.commit.snapshotId() - previous.commit.snapshotId());
-      output.writeVarint(next.commit.commitIndex());
-      output.writeOptionalString(next.commit.sourcePosition());
+      WriterCodec.writeDetails(output, next.commit);
       output.writeVarint(next.timestampMillis - previous.timestampMillis);
       previous = next;
     }
@@ -33,19 +32,18 @@ record TimedCommit(WriterCommit commit, long timestampMillis) {
     List<TimedCommit> commits = new ArrayList<>(count);
     for (TimedCommit last = createOrigin(writerId); commits.size() < count; commits.add(last)) {
       var commit =
-          new WriterCommit(
+          WriterCodec.readDetails(
+              input,
               writerId,
               last.commit.sequence() + input.readVarint(),
               input.readLong(),
-              last.commit.snapshotId() + input.readVarint(),
-              input.readInt(),
-              input.readOptionalString());
+              last.commit.snapshotId() + input.readVarint());
       last = new TimedCommit(commit, last.timestampMillis + input.readVarint());
     }
     return commits;
   }
 
   private static TimedCommit createOrigin(String writerId) {
-    return new TimedCommit(new WriterCommit(writerId, 0, 0, 0, 0, null), 0);
+    return new TimedCommit(new WriterCommit(writerId, 0, 0, 0, 0, null, 0, null), 0);
   }
 }

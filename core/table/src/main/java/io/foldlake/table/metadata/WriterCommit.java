@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
  * A published commit that has a writer id.
  *
  * @param sourcePosition how far the writer had read its input, in the writer's own notation
+ * @param writerEpoch the snapshot id of the writer's last takeover up to this commit, or 0
+ * @param columnChecksums null for a takeover, an alteration, and a commit of format version 1
  */
 public record WriterCommit(
     String writerId,
@@ -13,4 +15,16 @@ public record WriterCommit(
     long contentHash,
     long snapshotId,
     int commitIndex,
-    @Nullable String sourcePosition) {}
+    @Nullable String sourcePosition,
+    long writerEpoch,
+    @Nullable ColumnChecksums columnChecksums) {
+  /** Returns whether this is the commit without rows by which an instance took over the writer. */
+  public boolean isTakeover() {
+    return writerEpoch == snapshotId;
+  }
+
+  /** Returns a snapshot that has the schema of the rows, or at most a later one. */
+  public long getSchemaSnapshotId() {
+    return columnChecksums == null ? snapshotId : columnChecksums.schemaSnapshotId();
+  }
+}

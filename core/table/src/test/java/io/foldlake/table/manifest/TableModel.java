@@ -8,6 +8,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
+import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.PositionList;
 import io.foldlake.table.metadata.Slice;
@@ -199,7 +200,12 @@ final class TableModel {
               random.nextLong(),
               history.size(),
               commits.size(),
-              writerId.endsWith("3") && lastSequence > 0 ? "position " + lastSequence : null));
+              writerId.endsWith("3") && lastSequence > 0 ? "position " + lastSequence : null,
+              random.nextInt(history.size()),
+              random.nextBoolean()
+                  ? null
+                  : ColumnChecksums.computeChecksums(
+                      random.nextInt(3), Map.of(1, random.nextLong()))));
     }
     return commits;
   }

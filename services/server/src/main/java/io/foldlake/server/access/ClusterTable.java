@@ -107,10 +107,19 @@ final class ClusterTable implements TableHandle {
   @Override
   public CompletableFuture<CommitResult> alterTable(
       TableAlteration alteration, @Nullable String writerId) {
+    return beginCommitWithoutRows(writerId).submitAlteration(alteration);
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> takeOverWriter(
+      String writerId, @Nullable Long expectedEpoch) {
+    return beginCommitWithoutRows(writerId).submitTakeover(expectedEpoch);
+  }
+
+  private StagingCommitBuilder beginCommitWithoutRows(@Nullable String writerId) {
     TableDefinition initial = table.initialDefinition();
     return new StagingCommitBuilder(
-            commitTarget, new StagingCommitBuilder.Definitions(initial, initial), writerId, 1, null)
-        .submitAlteration(alteration);
+        commitTarget, new StagingCommitBuilder.Definitions(initial, initial), writerId, 1, null);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   private final StagedCommit staged;
   private CommitterProtocol.@Nullable CommitDescriptor descriptor;
   private @Nullable String sourcePosition;
+  private @Nullable Long writerEpoch;
   private boolean isFinished;
 
   /** Where the commits of one table go. */
@@ -75,6 +76,11 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   @Override
+  public void setWriterEpoch(long writerEpoch) {
+    this.writerEpoch = writerEpoch;
+  }
+
+  @Override
   public void setSourcePosition(String sourcePosition) {
     checkNotFinished();
     if (writerId == null) {
@@ -94,14 +100,21 @@ final class StagingCommitBuilder implements CommitBuilder {
     checkNotFinished();
     staged.awaitSpills();
     isFinished = true;
-    descriptor = staged.sealCommit(writerId, sequence, previousContentHash, sourcePosition);
+    descriptor =
+        staged.sealCommit(writerId, sequence, writerEpoch, previousContentHash, sourcePosition);
     return submitDescriptor(descriptor);
   }
 
   /** Submits this commit, which has no rows, as the carrier of {@code alteration}. */
   CompletableFuture<CommitResult> submitAlteration(TableAlteration alteration) {
     return submitDescriptor(
-        staged.sealCommit(writerId, sequence, null, null).withAlteration(alteration));
+        staged.sealCommit(writerId, sequence, null, null, null).withAlteration(alteration));
+  }
+
+  /** Submits this commit, which has no rows, as a takeover of its writer. */
+  CompletableFuture<CommitResult> submitTakeover(@Nullable Long expectedEpoch) {
+    return submitDescriptor(
+        staged.sealCommit(writerId, sequence, expectedEpoch, null, null).withTakeover());
   }
 
   private CompletableFuture<CommitResult> submitDescriptor(
@@ -129,12 +142,15 @@ final class StagingCommitBuilder implements CommitBuilder {
 
   @Override
   public CommitBuilder beginNextCommit() {
-    return new StagingCommitBuilder(
-        target,
-        definitions,
-        requireNonNull(writerId),
-        sequence + 1,
-        requireNonNull(descriptor).contentHash());
+    var next =
+        new StagingCommitBuilder(
+            target,
+            definitions,
+            requireNonNull(writerId),
+            sequence + 1,
+            requireNonNull(descriptor).contentHash());
+    next.writerEpoch = writerEpoch;
+    return next;
   }
 
   @Override

@@ -24,6 +24,11 @@ public interface CommitBuilder extends AutoCloseable {
    */
   boolean canAppendWithoutBlocking(long sizeBytes);
 
+  /**
+   * Makes this commit and the following ones fail once a takeover has ended {@code writerEpoch}.
+   */
+  void setWriterEpoch(long writerEpoch);
+
   /** Sets the text that is stored atomically with the rows. Throws INVALID_ARGUMENT. */
   void setSourcePosition(String sourcePosition);
 

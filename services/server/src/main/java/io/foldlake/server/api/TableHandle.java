@@ -68,6 +68,13 @@ public interface TableHandle {
    */
   CompletableFuture<CommitResult> alterTable(TableAlteration alteration, @Nullable String writerId);
 
+  /**
+   * Publishes a commit without rows that has the writer's next sequence and its last source
+   * position, and whose snapshot id becomes the writer's epoch. Fails with SEQUENCE_REUSED if
+   * {@code expectedEpoch} is set and is not the current one.
+   */
+  CompletableFuture<CommitResult> takeOverWriter(String writerId, @Nullable Long expectedEpoch);
+
   /** Opens a retained snapshot, or the latest for null. */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 

@@ -2,7 +2,6 @@ package io.foldlake.server.committer;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
@@ -34,6 +33,7 @@ final class CommitGroup {
   private final Limits limits;
   private final SortedMap<String, List<PendingCommit>> commitsByGateway = new TreeMap<>();
   private final Map<String, PendingCommit> lastCommitByWriter = new HashMap<>();
+  private final Map<String, Optional<WriterCommit>> baseCommitByWriter = new HashMap<>();
   private final Set<String> deferredWriters = new HashSet<>();
   private final Set<String> delayedWriters = new HashSet<>();
   private final List<Runnable> historyAnswers = new ArrayList<>();
@@ -68,6 +68,8 @@ final class CommitGroup {
       String writerId = commit.getDescriptor().writerId();
       if (writerId == null) {
         admitCommit(commit);
+      } else if (commit.getDescriptor().isTakeover()) {
+        sequenceTakeover(commit, writerId);
       } else {
         sequenceCommit(commit, writerId);
       }
@@ -77,6 +79,34 @@ final class CommitGroup {
   /** Returns the commits in commit order; those of one gateway are consecutive. */
   List<PendingCommit> getCommits() {
     return commitsByGateway.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns what the group adds to the writer history. */
+  List<WriterCommit> createWriterCommits() {
+    List<PendingCommit> commits = getCommits();
+    List<WriterCommit> writerCommits = new ArrayList<>();
+    long snapshotId = base.getSnapshotId() + 1;
+    for (int index = 0; index < commits.size(); index++) {
+      CommitterProtocol.CommitDescriptor commit = commits.get(index).getDescriptor();
+      String writerId = commit.writerId();
+      if (writerId != null) {
+        Optional<WriterCommit> last = findBaseCommit(writerId);
+        boolean isTakeover = commit.isTakeover();
+        writerCommits.add(
+            new WriterCommit(
+                writerId,
+                isTakeover ? last.map(WriterCommit::sequence).orElse(0L) + 1 : commit.sequence(),
+                commit.contentHash(),
+                snapshotId,
+                index,
+                isTakeover
+                    ? last.map(WriterCommit::sourcePosition).orElse(null)
+                    : commit.sourcePosition(),
+                isTakeover ? snapshotId : getBaseEpoch(writerId),
+                commit.columnChecksums()));
+      }
+    }
+    return writerCommits;
   }
 
   /** Returns whether a commit waits only for the next group. */
@@ -106,10 +136,40 @@ final class CommitGroup {
     return historyAnswers;
   }
 
+  private Optional<WriterCommit> findBaseCommit(String writerId) {
+    return baseCommitByWriter.computeIfAbsent(writerId, base::getLastWriterCommit);
+  }
+
+  private long getBaseEpoch(String writerId) {
+    return findBaseCommit(writerId).map(WriterCommit::writerEpoch).orElse(0L);
+  }
+
+  /**
+   * A takeover is its writer's only commit in a snapshot. It has no sequence of its own to lose,
+   * and pending commits stay in arrival order, so later ones cannot hold it back.
+   */
+  private void sequenceTakeover(PendingCommit commit, String writerId) {
+    if (commit.conflictsWithEpoch(getBaseEpoch(writerId))) {
+      refuseFencedCommit(commit, writerId);
+    } else if (lastCommitByWriter.containsKey(writerId)) {
+      hasBacklog = true;
+    } else if (admitCommit(commit)) {
+      lastCommitByWriter.put(writerId, commit);
+    }
+  }
+
+  private void refuseFencedCommit(PendingCommit commit, String writerId) {
+    long epoch = getBaseEpoch(writerId);
+    historyAnswers.add(() -> commit.failAsFenced(tableName, epoch));
+  }
+
   private void sequenceCommit(PendingCommit commit, String writerId) {
     CommitterProtocol.CommitDescriptor descriptor = commit.getDescriptor();
     PendingCommit admitted = lastCommitByWriter.get(writerId);
+    boolean isFenced = commit.conflictsWithEpoch(getBaseEpoch(writerId));
     if (admitted != null
+        && !isFenced
+        && !admitted.getDescriptor().isTakeover()
         && descriptor.sequence() == admitted.getDescriptor().sequence() + 1
         && commit.getGatewayNodeId().equals(admitted.getGatewayNodeId())) {
       admitSuccessor(
@@ -119,11 +179,14 @@ final class CommitGroup {
           admitted.getDescriptor().sourcePosition());
       return;
     }
-    Optional<WriterCommit> lastCommit = base.getLastWriterCommit(writerId);
+    Optional<WriterCommit> lastCommit = findBaseCommit(writerId);
     long lastSequence = lastCommit.map(WriterCommit::sequence).orElse(0L);
     if (descriptor.sequence() <= lastSequence) {
       List<WriterCommit> history = base.getWriterCommits(writerId);
-      historyAnswers.add(() -> answerRepetition(commit, history));
+      historyAnswers.add(
+          () -> Repetitions.answerRepetition(tableName, base.getDefinition(), commit, history));
+    } else if (isFenced) {
+      refuseFencedCommit(commit, writerId);
     } else if (admitted != null) {
       // A repetition of an admitted commit, or a successor from another gateway, waits for this
       // group's outcome.
@@ -139,7 +202,8 @@ final class CommitGroup {
       delayCommit(commit, "an earlier sequence of writer_id=" + writerId + " is delayed");
     } else if (!deferredWriters.contains(writerId)) {
       historyAnswers.add(() ->
-          failSequence(commit, ErrorCode.SEQUENCE_GAP, "expected sequence=" + (lastSequence + 1)));
+          commit.failSequence(
+              tableName, ErrorCode.SEQUENCE_GAP, "expected sequence=" + (lastSequence + 1)));
     }
   }
 
@@ -150,13 +214,13 @@ final class CommitGroup {
       @Nullable String previousSourcePosition) {
     Long expectedHash = commit.getDescriptor().previousContentHash();
     if (expectedHash != null && !expectedHash.equals(previousContentHash)) {
-      failSequence(
-          commit,
+      commit.failSequence(
+          tableName,
           ErrorCode.TEMPORARILY_REFUSED,
           "the preceding commit of its stream was not published");
     } else if (previousSourcePosition != null && commit.getDescriptor().sourcePosition() == null) {
-      failSequence(
-          commit,
+      commit.failSequence(
+          tableName,
           ErrorCode.INVALID_ARGUMENT,
           "the commit needs a source_position, because the preceding one has source_position="
               + previousSourcePosition);
@@ -198,8 +262,9 @@ final class CommitGroup {
       hasBacklog = true;
       return false;
     }
-    if (outgrownBySchemaId.computeIfAbsent(
-        commit.getDescriptor().schemaSnapshotId(), this::isSchemaOutgrown)) {
+    if (commit.getDescriptor().sizeBytes() > 0
+        && outgrownBySchemaId.computeIfAbsent(
+            commit.getDescriptor().schemaSnapshotId(), this::isSchemaOutgrown)) {
       commit.failCommit(
           ErrorCode.TEMPORARILY_REFUSED,
           "table=%s has more than doubled its column count since the call began"
@@ -269,38 +334,5 @@ final class CommitGroup {
           "table=%s delayed the commit for timeout=%d ms: %s"
               .formatted(tableName, BACKPRESSURE_TIMEOUT.toMillis(), reason));
     }
-  }
-
-  private void answerRepetition(PendingCommit commit, List<WriterCommit> history) {
-    long index = commit.getDescriptor().sequence() - history.getFirst().sequence();
-    if (index < 0) {
-      failSequence(
-          commit,
-          ErrorCode.SEQUENCE_TOO_OLD,
-          "the earliest sequence that can be repeated is " + history.getFirst().sequence());
-      return;
-    }
-    WriterCommit original = history.get((int) index);
-    if (original.contentHash() == commit.getDescriptor().contentHash()) {
-      commit.acknowledgeCommit(
-          new CommitResult(original.snapshotId(), original.commitIndex(), true));
-    } else {
-      failSequence(
-          commit,
-          ErrorCode.SEQUENCE_REUSED,
-          "it was committed with other rows or another source_position in snapshot_id="
-              + original.snapshotId());
-    }
-  }
-
-  private void failSequence(PendingCommit commit, ErrorCode code, String reason) {
-    commit.failCommit(
-        code,
-        "table=%s writer_id=%s sequence=%d: %s"
-            .formatted(
-                tableName,
-                commit.getDescriptor().writerId(),
-                commit.getDescriptor().sequence(),
-                reason));
   }
 }

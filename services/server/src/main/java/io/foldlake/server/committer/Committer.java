@@ -18,8 +18,6 @@ import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
-import io.foldlake.table.metadata.TableDefinition;
-import io.foldlake.table.metadata.WriterCommit;
 import io.foldlake.table.prepare.CommitRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -398,7 +396,7 @@ final class Committer {
     List<PendingCommit> commits = group.getCommits();
     SnapshotLog.WrittenSnapshot written;
     try {
-      written = writeSnapshot(head, commits, group.getNewDefinition(), preparation.get());
+      written = writeSnapshot(head, group, preparation.get());
     } catch (CommitRefusedException e) {
       isolateOrRefuseCommit(commits, e);
       return;
@@ -452,10 +450,7 @@ final class Committer {
    * commit was lost.
    */
   private SnapshotLog.@Nullable WrittenSnapshot writeSnapshot(
-      Snapshot head,
-      List<PendingCommit> commits,
-      @Nullable TableDefinition newDefinition,
-      PrepareRound.Result result) {
+      Snapshot head, CommitGroup group, PrepareRound.Result result) {
     if (!result.lostStageIds().isEmpty()) {
       Set<Long> lostStageIds = new HashSet<>(result.lostStageIds());
       refuseCommits(
@@ -463,30 +458,16 @@ final class Committer {
           "an owner could not fetch its rows from the gateway");
       return null;
     }
-    if (commits.isEmpty() && result.buckets().isEmpty()) {
+    if (group.getCommits().isEmpty() && result.buckets().isEmpty()) {
       return null;
-    }
-    List<WriterCommit> writerCommits = new ArrayList<>();
-    for (int index = 0; index < commits.size(); index++) {
-      CommitterProtocol.CommitDescriptor commit = commits.get(index).getDescriptor();
-      if (commit.writerId() != null) {
-        writerCommits.add(
-            new WriterCommit(
-                commit.writerId(),
-                commit.sequence(),
-                commit.contentHash(),
-                head.getSnapshotId() + 1,
-                index,
-                commit.sourcePosition()));
-      }
     }
     SnapshotDelta delta =
         new SnapshotDelta(
             Math.max(context.membership().getClusterTimeMillis(), head.getTimestampMillis()),
             result.buckets(),
             result.changelogFiles(),
-            writerCommits,
-            newDefinition);
+            group.createWriterCommits(),
+            group.getNewDefinition());
     return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch(), term);
   }
 

@@ -62,6 +62,29 @@ final class PendingCommit {
     resolveCommit(new CommitterProtocol.CommitOutcome(descriptor.stageId(), null, code, detail));
   }
 
+  void failSequence(String tableName, ErrorCode code, String reason) {
+    failCommit(
+        code,
+        "table=%s writer_id=%s sequence=%d: %s"
+            .formatted(tableName, descriptor.writerId(), descriptor.sequence(), reason));
+  }
+
+  /** Returns whether the commit requires another epoch of its writer. */
+  boolean conflictsWithEpoch(long writerEpoch) {
+    return descriptor.writerEpoch() != null && descriptor.writerEpoch() != writerEpoch;
+  }
+
+  void failAsFenced(String tableName, long currentEpoch) {
+    failSequence(
+        tableName,
+        ErrorCode.SEQUENCE_REUSED,
+        currentEpoch == 0
+            ? "writer_epoch=%s is unknown, or has passed writer_retention; call resume_writer"
+                .formatted(descriptor.writerEpoch())
+            : "another instance has called resume_writer, which began writer_epoch="
+                + currentEpoch);
+  }
+
   private void resolveCommit(CommitterProtocol.CommitOutcome outcome) {
     if (!isResolved) {
       isResolved = true;

@@ -5,6 +5,7 @@ import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.MissingObjects;
+import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class CommitterProtocol {
    * @param buckets the bit set of the buckets that have rows
    * @param samples for a spilled commit, the distribution of its rows; else none
    * @param schemaSnapshotId identifies the schema of the staged rows
+   * @param writerEpoch if set, the epoch that the writer must have
    */
   public record CommitDescriptor(
       long stageId,
@@ -59,21 +61,42 @@ public final class CommitterProtocol {
       long[] buckets,
       List<SizeSample> samples,
       long schemaSnapshotId,
-      @Nullable TableAlteration alteration) {
+      @Nullable TableAlteration alteration,
+      @Nullable ColumnChecksums columnChecksums,
+      @Nullable Long writerEpoch,
+      boolean isTakeover) {
+    /** Differs from the hash of a commit without rows, so that none repeats a takeover. */
+    private static final long TAKEOVER_HASH = 0x8EBC6AF09C88C6E3L;
+
     /** Returns this commit, which has no rows, as the carrier of an alteration. */
     public CommitDescriptor withAlteration(TableAlteration carried) {
+      return replaceContent(carried.computeHash(), carried, false);
+    }
+
+    /**
+     * Returns this commit, which has no rows, as a takeover. The committer assigns its sequence.
+     */
+    public CommitDescriptor withTakeover() {
+      return replaceContent(TAKEOVER_HASH, null, true);
+    }
+
+    private CommitDescriptor replaceContent(
+        long hash, @Nullable TableAlteration carried, boolean carriesTakeover) {
       return new CommitDescriptor(
           stageId,
           writerId,
           sequence,
-          carried.computeHash(),
+          hash,
           previousContentHash,
           sourcePosition,
           sizeBytes,
           buckets,
           samples,
           schemaSnapshotId,
-          carried);
+          carried,
+          null,
+          writerEpoch,
+          carriesTakeover);
     }
   }
 

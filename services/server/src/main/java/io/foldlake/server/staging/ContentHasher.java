@@ -8,6 +8,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.SchemaConversion;
+import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.util.List;
@@ -38,15 +39,23 @@ final class ContentHasher {
   private final Map<Integer, ByteChecksums> checksumsByColumn = new TreeMap<>();
   private final List<ColumnDefinition> definitions;
   private final Set<Integer> addedFieldIds;
+  private final ColumnHasher columnHasher;
+  private final long schemaSnapshotId;
   private List<Integer> partialFieldIds = List.of();
   private long rowsHash;
 
   /** Two checksums with different polynomials over all bytes of one column. */
-  private record ByteChecksums(CRC32C first, CRC32 second) {}
+  private record ByteChecksums(CRC32C first, CRC32 second) {
+    long getValue() {
+      return first.getValue() << 32 | second.getValue();
+    }
+  }
 
   ContentHasher(TableDefinition definition) {
     definitions = definition.schema().columns();
     addedFieldIds = definition.history().collectAddedFieldIds();
+    columnHasher = new ColumnHasher(definitions);
+    schemaSnapshotId = definition.getSchemaSnapshotId();
   }
 
   /** A partial update that sets a column to null differs from one that omits it. */
@@ -79,6 +88,7 @@ final class ContentHasher {
       hash = mixValue(hash, rowHash) + 1;
     }
     rowsHash = hash;
+    columnHasher.addChanges(changes);
   }
 
   private void mixColumn(long[] rowHashes, ColumnDefinition definition, Column column) {
@@ -131,9 +141,19 @@ final class ContentHasher {
       hash = mixValue(hash, fieldId);
     }
     for (ByteChecksums checksums : checksumsByColumn.values()) {
-      hash = mixValue(hash, checksums.first().getValue() << 32 | checksums.second().getValue());
+      hash = mixValue(hash, checksums.getValue());
     }
     return hash;
+  }
+
+  /** Returns the same content by column. Field 0 stands for what belongs to no column. */
+  ColumnChecksums getColumnChecksums(@Nullable String sourcePosition) {
+    Map<Integer, Long> hashes = columnHasher.getHashesByFieldId();
+    checksumsByColumn.forEach((fieldId, checksums) ->
+        hashes.merge(fieldId, checksums.getValue(), ContentHasher::mixValue));
+    partialFieldIds.forEach(fieldId -> hashes.merge(fieldId, NULL_MARKER, ContentHasher::mixValue));
+    hashes.put(0, addSourcePosition(0, sourcePosition));
+    return ColumnChecksums.computeChecksums(schemaSnapshotId, hashes);
   }
 
   /** Returns the hash of a commit with the rows of {@code contentHash} and a source position. */
@@ -157,7 +177,7 @@ final class ContentHasher {
     }
   }
 
-  private static long mixValue(long hash, long value) {
+  static long mixValue(long hash, long value) {
     long mixed = hash ^ value;
     mixed = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
     mixed = (mixed ^ (mixed >>> 29)) * MULTIPLIER;

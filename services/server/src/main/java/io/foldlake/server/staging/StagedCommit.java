@@ -245,6 +245,7 @@ public final class StagedCommit {
   public CommitterProtocol.CommitDescriptor sealCommit(
       @Nullable String writerId,
       long sequence,
+      @Nullable Long writerEpoch,
       @Nullable Long previousContentHash,
       @Nullable String sourcePosition) {
     endArrival();
@@ -260,7 +261,10 @@ public final class StagedCommit {
         bucketBits,
         mergeSamples(),
         definition.getSchemaSnapshotId(),
-        null);
+        null,
+        writerId == null ? null : hasher.getColumnChecksums(sourcePosition),
+        writerEpoch,
+        false);
   }
 
   /** Returns the distribution of the spilled rows, coarse enough to keep the descriptor small. */

@@ -46,7 +46,20 @@ class SequenceScenarioTest {
           SimulatedNode deposed = scenario.findCommitter();
           CommitterProtocol.CommitDescriptor descriptor =
               new CommitterProtocol.CommitDescriptor(
-                  1, WRITER_ID, 3, 0, null, null, 0, new long[0], List.of(), 0, null);
+                  1,
+                  WRITER_ID,
+                  3,
+                  0,
+                  null,
+                  null,
+                  0,
+                  new long[0],
+                  List.of(),
+                  0,
+                  null,
+                  null,
+                  null,
+                  false);
           scenario.deposeCommitter(deposed);
           scenario.commitSequence(2, put(1, "b"));
 
