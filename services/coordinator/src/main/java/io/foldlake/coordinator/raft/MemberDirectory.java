@@ -2,6 +2,7 @@ package io.foldlake.coordinator.raft;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.raft.RaftProtocol.DiskStatus;
+import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -23,13 +24,17 @@ final class MemberDirectory implements AutoCloseable {
   private static final int WRITE_PROBE_BYTES = 2 << 20;
 
   private final Path root;
+  private final PathSyncer syncer;
+  private final RaftTreeSyncer raftSyncer;
   private final FileChannel lockChannel;
   private volatile MemberFile file;
 
   /** Throws INVALID_ARGUMENT if another member has locked {@code root}. */
-  MemberDirectory(Path root) throws IOException {
+  MemberDirectory(Path root, PathSyncer syncer) throws IOException {
     this.root = root;
-    Files.createDirectories(root);
+    this.syncer = syncer;
+    raftSyncer = new RaftTreeSyncer(getRaftDirectory(), syncer);
+    new LocalDisk(root).createDirectories("");
     lockChannel =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
@@ -70,6 +75,11 @@ final class MemberDirectory implements AutoCloseable {
 
   Path getRaftDirectory() {
     return root.resolve("raft");
+  }
+
+  /** Makes all of Ratis's changes so far durable. It must precede whatever relies on them. */
+  void syncRaftFiles() throws IOException {
+    raftSyncer.syncChanges();
   }
 
   boolean hasRaftFiles() throws IOException {
@@ -120,7 +130,7 @@ final class MemberDirectory implements AutoCloseable {
     Path target = createDamagedDirectory();
     Files.move(getRaftDirectory(), target.resolve("raft"));
     Files.createDirectories(getRaftDirectory());
-    syncDirectory(root);
+    syncer.syncPath(root);
     return target;
   }
 
@@ -128,22 +138,11 @@ final class MemberDirectory implements AutoCloseable {
     return Files.createTempDirectory(root, "damaged-");
   }
 
-  static void writeAtomically(Path path, byte[] bytes) throws IOException {
-    Path temporary = path.resolveSibling(path.getFileName() + ".tmp");
-    Files.write(
-        temporary,
-        bytes,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
+  void writeAtomically(Path path, byte[] bytes) throws IOException {
+    Path temporary = Files.write(path.resolveSibling(path.getFileName() + ".tmp"), bytes);
+    syncer.syncPath(temporary);
     Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(path.toAbsolutePath().resolveSibling("."));
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    syncer.syncPath(path.toAbsolutePath().resolveSibling("."));
   }
 
   @Override

@@ -224,13 +224,14 @@ final class MemberRecovery {
         .forEach((fenced, report) -> gate.resolveFence(fenced, report.term(), fenceCount));
   }
 
-  private void completeMembership(RatisServer server) {
+  private void completeMembership(RatisServer server) throws IOException {
     Configuration configuration = server.getConfiguration();
     Configuration joined = requireNonNull(joinedConfiguration);
     if (configuration.members().contains(address)
         && configuration.previousMembers().isEmpty()
         && gate.hasReachedFloor(server.getLastEntry())) {
       if (server.hasSyncedEntry(caughtUpIndex)) {
+        directory.syncRaftFiles();
         directory.updateFile(file -> file.withStatus(DiskStatus.COMPLETE));
       }
     } else if (!configuration.listAllMembers().contains(address)

@@ -30,11 +30,17 @@ final class RaftMessageHandlers {
 
   private final ReentrantLock lock = new ReentrantLock(true);
   private final Transport transport;
+  private final MemberDirectory directory;
   private final RecoveryGate gate;
   private final Supplier<RatisServer> requireServer;
 
-  RaftMessageHandlers(Transport transport, RecoveryGate gate, Supplier<RatisServer> requireServer) {
+  RaftMessageHandlers(
+      Transport transport,
+      MemberDirectory directory,
+      RecoveryGate gate,
+      Supplier<RatisServer> requireServer) {
     this.transport = transport;
+    this.directory = directory;
     this.gate = gate;
     this.requireServer = requireServer;
   }
@@ -101,6 +107,7 @@ final class RaftMessageHandlers {
     MessageLite reply;
     try {
       reply = handler.handleRequest(server, request.content());
+      directory.syncRaftFiles();
       server.recordRequestResult(true);
     } catch (IOException e) {
       server.recordRequestResult(false);

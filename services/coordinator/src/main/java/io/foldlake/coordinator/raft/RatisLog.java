@@ -48,11 +48,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       Scheduler scheduler,
       Path dataDirectory,
       List<String> addresses,
-      int snapshotEntryCount)
+      int snapshotEntryCount,
+      PathSyncer syncer)
       throws IOException {
     this.transport = transport;
     this.scheduler = scheduler;
-    directory = new MemberDirectory(dataDirectory);
+    directory = new MemberDirectory(dataDirectory, syncer);
     gate = new RecoveryGate(directory);
     storage =
         new MemberStorage(
@@ -65,8 +66,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                     directory.getRaftDirectory(),
                     initialMembers,
                     snapshotEntryCount,
-                    new TransportRpc(transport, gate),
-                    new RatisStateMachine(() -> leadershipListener.run())));
+                    new TransportRpc(transport, directory, gate),
+                    new RatisStateMachine(directory, () -> leadershipListener.run())));
     recovery = new MemberRecovery(transport, scheduler, addresses, storage, directory, gate);
   }
 
@@ -77,7 +78,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    */
   public static RatisLog start(
       Transport transport, Scheduler scheduler, Path dataDirectory, List<String> addresses) {
-    return start(transport, scheduler, dataDirectory, addresses, SNAPSHOT_ENTRY_COUNT);
+    return start(
+        transport, scheduler, dataDirectory, addresses, SNAPSHOT_ENTRY_COUNT, PathSyncer.FSYNC);
   }
 
   static RatisLog start(
@@ -85,7 +87,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       Scheduler scheduler,
       Path dataDirectory,
       List<String> addresses,
-      int snapshotEntryCount) {
+      int snapshotEntryCount,
+      PathSyncer syncer) {
     if (!addresses.contains(transport.getLocalAddress())
         || new HashSet<>(addresses).size() != addresses.size()
         || addresses.size() > MAX_MEMBER_COUNT) {
@@ -96,7 +99,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     try {
       RatisLog log =
           new RatisLog(
-              transport, scheduler, dataDirectory, List.copyOf(addresses), snapshotEntryCount);
+              transport,
+              scheduler,
+              dataDirectory,
+              List.copyOf(addresses),
+              snapshotEntryCount,
+              syncer);
       try {
         log.storage.openLog();
       } catch (IOException | RuntimeException e) {
@@ -118,7 +126,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private void registerHandlers() {
-    new RaftMessageHandlers(transport, gate, storage::requireServer).registerHandlers();
+    new RaftMessageHandlers(transport, directory, gate, storage::requireServer).registerHandlers();
     transport.registerAsync(
         REPORT_TERM,
         _ ->

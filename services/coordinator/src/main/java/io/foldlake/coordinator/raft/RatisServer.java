@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a Ratis server, from opening its storage to closing it. */
 final class RatisServer implements AutoCloseable {
   /** The same in every cluster; {@link RecoveryGate} tells clusters apart. */
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 30;
 
@@ -84,9 +84,22 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
+      checkLogStart();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
+    }
+  }
+
+  /** A crash during the installation of a snapshot can leave a purged log without any. */
+  private void checkLogStart() throws IOException {
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
+    long startIndex = division.getRaftLog().getStartIndex();
+    if (startIndex > snapshotIndex + 1) {
+      throw new IOException(
+          "The log starts at index=%d, but the snapshot ends at index=%d"
+              .formatted(startIndex, snapshotIndex));
     }
   }
 

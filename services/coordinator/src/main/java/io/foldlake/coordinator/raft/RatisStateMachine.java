@@ -44,12 +44,14 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final CoordinatorState state = new CoordinatorState();
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final MemberDirectory directory;
   private final Runnable leadershipListener;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
   private volatile @Nullable String leaderAddress;
   private volatile @Nullable String previousLeaderAddress;
 
-  RatisStateMachine(Runnable leadershipListener) {
+  RatisStateMachine(MemberDirectory directory, Runnable leadershipListener) {
+    this.directory = directory;
     this.leadershipListener = leadershipListener;
   }
 
@@ -69,8 +71,21 @@ final class RatisStateMachine extends BaseStateMachine {
     reinitialize();
   }
 
+  /** Called before each sync of the log, whose segment can be new. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      directory.syncRaftFiles();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Called when a received snapshot is complete, before it replaces the previous one. */
   @Override
   public void pause() {
+    flush(RaftLog.INVALID_LOG_INDEX).join();
     getLifeCycle().transition(LifeCycle.State.PAUSING);
     getLifeCycle().transition(LifeCycle.State.PAUSED);
   }
@@ -118,11 +133,13 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
-    MemberDirectory.writeAtomically(file.toPath(), state.encodeSnapshot());
+    directory.writeAtomically(file.toPath(), state.encodeSnapshot());
     latestSnapshot =
         storage.updateLatestSnapshot(
             new SingleFileSnapshotInfo(
                 new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file)), applied));
+    // Ratis now purges the log, and at a start prefers an older snapshot to one without a digest.
+    directory.syncRaftFiles();
     return applied.getIndex();
   }
 

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TornWriteRepair {
   private static final Logger LOG = LoggerFactory.getLogger(TornWriteRepair.class);
-  private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
+  static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
   private static final int HEADER_BYTES = 8;
   private static final int SECTOR_BYTES = 512;
   private static final int MAX_FOLLOWING_BYTES = 16 << 10;

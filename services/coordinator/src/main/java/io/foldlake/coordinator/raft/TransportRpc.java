@@ -53,11 +53,13 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private record Follower(LeaderState leader, FollowerInfo info) {}
 
   private final Transport transport;
+  private final MemberDirectory directory;
   private final RecoveryGate gate;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
-  TransportRpc(Transport transport, RecoveryGate gate) {
+  TransportRpc(Transport transport, MemberDirectory directory, RecoveryGate gate) {
     this.transport = transport;
+    this.directory = directory;
     this.gate = gate;
   }
 
@@ -72,6 +74,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     } catch (FoldlakeException e) {
       throw new IOException(e);
     }
+    // The candidate counts its own vote.
+    directory.syncRaftFiles();
     byte[] reply =
         callPeer(RaftProtocol.REQUEST_VOTE, request.getServerRequest(), request, () -> {});
     // Ratis discards the vote of a member with an empty log. The gate has already vetted that vote.

@@ -8,6 +8,7 @@ import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.coordinator.TestNetwork;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,8 @@ final class RatisGroup implements AutoCloseable {
   private final Map<String, Member> members = new ConcurrentHashMap<>();
   private final TestNetwork.Endpoint clientEndpoint = network.openEndpoint("client");
   private final CoordinatorClient client;
+  private final Map<String, VolatileDisk> disks = new ConcurrentHashMap<>();
+  private boolean hasVolatileDisks;
   private String tableId;
   private long headSnapshotId;
 
@@ -59,7 +62,17 @@ final class RatisGroup implements AutoCloseable {
 
   /** Forms a cluster and creates the table. */
   static RatisGroup formGroup(Path root, int memberCount) {
+    return formGroup(new RatisGroup(root, memberCount));
+  }
+
+  /** Forms a cluster that supports {@link #losePower}. */
+  static RatisGroup formGroupOnVolatileDisks(Path root, int memberCount) {
     RatisGroup group = new RatisGroup(root, memberCount);
+    group.hasVolatileDisks = true;
+    return formGroup(group);
+  }
+
+  private static RatisGroup formGroup(RatisGroup group) {
     group.addresses.forEach(group::startMember);
     group.awaitRecovery();
     group.tableId = group.client.createTable("orders", new byte[] {1}).tableId();
@@ -94,7 +107,8 @@ final class RatisGroup implements AutoCloseable {
               endpoint.getScheduler(),
               getDirectory(address),
               configured,
-              SNAPSHOT_ENTRY_COUNT);
+              SNAPSHOT_ENTRY_COUNT,
+              hasVolatileDisks ? mountDisk(address) : PathSyncer.FSYNC);
       members.put(
           address,
           new Member(
@@ -107,12 +121,36 @@ final class RatisGroup implements AutoCloseable {
     }
   }
 
+  private VolatileDisk mountDisk(String address) {
+    try {
+      VolatileDisk disk = new VolatileDisk(getDirectory(address));
+      disks.put(address, disk);
+      return disk;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops all members, and leaves each with what it had synced before they began to stop. */
+  void losePower() throws IOException {
+    members.values().forEach(member -> member.endpoint().disconnect());
+    Path copies = Files.createTempDirectory(root, "durable");
+    for (String address : addresses) {
+      disks.get(address).writeDurableState(copies.resolve(getDirectory(address).getFileName()));
+    }
+    stopAllMembers();
+    for (String address : addresses) {
+      restoreDirectory(address, copies.resolve(getDirectory(address).getFileName()));
+    }
+  }
+
   void stopMember(String address) {
     Member member = members.remove(address);
     member.endpoint().disconnect();
     member.service().close();
     member.log().close();
     member.endpoint().close();
+    Optional.ofNullable(disks.remove(address)).ifPresent(VolatileDisk::close);
   }
 
   void stopAllMembers() {

@@ -155,7 +155,8 @@ class RatisGroupTest {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       String follower = group.listMembersLeaderFirst().getLast();
       group.stopMember(follower);
-      try (MemberDirectory directory = new MemberDirectory(group.getDirectory(follower))) {
+      try (MemberDirectory directory =
+          new MemberDirectory(group.getDirectory(follower), PathSyncer.FSYNC)) {
         directory.updateFile(file ->
             new MemberFile("another", file.status(), file.initialMembers(), 0, file.fences()));
       }
