@@ -78,6 +78,41 @@ def test_keeps_omitted_columns_and_sets_sent_nulls(create_table):
     assert read_rows(table) == [(1, "c", None, 7), (2, "b", 2, None)]
 
 
+@pytest.mark.parametrize("version_type", [pa.int8(), pa.date32(), pa.timestamp("s"), pa.timestamp("ns")])
+def test_retracts_a_row_together_with_its_version(create_table, version_type):
+    table = create_table([("at", version_type)], merge_rule="version", version_column="at")
+
+    def write_rows(*rows):
+        keys, versions, operations = zip(*rows, strict=True)
+        table.upsert_rows({"id": keys, "at": pa.array(versions, version_type), "_op": operations})
+
+    write_rows((1, 5, "U"), (2, 5, "U"), (3, 5, "U"), (4, 5, "D"))
+    write_rows((1, 5, "R"), (2, 4, "R"), (3, 5, "R"), (4, 5, "R"))
+    write_rows((1, -9, "U"), (4, 5, "U"))
+
+    low, high = pa.array([-9, 5], version_type).to_pylist()
+    assert read_rows(table) == [(1, low), (2, high)]
+    with pytest.raises(foldlake.InvalidArgumentError, match="both _op=R and _op=D"):
+        write_rows((1, 9, "R"), (2, 9, "D"))
+
+
+def test_retracts_only_the_columns_of_a_partial_update(create_table):
+    table = create_table([("own", pa.string()), ("other", pa.string())], merge_rule="partial_update")
+    table.upsert_rows({"id": [1, 2], "own": ["a", "b"], "other": ["kept", None]})
+    rows = {"id": [1, 2, 3], "own": ["a", "b", "c"]}
+    table.open_writer("writer").upsert_rows({**rows, "_op": ["R"] * 3})
+
+    with pytest.raises(foldlake.SequenceError):
+        table.open_writer("writer", 1).upsert_rows({**rows, "_op": ["D"] * 3})
+    assert read_rows(table) == [(1, None, "kept")]
+
+
+@pytest.mark.parametrize("merge_rule", ["first_row", "aggregation"])
+def test_refuses_a_retraction_that_cannot_undo_an_upsert(create_table, merge_rule):
+    with pytest.raises(foldlake.InvalidArgumentError, match="_op=R needs merge_rule"):
+        create_table([], merge_rule=merge_rule).upsert_rows([{"id": 1, "_op": "R"}])
+
+
 def test_bounds_the_size_of_merged_rows(create_table):
     table = create_table([("first", pa.binary()), ("second", pa.binary())], merge_rule="partial_update")
     table.upsert_rows([{"id": 1, "first": bytes(17 << 20)}])

@@ -33,6 +33,11 @@ final class MergeModel {
   private final List<List<Object>> rows = new ArrayList<>();
   private final Map<List<Object>, Long> rowIds = new HashMap<>();
   private final Map<Integer, Long> deleteVersions = new HashMap<>();
+
+  /** By key, the retraction that is the last applied write of the current commit. */
+  private final Map<Integer, Input> pendingRetractions = new HashMap<>();
+
+  private final Map<Integer, Long> highestRetractedVersions = new HashMap<>();
   private List<ColumnDefinition> columns = List.of();
 
   MergeModel(Variant variant, SplittableRandom random) {
@@ -82,7 +87,10 @@ final class MergeModel {
     WriteMode mode =
         random.nextInt(10) == 0
             ? WriteMode.VERBATIM
-            : new WriteMode(false, isPartial ? fieldIds : null);
+            : new WriteMode(
+                false,
+                isPartial ? fieldIds : null,
+                (isPartial || hasVersion()) && random.nextBoolean());
     return writes.stream()
         .map(write ->
             new Write(
@@ -125,12 +133,17 @@ final class MergeModel {
           oldRow != null
               ? version < (Long) oldRow.getFirst()
               : version <= deleteVersions.getOrDefault(write.key(), Long.MIN_VALUE);
-      if (isLate && !mode.isVerbatim()) {
+      if (isLate && !mode.isVerbatim() && !pendingRetractions.containsKey(write.key())) {
         return;
       }
       deleteVersions.compute(write.key(), (_, _) -> write.value() == null ? version : null);
     }
-    if (write.value() == null) {
+    pendingRetractions.remove(write.key());
+    if (write.value() == null && mode.isRetracting()) {
+      pendingRetractions.put(write.key(), write.input());
+      highestRetractedVersions.merge(write.key(), version, Math::max);
+      netWrites.put(write.key(), oldId);
+    } else if (write.value() == null) {
       netWrites.put(write.key(), null);
     } else if (oldRow == null || mode.isVerbatim()) {
       netWrites.put(write.key(), getRowId(row));
@@ -144,6 +157,41 @@ final class MergeModel {
       }
       netWrites.put(write.key(), getRowId(merged));
     }
+  }
+
+  /** Clears or deletes the rows whose last write in the commit was a retraction. */
+  void finishCommit(Map<Integer, Long> netWrites) {
+    pendingRetractions.forEach((key, input) -> {
+      Long oldId = netWrites.get(key);
+      List<Object> row = oldId == null ? null : clearValues(rows.get(oldId.intValue()), input);
+      if (hasVersion()) {
+        deleteVersions.compute(key, (_, _) -> row == null ? Long.MIN_VALUE : null);
+        if (row != null) {
+          row.set(0, highestRetractedVersions.get(key));
+        }
+      }
+      netWrites.put(key, row == null ? null : getRowId(row));
+    });
+    pendingRetractions.clear();
+    highestRetractedVersions.clear();
+  }
+
+  /** Returns the row without the values of the retraction's columns, or null if none remains. */
+  private List<Object> clearValues(List<Object> oldRow, Input retraction) {
+    List<Object> row = new ArrayList<>(oldRow);
+    boolean hasOtherValue = false;
+    for (int index = hasVersion() ? 1 : 0; index < row.size(); index++) {
+      ColumnDefinition column = columns.get(index);
+      if (!retraction.mode().setsColumn(column.fieldId())) {
+        hasOtherValue |= row.get(index) != null;
+      } else if (index == 0 || index >= row.size() - 2) {
+        if (!column.isNullable()) {
+          return null;
+        }
+        row.set(index, null);
+      }
+    }
+    return hasOtherValue ? row : null;
   }
 
   @SuppressWarnings("unchecked")

@@ -214,7 +214,7 @@ final class ModelTable {
       modes.put(indexes[row], writes.get(row).input().mode());
     }
     if (modes.size() == 1 && !modes.containsValue(WriteMode.VERBATIM)) {
-      changes = RowMerger.reduceRows(definition, List.of(changes));
+      changes = RowMerger.reduceRows(definition, modes.get(indexes[0]), List.of(changes));
     }
     return new CommitRows(changes, Arrays.copyOf(indexes, changes.rows().rowCount()), modes);
   }
@@ -271,6 +271,9 @@ final class ModelTable {
         } else {
           mergeModel.applyWrite(write, makeComparable(createRow(write)), values, netWrites);
         }
+      }
+      if (mergeModel != null) {
+        mergeModel.finishCommit(netWrites);
       }
       String suffix = " @" + commitIndex;
       netWrites.forEach((key, value) -> {

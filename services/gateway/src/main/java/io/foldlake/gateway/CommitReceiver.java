@@ -287,6 +287,7 @@ final class CommitReceiver implements CallListener {
       isSubmitted = true;
     }
     hasRecordBatch = false;
+    decoder.endCommit();
     BiConsumer<CommitResult, Throwable> complete =
         (value, failure) -> {
           var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);

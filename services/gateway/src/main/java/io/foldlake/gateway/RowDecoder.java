@@ -61,6 +61,11 @@ final class RowDecoder {
 
   private WriteMode writeMode = WriteMode.DEFAULT;
 
+  /** Whether the current commit has {@code _op=R}, and whether it has other deletes. */
+  private boolean hasRetractions;
+
+  private boolean hasPlainDeletes;
+
   /** By column index, with the operation last; null for a column that the stream lacks. */
   private final @Nullable Binding[] bindings;
 
@@ -99,9 +104,14 @@ final class RowDecoder {
     }
   }
 
-  /** Returns the mode of the decoded rows. */
+  /** Returns the mode of the decoded rows of the current commit. */
   WriteMode getWriteMode() {
-    return writeMode;
+    return hasRetractions ? writeMode.withRetractions() : writeMode;
+  }
+
+  void endCommit() {
+    hasRetractions = false;
+    hasPlainDeletes = false;
   }
 
   /**
@@ -272,11 +282,7 @@ final class RowDecoder {
         return null;
       }
       operations = RowOperations.parseOperations((BytesColumn) names, from);
-      if (operations.hasIgnoredRows()
-          && merge.aggregates().containsValue(MergeOptions.Aggregate.SUM)) {
-        throw FoldlakeException.invalidArgument(
-            "_op=-U cannot be written to a table with a sum, which would count the row twice; upsert the difference instead");
-      }
+      checkOperations(operations);
     }
     long[] keyRows = operations.getAppliedRows();
     long[] valueRows = operations.getUpsertRows();
@@ -306,6 +312,28 @@ final class RowDecoder {
     }
     checkKeySizes(columns, from, rowCount);
     return operations.buildChanges(new RowBatch(rowCount, columns));
+  }
+
+  private void checkOperations(RowOperations operations) {
+    if (operations.hasIgnoredRows()
+        && merge.aggregates().containsValue(MergeOptions.Aggregate.SUM)) {
+      throw FoldlakeException.invalidArgument(
+          "_op=-U cannot be written to a table with a sum, which would count the row twice; upsert the difference instead");
+    }
+    if (merge.rule() == MergeOptions.Rule.LAST_WRITE) {
+      return; // A retraction equals a delete.
+    }
+    hasRetractions |= operations.hasRetractions();
+    hasPlainDeletes |= operations.hasPlainDeletes();
+    if (hasRetractions
+        && (merge.rule() == MergeOptions.Rule.FIRST_ROW
+            || merge.rule() == MergeOptions.Rule.AGGREGATION)) {
+      throw FoldlakeException.invalidArgument(
+          "_op=R needs merge_rule=last_write, version or partial_update");
+    }
+    if (hasRetractions && hasPlainDeletes) {
+      throw FoldlakeException.invalidArgument("a commit cannot have both _op=R and _op=D");
+    }
   }
 
   private Column createMissingColumn(int columnIndex, int rowCount, long @Nullable [] usedRows) {

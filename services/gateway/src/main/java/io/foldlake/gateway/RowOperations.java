@@ -17,6 +17,7 @@ final class RowOperations {
   private final int rowCount;
   private final BitSet deletes = new BitSet();
   private final BitSet ignored = new BitSet();
+  private int retractionCount;
 
   private RowOperations(int rowCount) {
     this.rowCount = rowCount;
@@ -41,16 +42,29 @@ final class RowOperations {
       switch (name) {
         case 'U', '+' << 8 | 'I', '+' << 8 | 'U' -> {}
         case 'D', '-' << 8 | 'D' -> operations.deletes.set(row);
+        case 'R' -> {
+          operations.deletes.set(row);
+          operations.retractionCount++;
+        }
         case '-' << 8 | 'U' -> operations.ignored.set(row);
         default ->
             throw FoldlakeException.invalidArgument(
-                "_op=%s at row=%d is not one of U, D, +I, -U, +U and -D",
+                "_op=%s at row=%d is not one of U, D, R, +I, -U, +U and -D",
                 new String(
                     data, start, Math.min(length, MAX_REPORTED_BYTES), StandardCharsets.UTF_8),
                 firstRow + row);
       }
     }
     return operations;
+  }
+
+  boolean hasRetractions() {
+    return retractionCount > 0;
+  }
+
+  /** Returns whether a row is a delete that is not a retraction. */
+  boolean hasPlainDeletes() {
+    return deletes.cardinality() > retractionCount;
   }
 
   boolean hasIgnoredRows() {

@@ -1,5 +1,6 @@
 package io.foldlake.table.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param isVerbatim whether the rows replace the stored ones whatever the rule, as in a restore
  * @param fieldIds for a partial update, the ascending field ids of the columns that the commit
  *     sets, in which the others are null; null if it sets all columns
+ * @param isRetracting whether the deletes are retractions, which undo only what an upsert of the
+ *     commit would write. The encoding omits false, so that earlier releases can decode it
  */
-public record WriteMode(boolean isVerbatim, @Nullable List<Integer> fieldIds) {
+public record WriteMode(
+    boolean isVerbatim,
+    @Nullable List<Integer> fieldIds,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRetracting) {
   public static final WriteMode DEFAULT = new WriteMode(false, null);
   public static final WriteMode VERBATIM = new WriteMode(true, null);
+
+  public WriteMode(boolean isVerbatim, @Nullable List<Integer> fieldIds) {
+    this(isVerbatim, fieldIds, false);
+  }
+
+  public WriteMode withRetractions() {
+    return new WriteMode(isVerbatim, fieldIds, true);
+  }
 
   public boolean setsColumn(int fieldId) {
     return fieldIds == null || fieldIds.contains(fieldId);

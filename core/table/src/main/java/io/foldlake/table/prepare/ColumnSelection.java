@@ -21,7 +21,7 @@ final class ColumnSelection {
   private final int columnIndex;
   private final Column incoming;
 
-  /** The column of each source of the old rows, and then {@link #incoming}. */
+  /** The column of each source of the old rows, a null if one is needed, and {@link #incoming}. */
   private Column[] sources;
 
   private int @Nullable [] sourceIndexes;
@@ -35,13 +35,24 @@ final class ColumnSelection {
     rowIndexes = plan.lastRows;
   }
 
-  /** Gives the base's value to each output whose commit {@code omitsColumn}. */
-  void selectBaseValues(IntPredicate omitsColumn) {
+  /**
+   * Gives the base's value to each output whose commit {@code omitsColumn}. With {@code
+   * clearsValues}, the other outputs of {@link MergePlan#retractedValues} get a null.
+   */
+  void selectBaseValues(IntPredicate omitsColumn, boolean clearsValues) {
     int[] selectedSources = startSelection();
+    if (clearsValues) {
+      sources = Arrays.copyOf(sources, sources.length + 1);
+      sources[sources.length - 2] =
+          Columns.createNulls(plan.schema.columns().get(columnIndex).type(), 1);
+      sources[sources.length - 1] = incoming;
+    }
     for (int output = 0; output < plan.outputCount; output++) {
       if (plan.baseSources[output] != MergePlan.NO_BASE
           && omitsColumn.test(plan.commitIndexes[output])) {
         selectFirstValue(selectedSources, output);
+      } else if (clearsValues && plan.retractedValues.get(output)) {
+        selectedSources[output] = sources.length - 2;
       } else {
         selectedSources[output] = sources.length - 1;
         rowIndexes[output] = plan.lastRows[output];

@@ -35,6 +35,13 @@ final class MergePlan {
 
   final int[] baseRows;
   final BitSet deletes = new BitSet();
+
+  /** The deletes that result from a retraction, whose tombstones do not keep their version. */
+  final BitSet retractedRows = new BitSet();
+
+  /** The upserts that result from a retraction, and set the columns of their commit to null. */
+  final BitSet retractedValues = new BitSet();
+
   int outputCount;
 
   MergePlan(TableSchema schema, SortedChanges incoming, FetchedRows oldRows) {
@@ -62,6 +69,16 @@ final class MergePlan {
   void addDelete(int row) {
     deletes.set(outputCount);
     addUpsert(row, row, NO_BASE, 0);
+  }
+
+  void addRetractedRow(int row) {
+    retractedRows.set(outputCount);
+    addDelete(row);
+  }
+
+  void addRetractedValues(int row, int baseSource, int baseRow) {
+    retractedValues.set(outputCount);
+    addUpsert(row, row, baseSource, baseRow);
   }
 
   /** Returns the refusal of the commit of {@code output}, whose detail names the key. */

@@ -35,6 +35,8 @@ public final class RowMerger {
   private final Tombstones.Versions tombstones;
   private final int versionIndex;
   private final BitSet verbatimCommits = new BitSet();
+  private final BitSet retractingCommits = new BitSet();
+  private final Retractions retractions;
 
   /** By column index, the commits that omit the column. */
   private final BitSet[] omittingCommits;
@@ -55,12 +57,16 @@ public final class RowMerger {
     versionIndex = options.findVersionIndex(schema);
     omittingCommits = new BitSet[schema.columns().size()];
     Arrays.setAll(omittingCommits, _ -> new BitSet());
+    retractions = new Retractions(schema, versionIndex, omittingCommits);
     Map<WriteMode, BitSet> commitsByMode = new HashMap<>();
     writeModes.forEach(
         (commit, mode) -> commitsByMode.computeIfAbsent(mode, _ -> new BitSet()).set(commit));
     commitsByMode.forEach((mode, commits) -> {
       if (mode.isVerbatim()) {
         verbatimCommits.or(commits);
+      }
+      if (mode.isRetracting()) {
+        retractingCommits.or(commits);
       }
       for (int index = 0; index < omittingCommits.length; index++) {
         if (!mode.setsColumn(schema.columns().get(index).fieldId())) {
@@ -75,7 +81,8 @@ public final class RowMerger {
    * upsert for each key, with the same effect on any table. Throws INVALID_ARGUMENT if their own
    * sum overflows.
    */
-  public static ChangeBatch reduceRows(TableDefinition definition, List<ChangeBatch> batches) {
+  public static ChangeBatch reduceRows(
+      TableDefinition definition, WriteMode mode, List<ChangeBatch> batches) {
     SortedChanges changes =
         SortedChanges.sortChanges(
             definition,
@@ -84,7 +91,8 @@ public final class RowMerger {
     int keyCount = changes.keys().getKeyCount();
     int[] absentSources = new int[keyCount];
     Arrays.fill(absentSources, FetchedRows.ABSENT);
-    RowMerger merger = new RowMerger(definition, changes, Map.of(), Tombstones.Versions.NONE);
+    RowMerger merger =
+        new RowMerger(definition, changes, Map.of(0, mode), Tombstones.Versions.NONE);
     MergePlan plan =
         merger.planOutputs(
             new FetchedRows(0, keyCount, List.of(), absentSources, new int[keyCount], 0), true);
@@ -141,6 +149,7 @@ public final class RowMerger {
     for (int row = incoming.keys().groupStarts()[key]; row < endRow; ) {
       int commitIndex = commitIndexes[row];
       boolean isVerbatim = verbatimCommits.get(commitIndex);
+      boolean isRetracting = retractingCommits.get(commitIndex);
       int deleteRow = -1;
       int firstRow = -1;
       int lastRow = -1;
@@ -151,6 +160,16 @@ public final class RowMerger {
                 ? versions[row] < version || (versions[row] == version && hasTombstone)
                 : isLive && !isDelete && options.rule() == MergeOptions.Rule.FIRST_ROW;
         if (isIgnored && !isVerbatim) {
+          continue;
+        }
+        if (isDelete && isRetracting) {
+          // Whenever one retraction of a commit applies, so does the one of the highest version.
+          if (deleteRow < 0 || versions == null || versions[row] > versions[deleteRow]) {
+            deleteRow = row;
+          }
+          version = Long.MIN_VALUE;
+          hasTombstone = false;
+          firstRow = -1;
           continue;
         }
         version = versions == null ? version : versions[row];
@@ -167,7 +186,19 @@ public final class RowMerger {
           lastRow = row;
         }
       }
-      if (deleteRow >= 0 && (firstRow < 0 || keepsDeletes)) {
+      if (deleteRow >= 0 && firstRow < 0 && isRetracting && !keepsDeletes) {
+        isLive = retractions.keepsRow(plan, commitIndex, baseSource, baseRow);
+        hasTombstone = !isLive;
+        if (isLive) {
+          plan.addRetractedValues(deleteRow, baseSource, baseRow);
+        } else {
+          plan.addRetractedRow(deleteRow);
+        }
+        baseSource = isLive ? MergePlan.PREVIOUS_OUTPUT : MergePlan.NO_BASE;
+        if (versions != null) {
+          version = isLive ? versions[deleteRow] : retractions.getLeastVersion();
+        }
+      } else if (deleteRow >= 0 && (firstRow < 0 || keepsDeletes)) {
         plan.addDelete(deleteRow);
       }
       if (firstRow >= 0) {
@@ -181,13 +212,17 @@ public final class RowMerger {
     List<ColumnSelection> selections = new ArrayList<>();
     for (int index = 0; index < omittingCommits.length; index++) {
       ColumnSelection selection = new ColumnSelection(plan, index);
+      boolean clearsValues =
+          !plan.retractedValues.isEmpty()
+              && schema.columns().get(index).isNullable()
+              && retractions.isValueColumn(index);
       if (options.rule() == MergeOptions.Rule.AGGREGATION) {
         if (getAggregate(index) != MergeOptions.Aggregate.SUM) {
           selection.selectAggregate(getAggregate(index));
         }
-      } else if (!omittingCommits[index].isEmpty()) {
+      } else if (clearsValues || !omittingCommits[index].isEmpty()) {
         IntPredicate omitsColumn = omittingCommits[index]::get;
-        selection.selectBaseValues(omitsColumn);
+        selection.selectBaseValues(omitsColumn, clearsValues);
       }
       selections.add(selection);
     }
@@ -208,6 +243,10 @@ public final class RowMerger {
           getAggregate(index) == MergeOptions.Aggregate.SUM
               ? new ColumnSum(plan, index).buildColumn()
               : selections.get(index).buildColumn());
+    }
+    if (versionIndex >= 0 && !plan.retractedRows.isEmpty()) {
+      columns.set(
+          versionIndex, retractions.resetVersions(plan, (LongColumn) columns.get(versionIndex)));
     }
     return new ChangeBatch(new RowBatch(plan.outputCount, List.copyOf(columns)), plan.deletes);
   }

@@ -42,6 +42,7 @@ final class ContentHasher {
   private final ColumnHasher columnHasher;
   private final long schemaSnapshotId;
   private List<Integer> partialFieldIds = List.of();
+  private boolean isRetracting;
   private long rowsHash;
 
   /** Two checksums with different polynomials over all bytes of one column. */
@@ -61,6 +62,7 @@ final class ContentHasher {
   /** A partial update that sets a column to null differs from one that omits it. */
   void setWriteMode(WriteMode mode) {
     partialFieldIds = Objects.requireNonNullElse(mode.fieldIds(), List.of());
+    isRetracting = mode.isRetracting();
   }
 
   void addChanges(ChangeBatch changes) {
@@ -136,7 +138,7 @@ final class ContentHasher {
   }
 
   long getHash() {
-    long hash = rowsHash;
+    long hash = isRetracting ? mixValue(rowsHash, DELETE_MARKER) : rowsHash;
     for (int fieldId : partialFieldIds) {
       hash = mixValue(hash, fieldId);
     }

@@ -65,7 +65,7 @@ final class SpillFile {
                 StagedBlock.createBlock(
                     definition,
                     RowMerger.reduceRows(
-                        definition, received.stream().map(StagedBlock::changes).toList())));
+                        definition, mode, received.stream().map(StagedBlock::changes).toList())));
     RowSelection selection =
         new RowSelection(
             createFullBucketSet(),
