@@ -60,6 +60,11 @@ class AlertingJob:
         if self.writer.source_position is not None:
             self.position = decode_position(self.writer.source_position, source)
             return
+        if target.describe_table()["row_count"] > 0:
+            raise foldlake.InvalidArgumentError(
+                f"table={target.name} has rows, but no position of writer_id={WRITER_ID};"
+                " drop it to compute it again"
+            )
         source.delete_tag(self.name)
         self.position = Position(source.table_id, source.create_tag(self.name), scanned_row_count=0)
         source.set_consumer(self.name, self.position.snapshot_id)
@@ -87,7 +92,8 @@ class AlertingJob:
         latest_snapshot_id = 0
         consumer_deadline = 0.0
         start = foldlake.SnapshotId(self.position.snapshot_id, self.position.table_id)
-        for snapshot in self.source.read_changes(start, columns=COLUMNS):
+        # In the current schema, a column that was dropped and added again would have null before-images.
+        for snapshot in self.source.read_changes(start, columns=COLUMNS, schema_snapshot_id=start):
             alerts.append(convert_changes(snapshot.rows))
             if (
                 snapshot.snapshot_id < latest_snapshot_id
@@ -103,7 +109,8 @@ class AlertingJob:
             latest_snapshot_id = self.source.describe_table()["snapshot_id"]
 
     def commit_alerts(self, alerts: list[pa.Table], position: Position) -> None:
-        rows = pa.concat_tables(alerts).combine_chunks() if alerts else []
+        # A column can be widened between two snapshots.
+        rows = pa.concat_tables(alerts, promote_options="permissive").combine_chunks() if alerts else []
         self.writer.upsert_rows(rows, source_position=position.encode_text())
         self.position = position
 

@@ -157,3 +157,16 @@ def test_verification_reports_a_missing_and_a_changed_alert(example: Example) ->
     example.check_verification(1, "'missing'")
     example.target.upsert_rows([{**alert, "carrier": "other"}])
     example.check_verification(1, "'unexpected'")
+
+
+def test_refuses_a_target_with_rows_that_the_job_did_not_write(example: Example) -> None:
+    example.target.upsert_rows(generate_shipments([KEY_COUNT], 0))
+
+    example.check_verification(1, "has rows, but no position")
+
+
+def test_refuses_a_column_that_was_replaced_after_its_position(example: Example) -> None:
+    example.check_verification(0, "Verified")
+    example.source.alter_table(foldlake.drop_column("status"), foldlake.add_column("status", "string"))
+
+    assert "SCHEMA_CHANGED" in example.start_job().communicate(timeout=30)[0]
