@@ -168,17 +168,13 @@ final class DerivedTablesJob implements AutoCloseable {
   }
 
   String triggerSavepoint() {
-    return running.triggerSavepoint(getSavepointDirectory(), SavepointFormatType.CANONICAL).join();
-  }
-
-  String stopWithSavepoint() {
     return running
-        .stopWithSavepoint(false, getSavepointDirectory(), SavepointFormatType.CANONICAL)
+        .triggerSavepoint(cluster.getSavepointDirectory(), SavepointFormatType.CANONICAL)
         .join();
   }
 
-  private String getSavepointDirectory() {
-    return cluster.directory.resolve("savepoints").toUri().toString();
+  String stopWithSavepoint() {
+    return cluster.stopWithSavepoint(running);
   }
 
   /** Cancels the job, which cuts off its commits, and returns its last checkpoint. */

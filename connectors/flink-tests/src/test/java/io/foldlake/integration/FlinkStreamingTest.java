@@ -7,7 +7,9 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CloseableIterator;
@@ -154,6 +156,66 @@ class FlinkStreamingTest {
     tables.executeSql("INSERT INTO bounded VALUES (2, 'b', 2)").await();
     assertThat(cluster.scanRows("bounded"))
         .containsExactlyInAnyOrder(List.of(1, "a", 1), List.of(2, "b", 2));
+  }
+
+  @Test
+  void refusesRetractionsThatWouldNotBeExact() {
+    createTable("updating");
+    tables.getConfig().set("execution.checkpointing.interval", "1 s");
+    tables.executeSql(
+        """
+        CREATE TABLE latest (status STRING PRIMARY KEY NOT ENFORCED, weight INT)
+        WITH ('merge_rule' = 'version', 'version_column' = 'weight')
+        """);
+    String insert = "INSERT INTO latest SELECT status, weight FROM updating";
+    assertThatThrownBy(() -> tables.executeSql(insert))
+        .hasStackTraceContaining("upsert key that differs from the primary key");
+    assertThatThrownBy(() -> tables.executeSql(insert + " ON CONFLICT DO DEDUPLICATE"))
+        .hasStackTraceContaining("needs a unique primary_key=[status]");
+    tables.executeSql(
+        """
+        CREATE TABLE wide (id INT PRIMARY KEY NOT ENFORCED, code INT NOT NULL, note STRING)
+        WITH ('merge_rule' = 'partial_update')
+        """);
+    assertThatThrownBy(
+            () -> tables.executeSql("INSERT INTO wide (id, code) SELECT id, 1 FROM updating"))
+        .hasStackTraceContaining("make column=code nullable");
+  }
+
+  /** Returns an insert whose job has read the table and was stopped. The next job restores it. */
+  private String stopJobAfterScan(Table table) throws InterruptedException {
+    cluster.commitRows(table.getName(), List.of(1, "a", 1));
+    createTable(table.getName() + "_copy");
+    String insert =
+        "INSERT INTO %1$s_copy SELECT id, status, weight FROM %1$s /*+ OPTIONS('scan.consumer' = 'job') */"
+            .formatted(table.getName());
+    tables.getConfig().set("execution.checkpointing.interval", "100 ms");
+    JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
+    ProcessCluster.waitUntil(() -> table.findConsumer("job").isPresent());
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+    return insert;
+  }
+
+  @Test
+  void refusesStateOfDroppedTable() throws Exception {
+    String insert = stopJobAfterScan(createTable("recreated"));
+    tables.executeSql("DROP TABLE recreated");
+    createTable("recreated");
+    cluster.commitRows("recreated", List.of(2, "b", 2));
+    cluster.commitRows("recreated", List.of(3, "c", 3));
+    assertThatThrownBy(() -> tables.executeSql(insert).await(30, TimeUnit.SECONDS))
+        .hasStackTraceContaining("it was dropped and created again");
+    assertThat(cluster.scanRows("recreated_copy")).containsExactly(List.of(1, "a", 1));
+  }
+
+  @Test
+  void refusesStateOfDroppedColumn() throws Exception {
+    Table table = createTable("replaced");
+    String insert = stopJobAfterScan(table);
+    table.alterTable(
+        List.of(TableChange.dropColumn("weight"), TableChange.addColumn("weight", "int32")));
+    assertThatThrownBy(() -> tables.executeSql(insert).await(30, TimeUnit.SECONDS))
+        .hasStackTraceContaining("column=weight of table=replaced has field_id=");
   }
 
   @Test

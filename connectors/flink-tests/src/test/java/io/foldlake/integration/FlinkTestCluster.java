@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -96,6 +98,16 @@ public final class FlinkTestCluster implements AutoCloseable {
         "CREATE CATALOG lake WITH ('type' = 'foldlake', 'endpoint' = '" + getEndpoints() + "')");
     tables.useCatalog("lake");
     return tables;
+  }
+
+  String getSavepointDirectory() {
+    return directory.resolve("savepoints").toUri().toString();
+  }
+
+  /** Stops the job, which commits all its rows, and returns the path of its savepoint. */
+  String stopWithSavepoint(JobClient job) {
+    return job.stopWithSavepoint(false, getSavepointDirectory(), SavepointFormatType.CANONICAL)
+        .join();
   }
 
   /** Upserts rows that have every column, and returns the snapshot id. */

@@ -26,10 +26,10 @@ import org.apache.flink.core.memory.MemorySegment;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.binary.BinaryStringData;
+import org.apache.flink.table.data.util.RowDataUtil;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
-import org.apache.flink.types.RowKind;
 
 /**
  * Collects Flink rows in a reused Arrow batch. It refuses the values that a gateway would refuse,
@@ -39,7 +39,7 @@ public final class BatchBuilder implements AutoCloseable {
   private static final int MAX_KEY_BYTES = 64 << 10;
   private static final int MAX_ROW_BYTES = 32 << 20;
   private static final byte[] UPSERT = {'U'};
-  private static final byte[] DELETE = {'D'};
+  private static final byte[] RETRACTION = {'R'};
 
   private interface ValueCopier {
     /** Copies a value that is not null, and returns its length if it has a variable one. */
@@ -103,7 +103,7 @@ public final class BatchBuilder implements AutoCloseable {
     }
     if (hasOperation) {
       ((VarCharVector) batch.getVector(copiers.length))
-          .setSafe(rowCount, row.getRowKind() == RowKind.DELETE ? DELETE : UPSERT);
+          .setSafe(rowCount, RowDataUtil.isRetractMsg(row) ? RETRACTION : UPSERT);
     }
     rowCount++;
     byteCount += rowBytes + 8L * copiers.length;

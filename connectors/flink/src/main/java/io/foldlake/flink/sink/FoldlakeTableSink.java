@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.execution.CheckpointingMode;
@@ -16,6 +18,8 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ChangelogMode;
@@ -24,6 +28,9 @@ import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializer;
+import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializerV2;
+import org.apache.flink.table.runtime.operators.sink.WatermarkCompactingSinkMaterializer;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 
@@ -64,15 +71,79 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     return List.of("partial_update", "aggregation").contains(getMergeRule());
   }
 
-  /** An update would be added to the old value under aggregation, and lost under first_row. */
+  private String getVersionColumn() {
+    return description.options().getOrDefault("version_column", "");
+  }
+
+  private List<String> listWrittenColumns() {
+    return Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
+  }
+
+  /**
+   * An update would be added to the old value under aggregation, and lost under first_row. In
+   * upsert mode, Flink still sends before-images where a filter or the key needs them.
+   */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     if (requestedMode.containsOnly(RowKind.INSERT)
         || List.of("aggregation", "first_row").contains(getMergeRule())) {
       return ChangelogMode.insertOnly();
     }
-    return ChangelogMode.upsert(
-        requestedMode.keyOnlyDeletes() && !description.options().containsKey("version_column"));
+    checkRetractableColumns();
+    if (getVersionColumn().isEmpty()) {
+      return ChangelogMode.upsert(requestedMode.keyOnlyDeletes());
+    }
+    // Only its before-image lets an update lower the version. Flink compares the query's key with
+    // the table's in a call without UPDATE_BEFORE, and only if that call returns an upsert mode.
+    return requestedMode.contains(RowKind.UPDATE_BEFORE)
+        ? ChangelogMode.all()
+        : ChangelogMode.upsert(/* keyOnlyDeletes= */ false);
+  }
+
+  /** A retraction that cannot set a column to null would delete the omitted columns too. */
+  private void checkRetractableColumns() {
+    if (fieldIndexes.length == description.columns().size()) {
+      return;
+    }
+    for (TableDescription.ColumnDescription column : description.columns()) {
+      if (canOmitColumns()
+          && !column.isNullable()
+          && !description.primaryKey().contains(column.name())
+          && !column.name().equals(getVersionColumn())) {
+        throw new ValidationException(
+            ("An updating query that writes only columns=%s of table=%s must be able to retract"
+                    + " them; make column=%s nullable, or write every column")
+                .formatted(listWrittenColumns(), table.name(), column.name()));
+      }
+    }
+  }
+
+  /**
+   * Flink's materializer passes on the last of the rows of a key, without before-images. A version
+   * column keeps the highest, even after the query has retracted it.
+   */
+  private void checkUniqueKey(DataStream<RowData> input) {
+    Transformation<?> last = input.getTransformation();
+    if (!getVersionColumn().isEmpty()
+        && Stream.concat(Stream.of(last), last.getInputs().stream())
+            .anyMatch(FoldlakeTableSink::isMaterializer)) {
+      throw new ValidationException(
+          ("table=%s has version_column=%s, so an updating query needs a unique primary_key=%s"
+                  + " instead of ON CONFLICT; select the first row of ROW_NUMBER() OVER (PARTITION"
+                  + " BY the key ORDER BY the version DESC)")
+              .formatted(table.name(), getVersionColumn(), description.primaryKey()));
+    }
+  }
+
+  private static boolean isMaterializer(Transformation<?> step) {
+    if (step instanceof OneInputTransformation<?, ?> transformation
+        && transformation.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory) {
+      Object operator = factory.getOperator();
+      return operator instanceof SinkUpsertMaterializer
+          || operator instanceof SinkUpsertMaterializerV2
+          || operator instanceof WatermarkCompactingSinkMaterializer;
+    }
+    return false;
   }
 
   @Override
@@ -92,6 +163,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           ProviderContext provider, DataStream<RowData> input) {
         if (!context.isBounded()) {
           checkCheckpointing(input);
+          checkUniqueKey(input);
         }
         return addOperators(provider, input);
       }
@@ -99,13 +171,10 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   }
 
   private void checkColumns() {
-    List<String> written =
-        Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
+    List<String> written = listWrittenColumns();
     for (TableDescription.ColumnDescription column : description.columns()) {
       boolean isRequired =
-          !canOmitColumns()
-              || !column.isNullable()
-              || column.name().equals(description.options().get("version_column"));
+          !canOmitColumns() || !column.isNullable() || column.name().equals(getVersionColumn());
       if (isRequired && !written.contains(column.name())) {
         throw new ValidationException(
             "A sink of table=%s with merge_rule=%s must write column=%s"
@@ -143,9 +212,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             rowType,
             fieldIndexes,
             description.primaryKey(),
-            rowType
-                .getFieldNames()
-                .indexOf(description.options().getOrDefault("version_column", "")),
+            rowType.getFieldNames().indexOf(getVersionColumn()),
             isReplayAllowed);
     SingleOutputStreamOperator<Void> writer =
         input.transform(asSummaryString(), Types.VOID, new SinkOperator(settings));

@@ -39,7 +39,6 @@ import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.types.RowKind;
 import org.apache.flink.util.FileUtils;
 import org.apache.flink.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -148,9 +147,6 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   @Override
   public void processElement(StreamRecord<RowData> element) throws IOException {
     RowData row = element.getValue();
-    if (row.getRowKind() == RowKind.UPDATE_BEFORE) {
-      return;
-    }
     int versionIndex = settings.versionFieldIndex();
     if (versionIndex >= 0 && row.isNullAt(versionIndex)) {
       throw new UnrecoverableException(

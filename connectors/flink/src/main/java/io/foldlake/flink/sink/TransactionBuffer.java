@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.data.util.RowDataUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of the open transaction to a file, and holds at most one batch in memory. */
@@ -28,7 +29,9 @@ final class TransactionBuffer implements AutoCloseable {
 
   void appendRow(RowData row) throws IOException {
     builder.appendRow(row);
-    if (builder.getByteCount() >= BATCH_BYTES) {
+    // An upsert that directly follows its retraction shares its commit, so readers see an update.
+    int maxBytes = RowDataUtil.isRetractMsg(row) ? 2 * BATCH_BYTES : BATCH_BYTES;
+    if (builder.getByteCount() >= maxBytes) {
       flushBatch();
     }
   }

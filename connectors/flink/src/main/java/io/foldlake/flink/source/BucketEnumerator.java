@@ -83,7 +83,8 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
         source.hashFilters(),
         IntStream.range(0, table.getBucketCount())
             .mapToObj(bucket -> new BucketSplit(bucket, snapshotId, isScanning, 0))
-            .toList());
+            .toList(),
+        source.fieldIds());
   }
 
   private static long selectStartSnapshot(ScanSettings settings, Table table) {
@@ -108,6 +109,17 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
 
   private static void checkState(FoldlakeSource source, EnumeratorState state) {
     source.table().checkTableId(state.tableId());
+    source
+        .fieldIds()
+        .forEach((column, fieldId) -> {
+          int storedFieldId = state.fieldIds().getOrDefault(column, fieldId);
+          if (storedFieldId != fieldId) {
+            throw new UnrecoverableException(
+                ("column=%s of table=%s has field_id=%d, but field_id=%d in the job's state; another"
+                        + " column has taken its name, so start the job without state")
+                    .formatted(column, source.table().name(), fieldId, storedFieldId));
+          }
+        });
     if (state.isScanning() && state.filterHash() != source.hashFilters()) {
       throw new UnrecoverableException(
           "The state has an unfinished scan of table=%s with other filters than filters=%s"
@@ -212,7 +224,8 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
         initialState.startSnapshotId(),
         isScanning,
         initialState.filterHash(),
-        List.copyOf(unassignedSplits));
+        List.copyOf(unassignedSplits),
+        source.fieldIds());
   }
 
   /** A pin that a checkpoint may need stays until its lease ends. */

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceReaderContext;
@@ -33,9 +35,13 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
   /** The rows of a scan between two opportunities for a checkpoint. */
   private static final int SCAN_STEP_ROW_COUNT = 256;
 
+  /** How often a reader without changes lets its watermark generator detect idleness. */
+  private static final long IDLE_CHECK_MILLIS = 200;
+
   private final FoldlakeSource source;
   private final SourceReaderContext context;
   private final Counter rowCounter;
+  private final @Nullable SnapshotWatermarks watermarks;
   private final Map<Integer, BucketSplit> splits = new TreeMap<>();
   private final NavigableMap<Long, List<BucketSplit>> splitsByCheckpointId = new TreeMap<>();
   private final BlockingQueue<FetchedRows> queue = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
@@ -48,6 +54,8 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     this.source = source;
     this.context = context;
     rowCounter = context.metricGroup().getIOMetricGroup().getNumRecordsInCounter();
+    WatermarkStrategy<RowData> strategy = source.watermarkStrategy();
+    watermarks = strategy == null ? null : new SnapshotWatermarks(strategy, context.metricGroup());
   }
 
   @Override
@@ -86,6 +94,8 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     }
     if (scanBatch != null || !queue.isEmpty()) {
       availability.complete(null);
+    } else if (watermarks != null) {
+      return availability.completeOnTimeout(null, IDLE_CHECK_MILLIS, TimeUnit.MILLISECONDS);
     }
     return availability;
   }
@@ -98,6 +108,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     }
     FetchedRows fetched = queue.poll();
     if (fetched == null) {
+      emitWatermark(output);
       return InputStatus.NOTHING_AVAILABLE;
     }
     while (fetched instanceof FetchedRows.ChangeBatch changes) {
@@ -108,6 +119,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       for (int bucket : end.buckets()) {
         splits.put(bucket, requireNonNull(splits.get(bucket)).completeSnapshot(end.snapshotId()));
       }
+      emitWatermark(output);
     } else if (fetched instanceof FetchedRows.ScanBatch batch) {
       scanBatch = batch;
       scanRowIndex = batch.firstRowIndex();
@@ -117,6 +129,17 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       return InputStatus.END_OF_INPUT;
     }
     return InputStatus.MORE_AVAILABLE;
+  }
+
+  /**
+   * Flink takes the minimum over subtasks, so event time starts when all have finished the scan.
+   */
+  private void emitWatermark(ReaderOutput<RowData> output) {
+    if (watermarks != null
+        && fetcherThread != null
+        && splits.values().stream().noneMatch(BucketSplit::isScanning)) {
+      watermarks.emitWatermark(output);
+    }
   }
 
   private void emitScanStep(FetchedRows.ScanBatch batch, ReaderOutput<RowData> output) {
@@ -131,7 +154,11 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
 
   private void emitRows(BinaryRows rows, int start, int end, ReaderOutput<RowData> output) {
     for (int index = start; index < end; index++) {
-      output.collect(rows.getRow(index));
+      RowData row = rows.getRow(index);
+      if (watermarks != null) {
+        watermarks.observeRow(row);
+      }
+      output.collect(row);
     }
     rowCounter.inc(end - start);
   }

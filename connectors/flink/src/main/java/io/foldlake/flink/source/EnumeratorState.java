@@ -2,7 +2,9 @@ package io.foldlake.flink.source;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 
@@ -12,6 +14,7 @@ import org.apache.flink.core.memory.DataOutputView;
  * @param pinName the pin that keeps {@code startSnapshotId} while it is being scanned
  * @param isScanning whether a bucket may still need that snapshot
  * @param filterHash identifies the filters, on which the row counts of unfinished scans depend
+ * @param fieldIds the field ids of the columns that the job has read, by name; empty in version 1
  */
 record EnumeratorState(
     String tableId,
@@ -19,7 +22,9 @@ record EnumeratorState(
     long startSnapshotId,
     boolean isScanning,
     int filterHash,
-    List<BucketSplit> unassignedSplits) {
+    List<BucketSplit> unassignedSplits,
+    Map<String, Integer> fieldIds) {
+  static final int VERSION = 2;
 
   void writeState(DataOutputView output) throws IOException {
     output.writeUTF(tableId);
@@ -31,9 +36,14 @@ record EnumeratorState(
     for (BucketSplit split : unassignedSplits) {
       split.writeSplit(output);
     }
+    output.writeInt(fieldIds.size());
+    for (Map.Entry<String, Integer> column : fieldIds.entrySet()) {
+      output.writeUTF(column.getKey());
+      output.writeInt(column.getValue());
+    }
   }
 
-  static EnumeratorState readState(DataInputView input) throws IOException {
+  static EnumeratorState readState(DataInputView input, int version) throws IOException {
     EnumeratorState state =
         new EnumeratorState(
             input.readUTF(),
@@ -41,9 +51,14 @@ record EnumeratorState(
             input.readLong(),
             input.readBoolean(),
             input.readInt(),
-            new ArrayList<>());
+            new ArrayList<>(),
+            new HashMap<>());
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       state.unassignedSplits().add(BucketSplit.readSplit(input));
+    }
+    int columnCount = version == 1 ? 0 : input.readInt();
+    for (int index = 0; index < columnCount; index++) {
+      state.fieldIds().put(input.readUTF(), input.readInt());
     }
     return state;
   }

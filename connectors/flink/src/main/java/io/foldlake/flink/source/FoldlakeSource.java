@@ -2,6 +2,8 @@ package io.foldlake.flink.source;
 
 import io.foldlake.flink.TableReference;
 import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.DynamicParallelismInference;
 import org.apache.flink.api.connector.source.Source;
@@ -12,13 +14,20 @@ import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a snapshot, and in streaming mode the changes after it, with one split for each bucket. */
+/**
+ * Reads a snapshot, and in streaming mode the changes after it, with one split for each bucket.
+ *
+ * @param fieldIds the field id of each column of {@code rowType}, by name
+ */
 record FoldlakeSource(
     TableReference table,
     int bucketCount,
     RowType rowType,
+    Map<String, Integer> fieldIds,
     List<ColumnFilter> filters,
+    @Nullable WatermarkStrategy<RowData> watermarkStrategy,
     ScanSettings settings)
     implements Source<RowData, BucketSplit, EnumeratorState>, DynamicParallelismInference {
 
@@ -46,17 +55,23 @@ record FoldlakeSource(
   @Override
   public SplitEnumerator<BucketSplit, EnumeratorState> restoreEnumerator(
       SplitEnumeratorContext<BucketSplit> context, EnumeratorState state) {
-    return new BucketEnumerator(this, context, state);
+    try {
+      return new BucketEnumerator(this, context, state);
+    } catch (RuntimeException e) {
+      return new FailedEnumerator(e);
+    }
   }
 
   @Override
   public SimpleVersionedSerializer<BucketSplit> getSplitSerializer() {
-    return new StateSerializer<>(BucketSplit::writeSplit, BucketSplit::readSplit);
+    return new StateSerializer<>(
+        1, BucketSplit::writeSplit, (input, version) -> BucketSplit.readSplit(input));
   }
 
   @Override
   public SimpleVersionedSerializer<EnumeratorState> getEnumeratorCheckpointSerializer() {
-    return new StateSerializer<>(EnumeratorState::writeState, EnumeratorState::readState);
+    return new StateSerializer<>(
+        EnumeratorState.VERSION, EnumeratorState::writeState, EnumeratorState::readState);
   }
 
   int hashFilters() {

@@ -1,11 +1,16 @@
 package io.foldlake.flink.source;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.foldlake.client.TableDescription;
+import io.foldlake.client.TableDescription.ColumnDescription;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.lookup.KeyLookupFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.RuntimeExecutionMode;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.api.ValidationException;
@@ -16,20 +21,24 @@ import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.table.connector.source.SourceProvider;
 import org.apache.flink.table.connector.source.abilities.SupportsFilterPushDown;
 import org.apache.flink.table.connector.source.abilities.SupportsProjectionPushDown;
+import org.apache.flink.table.connector.source.abilities.SupportsWatermarkPushDown;
 import org.apache.flink.table.connector.source.lookup.AsyncLookupFunctionProvider;
 import org.apache.flink.table.connector.source.lookup.LookupOptions;
 import org.apache.flink.table.connector.source.lookup.PartialCachingAsyncLookupProvider;
 import org.apache.flink.table.connector.source.lookup.cache.DefaultLookupCache;
+import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.expressions.ResolvedExpression;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.RowType;
+import org.jspecify.annotations.Nullable;
 
 /** A table as the planner reads it: by scans, as a changelog, or by lookups. */
 public final class FoldlakeTableSource
     implements ScanTableSource,
         LookupTableSource,
         SupportsProjectionPushDown,
-        SupportsFilterPushDown {
+        SupportsFilterPushDown,
+        SupportsWatermarkPushDown {
   /** The protocol's limit. */
   private static final int MAX_FILTER_COUNT = 1024;
 
@@ -40,6 +49,7 @@ public final class FoldlakeTableSource
   private final ScanSettings settings;
   private RowType rowType;
   private List<ColumnFilter> filters = List.of();
+  private @Nullable WatermarkStrategy<RowData> watermarkStrategy;
 
   public FoldlakeTableSource(
       TableReference table,
@@ -65,8 +75,26 @@ public final class FoldlakeTableSource
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
+    // The rows that a filter rejects advance the watermark too.
+    List<ColumnFilter> serverFilters = watermarkStrategy == null ? filters : List.of();
+    Map<String, Integer> fieldIds =
+        description.columns().stream()
+            .filter(column -> rowType.getFieldNames().contains(column.name()))
+            .collect(toMap(ColumnDescription::name, ColumnDescription::fieldId));
     return SourceProvider.of(
-        new FoldlakeSource(table, description.bucketCount(), rowType, filters, settings));
+        new FoldlakeSource(
+            table,
+            description.bucketCount(),
+            rowType,
+            fieldIds,
+            serverFilters,
+            watermarkStrategy,
+            settings));
+  }
+
+  @Override
+  public void applyWatermark(WatermarkStrategy<RowData> strategy) {
+    watermarkStrategy = strategy;
   }
 
   @Override
@@ -113,6 +141,7 @@ public final class FoldlakeTableSource
     FoldlakeTableSource copy =
         new FoldlakeTableSource(table, description, rowType, options, jobConfiguration);
     copy.filters = filters;
+    copy.watermarkStrategy = watermarkStrategy;
     return copy;
   }
 

@@ -7,18 +7,18 @@ import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.core.memory.DataOutputView;
 import org.apache.flink.util.function.BiConsumerWithException;
-import org.apache.flink.util.function.FunctionWithException;
+import org.apache.flink.util.function.BiFunctionWithException;
 
-/** Gives a type of the source's state its format version. */
+/** Writes a type of the source's state in its latest format version, and reads every version. */
 record StateSerializer<T>(
+    int latestVersion,
     BiConsumerWithException<T, DataOutputView, IOException> writer,
-    FunctionWithException<DataInputView, T, IOException> reader)
+    BiFunctionWithException<DataInputView, Integer, T, IOException> reader)
     implements SimpleVersionedSerializer<T> {
-  private static final int VERSION = 1;
 
   @Override
   public int getVersion() {
-    return VERSION;
+    return latestVersion;
   }
 
   @Override
@@ -30,10 +30,13 @@ record StateSerializer<T>(
 
   @Override
   public T deserialize(int version, byte[] bytes) throws IOException {
-    if (version != VERSION) {
+    if (version > latestVersion) {
       throw new IOException(
-          "The source's state has version=" + version + ", expected version=" + VERSION);
+          "The source's state has version="
+              + version
+              + ", expected at most version="
+              + latestVersion);
     }
-    return reader.apply(new DataInputDeserializer(bytes));
+    return reader.apply(new DataInputDeserializer(bytes), version);
   }
 }

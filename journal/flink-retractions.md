@@ -1,0 +1,47 @@
+# Retractions, watermarks and refused restores in Flink
+
+## Problem
+
+The sink dropped every `-U`. It declared an upsert mode, and we assumed that Flink then sends no before-image that matters.
+Flink 2.3 falls back to before-images when a filter tests a column outside the key, or the table's key has more columns than the
+query's, and expects a delete for each. So `WHERE weight > 1.5` kept rows that had left it.
+
+## What a before-image becomes
+
+Only the last option was built. The others were rejected by a counterexample.
+
+| Option | Counterexample |
+|---|---|
+| A delete | Under `partial_update`, each update erases other writers' columns. Under `version`, the delete at 5 beats the `+U` at 5 |
+| A delete unless a `+U` follows | A row that leaves a filter and returns at the same version is lost. Outer joins send updates as `-D`, `+I`. A row that leaves still erases other writers' columns |
+| Read the stored row, and write the difference | Races with other writers, and no write can lower a version |
+| Write verbatim, as a restore does | Overwrites a newer version of another writer |
+| **A new operation `R`, which undoes an upsert** | None found. The sink stays stateless, and needs no pairing across batches or checkpoints |
+
+`R` is a mode of the commit, so batches keep one bit per row, and a commit cannot mix it with `D`. Spill files still keep two rows
+of a key: an operation of the highest version applies whenever any does, so that retraction and the last upsert have the effect of
+the whole sequence. The table's property test checks this against a model that applies rows one at a time.
+
+To lower a version, the sink needs the before-image, which Flink drops for an upsert sink. A retract sink gets it, but then Flink
+no longer checks that the query's key is the table's. Flink asks for the mode twice, and offers `UPDATE_BEFORE` only in the
+first call, so answering in kind gives both. A test fails if that changes.
+
+`ON CONFLICT` puts a materializer before the sink, which forwards the last row of a key and swallows the retraction of any other.
+We first planned keyed state of the last written version for it. With it, the last row wins instead of the highest version; without it,
+a retracted row stays. Neither equals the batch result, so a table with a version column refuses the clause.
+
+## Watermarks
+
+Flink put a watermark operator after the source, which saw the scan's rows in key order and soon reached the highest time.
+The reader now runs the table's generator itself, and emits only after its scans and between snapshots. A large commit is in key
+order too. Handing the strategy to Flink's source operator would support alignment, but the generator then has no way to ask the
+reader whether it is scanning. Filters stay in Flink for such a table, or a window would close only at the next matching row.
+
+## A refusal that Flink ignored
+
+The enumerator's state always had the table id, and `restoreEnumerator` threw when it differed. That had no test. The new test
+showed that during a job's submission Flink logs the exception and runs the job. The error is now thrown from `start`. The same
+held for any error there, such as an unreachable cluster.
+
+A column that is dropped and added again has null before-images for rows that the state has counted with values. The state now has
+the field ids of the columns that it was built from.
