@@ -15,7 +15,8 @@ published. Without the log, something has to tell those apart, and name the tabl
 | Highest id, then term, then attempt number | About 3 bytes a manifest | Chosen. Only that one can have been published |
 
 The price is one ambiguity: the last manifest may not have been published, and its commits may even have been refused. Leaving it
-out would lose an acknowledged commit in the usual case, so it is kept and documented.
+out would lose an acknowledged commit in the usual case, so it is kept. [catalog-check.md](catalog-check.md) later removed those refusals, and
+the losses and relaxed checks that are described below.
 
 The first plan had the committer record its floors before each expiry. That put would fail on a full disk, exactly when expiry has
 to run. The floors are instead found by a binary search for the lowest ones whose objects all exist. A read error must not count as

@@ -168,6 +168,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           isSameTerm ? suspicionVersion : -1,
           isSameTerm ? List.of() : List.copyOf(view.suspectedNodeIds()),
           storageStatus,
+          client.hasSeenOpenCatalog(),
           client.getScheduler().getCurrentTimeMillis(),
           client.getClock().findInheritedTimeMillis(leader.term()));
     } finally {
@@ -178,6 +179,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   /** Ignores the parts of {@code update} that a concurrent response has overtaken. */
   private void applyUpdate(ViewUpdate update) {
     client.getConnection().observeVersion(update.stateVersion());
+    client.observeCatalogGate(update.isCatalogOpen());
     client.getClock().applyUpdate(update);
     lock.lock();
     try {

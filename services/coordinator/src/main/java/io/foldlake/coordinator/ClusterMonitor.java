@@ -66,6 +66,7 @@ final class ClusterMonitor {
   private final ReplicatedLog.Leadership leadership;
   private final LeaderClock clock;
   private final PlacementMap initialPlacement;
+  private final CatalogGate gate = new CatalogGate();
   private final SortedMap<String, NodeState> nodes = new TreeMap<>();
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
   private final Map<Long, ViewDelta> deltasByKnownVersion = new HashMap<>();
@@ -95,6 +96,14 @@ final class ClusterMonitor {
 
   LeaderClock getClock() {
     return clock;
+  }
+
+  CatalogGate getGate() {
+    return gate;
+  }
+
+  synchronized @Nullable NodeInfo findNode(String nodeId) {
+    return view.nodes().get(nodeId);
   }
 
   CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
@@ -284,6 +293,7 @@ final class ClusterMonitor {
         delta,
         suspicionVersion,
         knownSuspicionVersion == suspicionVersion ? null : List.copyOf(suspectedNodeIds),
+        gate.isOpen(),
         clock.getTimeMillis());
   }
 
@@ -295,7 +305,8 @@ final class ClusterMonitor {
         storage.put(nodeId, node.storage);
       }
     });
-    return new ClusterStatus(view.replaceSuspicions(suspectedNodeIds), leaderNodeId, storage);
+    return new ClusterStatus(
+        view.replaceSuspicions(suspectedNodeIds), leaderNodeId, storage, gate.findProblem());
   }
 
   private void loadViewChanges() {

@@ -3,10 +3,19 @@ package io.foldlake.coordinator;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.StorageStatus;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
-/** The coordinator leader's knowledge of the cluster; {@code storage} is keyed by node id. */
+/**
+ * The coordinator leader's knowledge of the cluster.
+ *
+ * @param storage by node id
+ * @param catalogProblem why the leader cannot confirm its catalog and serves no table, or null
+ */
 public record ClusterStatus(
-    ClusterView view, String leaderNodeId, SortedMap<String, StorageStatus> storage) {
+    ClusterView view,
+    String leaderNodeId,
+    SortedMap<String, StorageStatus> storage,
+    @Nullable String catalogProblem) {
   /** Returns whether copies are still moving to the latest generation of the placement map. */
   public boolean isRebalancing() {
     return view.placement().generations().size() > 1;

@@ -1,5 +1,7 @@
 package io.foldlake.coordinator;
 
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The linearizable operations of the coordinator group. Methods block, follow leader changes for a
  * few seconds, and then throw TEMPORARILY_REFUSED if the operation certainly had no effect,
  * otherwise COMMIT_UNKNOWN. A delayed or repeated message never applies an operation twice. An
- * unknown table is TABLE_NOT_FOUND.
+ * unknown table is TABLE_NOT_FOUND. A change of the tables, tags, consumers or tokens returns only
+ * when {@link #copyCatalog} has stored it.
  *
  * <p>Conditional updates return the table's state after the attempt, whether or not the condition
  * held.
@@ -35,6 +38,29 @@ public interface Coordinator {
    * It has no effect on a cluster that has tables.
    */
   void importClock(long timeMillis, ClockSteps steps);
+
+  /** Adds the snapshot ids that the dropped tables of a lost cluster issued. */
+  void importDroppedNames(DroppedNames.Image names);
+
+  /** Returns the whole catalog, or with a {@code tableId} only that table. */
+  Catalog getCatalog(@Nullable String tableId);
+
+  /**
+   * Stores the current result of {@link #getCatalog} in the object store. Throws COMMIT_UNKNOWN.
+   */
+  void copyCatalog(@Nullable String tableId);
+
+  /** Returns whether the leader's last heartbeat response asked for a check. Does not block. */
+  boolean isCatalogCheckPending();
+
+  /** Returns nothing if the leader serves its catalog. */
+  Optional<CatalogCheck> findCatalogCheck();
+
+  /** Lets the leader of {@code check} apply {@code commands}, and then serve its catalog. */
+  void finishCatalogCheck(CatalogCheck check, List<Command> commands);
+
+  /** Tells the leader of {@code check} what to give as the cause of its refusals. */
+  void reportCatalogProblem(CatalogCheck check, String problem);
 
   /** Returns the id that the coordinators chose when they formed the cluster. */
   String getClusterId();

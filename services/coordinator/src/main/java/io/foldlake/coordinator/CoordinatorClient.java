@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.CheckResult;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
 import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
@@ -11,6 +12,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.TokenList;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
 import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.coordinator.state.Limits;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
@@ -29,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,9 @@ public final class CoordinatorClient implements Coordinator {
   private final LinkedHashMap<TableKey, SharedRead<TableState>> tableReaders =
       new LinkedHashMap<>(16, 0.75f, true);
   private long nextSequence;
+  private volatile Consumer<@Nullable String> catalogWriter = _ -> {};
+  private volatile boolean hasSeenOpenCatalog;
+  private volatile boolean isCatalogCheckPending;
   private volatile TokenList cachedTokens = new TokenList(-1, ViewDelta.NO_VERSION, null);
 
   /**
@@ -69,16 +75,91 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState createTable(String tableName, @Nullable String tableId, byte[] definition) {
-    return updateTable(
-        new Command.CreateTable(
-            tableId != null ? tableId : HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
-            tableName,
-            definition.clone()));
+    TableState state =
+        updateTable(
+            new Command.CreateTable(
+                tableId != null
+                    ? tableId
+                    : HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
+                tableName,
+                definition.clone()));
+    copyCatalog(state.tableId());
+    return state;
+  }
+
+  /** Sets the action of {@link #copyCatalog}, on a node that has an object store. */
+  public void setCatalogWriter(Consumer<@Nullable String> writer) {
+    catalogWriter = writer;
+  }
+
+  @Override
+  public void copyCatalog(@Nullable String tableId) {
+    try {
+      catalogWriter.accept(tableId);
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        throw e;
+      }
+      throw new FoldlakeException(
+          ErrorCode.COMMIT_UNKNOWN,
+          "the coordinators have applied the change, but the object store has no copy of it: "
+              + e.getDetail(),
+          e);
+    }
+  }
+
+  @Override
+  public Catalog getCatalog(@Nullable String tableId) {
+    return readState(
+        CoordinatorProtocol.GET_CATALOG, tableId == null ? "" : tableId, _ -> ViewDelta.NO_VERSION);
+  }
+
+  @Override
+  public boolean isCatalogCheckPending() {
+    return isCatalogCheckPending;
+  }
+
+  @Override
+  public Optional<CatalogCheck> findCatalogCheck() {
+    return Optional.ofNullable(
+        readState(CoordinatorProtocol.GET_CATALOG_CHECK, "", _ -> ViewDelta.NO_VERSION).check());
+  }
+
+  @Override
+  public void finishCatalogCheck(CatalogCheck check, List<Command> commands) {
+    reportCheckResult(new CheckResult(check.term(), null, commands));
+  }
+
+  @Override
+  public void reportCatalogProblem(CatalogCheck check, String problem) {
+    reportCheckResult(new CheckResult(check.term(), problem, List.of()));
+  }
+
+  private void reportCheckResult(CheckResult result) {
+    connection.callLeader(
+        CoordinatorProtocol.REPORT_CATALOG_CHECK, _ -> result, WRITE_ATTEMPT_TIMEOUT);
+  }
+
+  boolean hasSeenOpenCatalog() {
+    return hasSeenOpenCatalog;
+  }
+
+  void observeCatalogGate(boolean isOpen) {
+    isCatalogCheckPending = !isOpen;
+    if (isOpen) {
+      hasSeenOpenCatalog = true;
+    }
+  }
+
+  @Override
+  public void importDroppedNames(DroppedNames.Image names) {
+    names.createMergeCommands().forEach(this::submitCommand);
   }
 
   @Override
   public void importTable(TableState state) {
     submitCommand(new Command.ImportTable(state));
+    copyCatalog(state.tableId());
   }
 
   @Override
@@ -88,20 +169,16 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public String getClusterId() {
-    var clusterId = new AtomicReference<String>();
-    readState(
-        CoordinatorProtocol.LIST_DROPPED_TABLES,
-        "",
-        leader -> {
-          clusterId.set(leader.clusterId());
-          return ViewDelta.NO_VERSION;
-        });
-    return requireNonNull(clusterId.get());
+    if (connection.findClusterId() == null) {
+      readState(CoordinatorProtocol.GET_VIEW, "", _ -> Long.MAX_VALUE);
+    }
+    return requireNonNull(connection.findClusterId());
   }
 
   @Override
   public void dropTable(String tableId) {
     submitCommand(new Command.DropTable(tableId));
+    copyCatalog(null);
   }
 
   @Override
@@ -171,6 +248,8 @@ public final class CoordinatorClient implements Coordinator {
             snapshotId == null
                 ? new Command.DeleteConsumer(tableId, consumerName, expectedVersion)
                 : new Command.SetConsumer(tableId, consumerName, snapshotId, expectedVersion));
+    // An update that was not applied can be the retry of one that was not copied.
+    copyCatalog(tableId);
     return new TableState.ConsumerUpdate(
         outcome.isApplied(), requireNonNull(outcome.table()).getConsumerVersion(consumerName));
   }
@@ -188,11 +267,13 @@ public final class CoordinatorClient implements Coordinator {
   @Override
   public void createTag(String tableId, String tagName, long snapshotId) {
     submitCommand(new Command.CreateTag(tableId, tagName, snapshotId));
+    copyCatalog(tableId);
   }
 
   @Override
   public void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
     submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId));
+    copyCatalog(tableId);
   }
 
   @Override
@@ -214,11 +295,13 @@ public final class CoordinatorClient implements Coordinator {
   @Override
   public void putToken(TokenState token) {
     submitCommand(new Command.PutToken(token));
+    copyCatalog(null);
   }
 
   @Override
   public void deleteToken(String tokenId) {
     submitCommand(new Command.DeleteToken(tokenId));
+    copyCatalog(null);
   }
 
   @Override

@@ -36,6 +36,15 @@ final class CoordinatorProtocol {
       createReadMethod("listTables", TableList.class);
   static final RpcMethod<ReadRequest, TableIdList> LIST_DROPPED_TABLES =
       createReadMethod("listDroppedTables", TableIdList.class);
+
+  /** The key is a table id, or empty for the whole catalog. */
+  static final RpcMethod<ReadRequest, Catalog> GET_CATALOG =
+      createReadMethod("getCatalog", Catalog.class);
+
+  static final RpcMethod<ReadRequest, PendingCheck> GET_CATALOG_CHECK =
+      createReadMethod("getCatalogCheck", PendingCheck.class);
+  static final RpcMethod<CheckResult, Empty> REPORT_CATALOG_CHECK =
+      new RpcMethod<>("coordinator.reportCatalogCheck", CheckResult.class, Empty.class);
   static final RpcMethod<ReadRequest, TokenList> LIST_TOKENS =
       createReadMethod("listTokens", TokenList.class);
   static final RpcMethod<ReadRequest, ViewUpdate> GET_VIEW =
@@ -84,9 +93,16 @@ final class CoordinatorProtocol {
 
   record TableIdList(List<String> tableIds) {}
 
+  /** {@code check} is null if the leader serves its catalog. */
+  record PendingCheck(@Nullable CatalogCheck check) {}
+
+  /** Has either a {@code problem}, or the commands that make the catalog current, if any. */
+  record CheckResult(long term, @Nullable String problem, List<Command> commands) {}
+
   /**
    * @param suspicionVersion the last one received in {@code term}, or -1
    * @param suspectedNodeIds the sender's suspicions, in its first heartbeat of a term only
+   * @param hasSeenOpenCatalog whether any leader has served its catalog since the sender's start
    * @param inheritedTimeMillis the sender's cluster time, if it stems from an earlier term
    */
   record Heartbeat(
@@ -96,6 +112,7 @@ final class CoordinatorProtocol {
       long suspicionVersion,
       List<String> suspectedNodeIds,
       @Nullable StorageStatus storage,
+      boolean hasSeenOpenCatalog,
       long wallClockMillis,
       @Nullable Long inheritedTimeMillis) {}
 
@@ -109,6 +126,7 @@ final class CoordinatorProtocol {
       @Nullable ViewDelta delta,
       long suspicionVersion,
       @Nullable List<String> suspectedNodeIds,
+      boolean isCatalogOpen,
       long clusterTimeMillis) {}
 
   private CoordinatorProtocol() {}

@@ -42,7 +42,7 @@ public final class CoordinatorServer implements AutoCloseable {
     RatisLog log = RatisLog.start(transport, scheduler, dataDirectory, coordinatorAddresses);
     try {
       return new CoordinatorServer(
-          new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
+          new CoordinatorService(transport, scheduler, nodeId, replicaCount, log, true),
           log::overrideRecovery,
           log::hasRecovered,
           log::close);
@@ -59,7 +59,7 @@ public final class CoordinatorServer implements AutoCloseable {
     ReplicatedLog log = group.addMember(transport.getLocalAddress());
     group.electLeader(transport.getLocalAddress());
     return new CoordinatorServer(
-        new CoordinatorService(transport, scheduler, nodeId, replicaCount, log),
+        new CoordinatorService(transport, scheduler, nodeId, replicaCount, log, false),
         () -> {},
         () -> true,
         group::deposeLeader);

@@ -5,13 +5,17 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementPlanner;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.CoordinatorProtocol.CheckResult;
+import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.LeaderInfo;
+import io.foldlake.coordinator.CoordinatorProtocol.PendingCheck;
 import io.foldlake.coordinator.CoordinatorProtocol.ProbeResponse;
 import io.foldlake.coordinator.CoordinatorProtocol.ReadRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.TableIdList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
 import io.foldlake.coordinator.CoordinatorProtocol.TokenList;
+import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
 import io.foldlake.coordinator.state.Command;
@@ -20,6 +24,7 @@ import io.foldlake.coordinator.state.Limits;
 import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.ClockSteps;
@@ -50,6 +55,7 @@ public final class CoordinatorService implements AutoCloseable {
   private final String nodeId;
   private final int replicaCount;
   private final ReplicatedLog log;
+  private final boolean checksCatalog;
 
   private final Map<Long, CompletableFuture<ProbeResponse>> heldProbes = new LinkedHashMap<>();
   private long nextProbeId;
@@ -62,14 +68,15 @@ public final class CoordinatorService implements AutoCloseable {
 
   /**
    * Registers the handlers on {@code transport}. {@code replicaCount} applies until the first
-   * placement map.
+   * placement map. With {@code checksCatalog}, each term begins with a closed {@link CatalogGate}.
    */
   public CoordinatorService(
       Transport transport,
       Scheduler scheduler,
       String nodeId,
       int replicaCount,
-      ReplicatedLog log) {
+      ReplicatedLog log,
+      boolean checksCatalog) {
     if (replicaCount < 1) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT, "replicaCount=%d must be positive".formatted(replicaCount));
@@ -79,24 +86,32 @@ public final class CoordinatorService implements AutoCloseable {
     this.nodeId = nodeId;
     this.replicaCount = replicaCount;
     this.log = log;
+    this.checksCatalog = checksCatalog;
     transport.registerAsync(CoordinatorProtocol.FIND_LEADER, _ -> findLeader());
     transport.registerAsync(
         CoordinatorProtocol.WRITE,
         request ->
-            CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::applyWrite, scheduler::execute));
-    transport.registerAsync(
-        CoordinatorProtocol.HEARTBEAT,
-        heartbeat -> getMonitor(heartbeat.term()).receiveHeartbeat(heartbeat));
-    registerRead(
+            awaitGate(request.term(), !isNodeCommand(request.command()))
+                .thenComposeAsync(_ -> applyWrite(request), scheduler::execute));
+    transport.registerAsync(CoordinatorProtocol.HEARTBEAT, this::receiveHeartbeat);
+    transport.register(CoordinatorProtocol.REPORT_CATALOG_CHECK, this::applyCheckResult);
+    registerRead(CoordinatorProtocol.GET_CATALOG_CHECK, CoordinatorService::readPendingCheck);
+    registerCatalogRead(
+        CoordinatorProtocol.GET_CATALOG,
+        (request, current) ->
+            current
+                .getLeadership()
+                .state()
+                .getCatalog(request.key().isEmpty() ? null : request.key()));
+    registerCatalogRead(
         CoordinatorProtocol.GET_TABLE, (request, current) -> readTable(request, current, false));
-    registerRead(
+    registerCatalogRead(
         CoordinatorProtocol.GET_TABLE_BY_NAME,
         (request, current) -> readTable(request, current, true));
-    registerRead(
+    registerCatalogRead(
         CoordinatorProtocol.LIST_TABLES,
         (_, current) -> new TableList(current.getLeadership().state().listTables()));
-    registerRead(
+    registerCatalogRead(
         CoordinatorProtocol.LIST_DROPPED_TABLES,
         (_, current) -> new TableIdList(current.getLeadership().state().listDroppedTableIds()));
     registerRead(
@@ -110,13 +125,90 @@ public final class CoordinatorService implements AutoCloseable {
 
   private <R> void registerRead(
       RpcMethod<ReadRequest, R> method, BiFunction<ReadRequest, ClusterMonitor, R> readState) {
+    transport.registerAsync(method, request -> answerRead(request, readState));
+  }
+
+  private <R> void registerCatalogRead(
+      RpcMethod<ReadRequest, R> method, BiFunction<ReadRequest, ClusterMonitor, R> readState) {
     transport.registerAsync(
         method,
-        request -> {
-          ClusterMonitor current = getMonitor(request.term());
-          return log.confirmLeadership(request.term(), request.report())
-              .thenApply(_ -> readState.apply(request, current));
-        });
+        request ->
+            awaitGate(request.term(), true).thenCompose(_ -> answerRead(request, readState)));
+  }
+
+  private <R> CompletableFuture<R> answerRead(
+      ReadRequest request, BiFunction<ReadRequest, ClusterMonitor, R> readState) {
+    ClusterMonitor current = getMonitor(request.term());
+    return log.confirmLeadership(request.term(), request.report())
+        .thenApply(_ -> readState.apply(request, current));
+  }
+
+  private CompletableFuture<Void> awaitGate(long term, boolean needsCatalog) {
+    return needsCatalog
+        ? getMonitor(term).getGate().awaitOpening(scheduler)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** The comparison of the catalog can need the nodes to change. */
+  private static boolean isNodeCommand(Command command) {
+    return command instanceof Command.RegisterNode || command instanceof Command.RemoveNode;
+  }
+
+  private CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
+    ClusterMonitor current = getMonitor(heartbeat.term());
+    if (heartbeat.hasSeenOpenCatalog() && !current.getGate().isOpen()) {
+      NodeInfo node = current.findNode(heartbeat.nodeId());
+      if (node != null) {
+        current.getGate().addWitness(node.address(), log.listMemberAddresses());
+      }
+    }
+    return current.receiveHeartbeat(heartbeat);
+  }
+
+  private static PendingCheck readPendingCheck(ReadRequest request, ClusterMonitor current) {
+    return new PendingCheck(
+        current.getGate().isOpen()
+            ? null
+            : new CatalogCheck(request.term(), current.getLeadership().state().getCatalog(null)));
+  }
+
+  private Empty applyCheckResult(CheckResult result) {
+    ClusterMonitor current = monitor;
+    if (current == null || current.getLeadership().term() != result.term()) {
+      // The result describes the state of an earlier term. The next check replaces it.
+      return new Empty();
+    }
+    CatalogGate gate = current.getGate();
+    if (result.problem() != null) {
+      gate.setProblem(result.problem());
+    } else if (gate.beginRestore()) {
+      try {
+        for (Command command : result.commands()) {
+          if (command instanceof Command.ImportClock clock) {
+            restoreClock(getMonitor(result.term()), clock);
+          } else {
+            Futures.join(appendCommand(getMonitor(result.term()), null, command));
+          }
+        }
+        gate.openGate();
+      } catch (RuntimeException e) {
+        gate.abortRestore();
+        throw e;
+      }
+    }
+    return new Empty();
+  }
+
+  /** Replaces the step that took the time of the lost entries for an outage. */
+  private void restoreClock(ClusterMonitor current, Command.ImportClock stored) {
+    clockLock.lock();
+    try {
+      LeaderClock clock = current.getClock();
+      clock.setTime(Math.max(clock.getTimeMillis(), stored.timeMillis()));
+      Futures.join(appendCommand(current, null, new Command.SetClockSteps(stored.steps())));
+    } finally {
+      clockLock.unlock();
+    }
   }
 
   private static TableResponse readTable(
@@ -264,6 +356,9 @@ public final class CoordinatorService implements AutoCloseable {
               scheduler::getNanoTime,
               lastTimeMillis == 0 ? scheduler.getCurrentTimeMillis() : lastTimeMillis);
       started = new ClusterMonitor(leadership, replicaCount, clock);
+      if (!checksCatalog || leadership.state().getVersion() == 0) {
+        started.getGate().openGate();
+      }
       monitor = started;
       probes = List.copyOf(heldProbes.values());
       heldProbes.clear();

@@ -109,8 +109,14 @@ final class LeaderConnection {
     }
     throw new FoldlakeException(
         ErrorCode.TEMPORARILY_REFUSED,
-        "No coordinator leader answered %s within timeout=%d ms; addresses=%s"
-            .formatted(method.name(), REQUEST_TIMEOUT.toMillis(), listAddresses()),
+        "No coordinator leader answered %s within timeout=%d ms; addresses=%s%s"
+            .formatted(
+                method.name(),
+                REQUEST_TIMEOUT.toMillis(),
+                listAddresses(),
+                lastFailure instanceof FoldlakeException refusal
+                    ? "; last refusal: " + refusal.getDetail()
+                    : ""),
         lastFailure);
   }
 
@@ -131,6 +137,11 @@ final class LeaderConnection {
       waitTime = RETRY_INTERVAL;
     }
     return true;
+  }
+
+  /** Returns null until a leader is found, and never changes afterwards. */
+  synchronized @Nullable String findClusterId() {
+    return clusterId;
   }
 
   /** Returns a state version that a leader has reported. */

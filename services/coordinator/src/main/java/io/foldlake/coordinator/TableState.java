@@ -46,6 +46,26 @@ public record TableState(
    */
   public record ConsumerUpdate(boolean isApplied, long version) {}
 
+  /** Returns this state with another head, in a term that has no committer yet. */
+  public TableState startTerm(long newTerm, long snapshotId, @Nullable String manifestName) {
+    return new TableState(
+        tableId,
+        tableName,
+        definition,
+        createdAtMillis,
+        null,
+        newTerm,
+        snapshotId,
+        manifestName,
+        snapshotFloor,
+        changelogFloor,
+        collectionEpoch,
+        orphanFloor,
+        consumers,
+        tags,
+        maxDroppedSnapshotId);
+  }
+
   /** Returns 0 for an absent consumer. */
   public long getConsumerVersion(String consumerName) {
     ConsumerPosition position = consumers.get(consumerName);

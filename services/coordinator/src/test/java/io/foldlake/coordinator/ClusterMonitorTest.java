@@ -41,7 +41,7 @@ class ClusterMonitorTest {
       ClusterMonitor monitor, String nodeId, String... suspectedNodeIds) {
     return monitor.receiveHeartbeat(
         new Heartbeat(
-            1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, 0, null));
+            1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, false, 0, null));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -103,6 +103,7 @@ class ClusterMonitorTest {
                   0,
                   List.of(),
                   null,
+                  false,
                   wallClockMillis[index],
                   null));
       assertThat(monitor.followWallClocks()).isNull();

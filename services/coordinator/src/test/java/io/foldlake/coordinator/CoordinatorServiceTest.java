@@ -37,7 +37,12 @@ class CoordinatorServiceTest {
     for (String address : ADDRESSES) {
       TestNetwork.Endpoint endpoint = openEndpoint(address);
       new CoordinatorService(
-          endpoint, endpoint.getScheduler(), address.substring(0, 1), 1, group.addMember(address));
+          endpoint,
+          endpoint.getScheduler(),
+          address.substring(0, 1),
+          1,
+          group.addMember(address),
+          false);
     }
     group.electLeader("a:1");
     client = createClient("client:1");
@@ -161,7 +166,7 @@ class CoordinatorServiceTest {
   @Test
   void findsLeaderThatIsNotAmongItsConfiguredAddresses() {
     TestNetwork.Endpoint added = openEndpoint("c:1");
-    new CoordinatorService(added, added.getScheduler(), "c", 1, group.addMember("c:1"));
+    new CoordinatorService(added, added.getScheduler(), "c", 1, group.addMember("c:1"), false);
     group.electLeader("c:1");
     assertThat(client.getClusterStatus().leaderNodeId()).isEqualTo("c");
   }

@@ -3,6 +3,8 @@ package io.foldlake.gateway;
 import static io.foldlake.gateway.JsonRequest.buildObject;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
@@ -113,7 +115,15 @@ final class TableActions {
   }
 
   private Object dropTable(JsonRequest request) {
-    getCoordinator().dropTable(context.openTable(request.allowFields()).getTableId());
+    try {
+      getCoordinator().dropTable(context.openTable(request.allowFields()).getTableId());
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        // To a client that retries, this error acknowledges its earlier attempt.
+        getCoordinator().copyCatalog(null);
+      }
+      throw e;
+    }
     return Map.of();
   }
 

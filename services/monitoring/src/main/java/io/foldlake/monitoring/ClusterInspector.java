@@ -119,7 +119,7 @@ public final class ClusterInspector {
     List<TableState> states;
     try {
       status = tables.getCoordinator().getClusterStatus();
-      states = tables.getCoordinator().listTables();
+      states = status.catalogProblem() == null ? tables.getCoordinator().listTables() : List.of();
     } catch (FoldlakeException e) {
       if (!e.getCode().isRetryable()) {
         throw e;
@@ -133,6 +133,7 @@ public final class ClusterInspector {
         membership.getLocalNode().nodeId(),
         status.leaderNodeId(),
         List.of(),
+        status.catalogProblem(),
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
@@ -170,6 +171,7 @@ public final class ClusterInspector {
         membership.getLocalNode().nodeId(),
         null,
         unreachable,
+        null,
         getReplicaCount(view),
         false,
         0,

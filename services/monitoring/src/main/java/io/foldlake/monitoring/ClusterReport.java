@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader null if the gateway reaches no coordinator leader; the nodes are then its last
  *     view, and there are no tables
  * @param unreachableCoordinators without a leader, the coordinators that do not answer the gateway
+ * @param catalogProblem why the leader serves no table, or null
  * @param replicaCount 0 if an external object store holds the objects
  */
 record ClusterReport(
@@ -25,6 +26,7 @@ record ClusterReport(
     String servedBy,
     @Nullable String leader,
     List<String> unreachableCoordinators,
+    @Nullable String catalogProblem,
     int replicaCount,
     boolean isRebalancing,
     long underReplicatedCount,
@@ -76,6 +78,7 @@ record ClusterReport(
         servedBy,
         leader,
         unreachableCoordinators,
+        catalogProblem,
         replicaCount,
         isRebalancing,
         underReplicatedCount,

@@ -33,6 +33,7 @@ final class Diagnosis {
     if (report.leader() == null) {
       diagnosis.reportNoQuorum();
     } else {
+      diagnosis.checkCatalog();
       diagnosis.checkNodes();
       diagnosis.checkReplication();
       diagnosis.checkDisks();
@@ -60,6 +61,17 @@ final class Diagnosis {
               + joinNames(report.unreachableCoordinators())
               + ".",
           "Start them, or repair the network to them. If they are lost permanently, follow \"Operation\" in docs/coordinator.md.");
+    }
+  }
+
+  private void checkCatalog() {
+    if (report.catalogProblem() != null) {
+      addProblem(
+          Code.CATALOG_UNCONFIRMED,
+          "Most coordinators have restarted, and serve no table until the stored files confirm their state: %s."
+              .formatted(report.catalogProblem()),
+          "Start the storage nodes with their disks. If they are lost, accept the loss of what only they held:",
+          "foldlake cluster recover --allow-missing-nodes");
     }
   }
 

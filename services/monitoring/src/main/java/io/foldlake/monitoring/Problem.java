@@ -32,6 +32,7 @@ record Problem(
   /** Stable names for alerts and scripts, in the order of display: causes before their effects. */
   enum Code {
     NO_QUORUM(Severity.CRITICAL),
+    CATALOG_UNCONFIRMED(Severity.CRITICAL),
     TOO_FEW_STORAGE_NODES(Severity.CRITICAL),
     NO_WORKER(Severity.CRITICAL),
     DISK_FULL(Severity.CRITICAL),

@@ -23,6 +23,7 @@ class DiagnosisTest {
   private final List<ClusterReport.Table> tables = new ArrayList<>();
   private final List<Activity.Point> points = new ArrayList<>();
   private int replicaCount = 3;
+  private String catalogProblem;
   private long underReplicatedCount;
 
   @BeforeEach
@@ -58,6 +59,7 @@ class DiagnosisTest {
         "n0",
         "n0",
         List.of(),
+        catalogProblem,
         replicaCount,
         false,
         underReplicatedCount,
@@ -72,6 +74,13 @@ class DiagnosisTest {
 
   private List<Code> findCodes() {
     return findProblems().stream().map(Problem::code).toList();
+  }
+
+  @Test
+  void namesWhyTheCatalogIsNotServed() {
+    catalogProblem = "storage nodes=[n3, n4] do not answer";
+    assertThat(findCodes()).containsExactly(Code.CATALOG_UNCONFIRMED);
+    assertThat(findProblems().getFirst().message()).contains(catalogProblem);
   }
 
   @Test

@@ -21,12 +21,14 @@ import io.foldlake.security.TokenService;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
+import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.RemoteObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
+import io.foldlake.storage.ServedClusters;
 import io.foldlake.storage.StorageNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -126,9 +128,9 @@ public final class Node implements AutoCloseable {
                 scheduler, transport, startedMembership, hasRecovered, statistics, http));
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
-      storageNode =
-          addComponent(
-              new StorageNode(scheduler, transport, startedMembership, openDisk("storage")));
+      Disk disk = openDisk("storage");
+      ServedClusters.startRecording(scheduler, transport, disk, coordinator::getClusterId);
+      storageNode = addComponent(new StorageNode(scheduler, transport, startedMembership, disk));
       storageNode.start();
     }
     if (config.getMemoryPlan().hasTableRole()) {
@@ -136,11 +138,10 @@ public final class Node implements AutoCloseable {
           config.objectStore() == null
               ? new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode)
               : openRemoteStore(config.objectStore(), scheduler, statistics);
-      startTableRoles(
-          new ServerContext(scheduler, transport, startedMembership, coordinator, store),
-          statistics,
-          monitoring,
-          http);
+      var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
+      coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
+      addComponent(new CatalogChecker(context));
+      startTableRoles(context, statistics, monitoring, http);
     }
     return startedMembership;
   }
@@ -172,9 +173,6 @@ public final class Node implements AutoCloseable {
     TableServer tableServer =
         addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
     statistics.addCounters(tableServer::getCounters);
-    if (hasRole(NodeRole.WORKER)) {
-      addComponent(new CatalogCopier(context));
-    }
     heapGovernorStart =
         () -> {
           var heap = new ProcessHeap();

@@ -105,7 +105,7 @@ final class WarmUp {
     var coordinator = new CoordinatorClient(transport, scheduler, List.of(address));
     var node = new NodeInfo(NAME, address, null, List.of(NodeRole.WORKER), NAME, false);
     try (var _ =
-        new CoordinatorService(transport, scheduler, NAME, 1, logGroup.addMember(address))) {
+        new CoordinatorService(transport, scheduler, NAME, 1, logGroup.addMember(address), false)) {
       logGroup.electLeader(address);
       try (var membership = ClusterMembership.start(coordinator, node)) {
         if (!membership.awaitRegistration(REGISTRATION_TIMEOUT)) {

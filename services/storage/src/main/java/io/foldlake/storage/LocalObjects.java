@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalObjects {
   private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
-  private static final String ROOT = "objects";
+  static final String ROOT = "objects";
   private static final String TEMPORARY_PREFIX = "tmp-";
   private static final int MAX_TOMBSTONE_COUNT = 1 << 16;
 

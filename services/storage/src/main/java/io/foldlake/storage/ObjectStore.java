@@ -5,6 +5,8 @@ import io.foldlake.common.FoldlakeException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable, uniquely named objects. Methods block. A name is {@code
@@ -43,6 +45,14 @@ public interface ObjectStore {
 
   /** Returns the sorted names in {@code namespace} that reachable nodes hold. */
   List<String> list(String namespace);
+
+  /** {@code nodeIds} are the storage nodes that answered, or null for a store without nodes. */
+  record Listing(List<String> names, @Nullable Set<String> nodeIds) {}
+
+  /** As {@link #list}, for a caller that must know whether the result is complete. */
+  default Listing listWithNodes(String namespace) {
+    return new Listing(list(namespace), null);
+  }
 
   /**
    * Returns a placement key whose replicas include this node, if there is one, and else any key.

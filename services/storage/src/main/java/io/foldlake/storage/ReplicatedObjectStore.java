@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -162,8 +163,14 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public List<String> list(String namespace) {
+    return listWithNodes(namespace).names();
+  }
+
+  @Override
+  public Listing listWithNodes(String namespace) {
     ObjectName.checkNamespace(namespace);
     Set<String> names = new TreeSet<>();
+    Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
     Placement placement = cluster.getPlacement();
     Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
     nodeIds.addAll(placement.getMap().listNodeIds());
@@ -180,8 +187,9 @@ public final class ReplicatedObjectStore implements ObjectStore {
               names.addAll(page);
             }
           } while (page.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
+          listedNodeIds.add(nodeId);
         });
-    return List.copyOf(names);
+    return new Listing(List.copyOf(names), listedNodeIds);
   }
 
   /**

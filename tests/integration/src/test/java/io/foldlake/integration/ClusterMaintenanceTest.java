@@ -8,10 +8,9 @@ import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
+import io.foldlake.node.LocalCluster;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +18,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -93,7 +92,6 @@ class ClusterMaintenanceTest {
         table.createTag("january", taggedId);
         table.setConsumer("billing", taggedId);
         ProcessCluster.waitUntil(() -> client.describeCluster().placementVersion() > 1);
-        ProcessCluster.waitUntil(() -> hasCatalogCopyWith(cluster, "billing"));
         lastSnapshotId = CounterTable.commitChanges(client, table, random, 40, expectedRows);
       }
       cluster.runCommand("cluster", "stop", "--data-dir", cluster.getDataDirectory());
@@ -126,23 +124,44 @@ class ClusterMaintenanceTest {
     }
   }
 
-  /**
-   * Returns whether two nodes, and therefore an acknowledged put, have a copy with {@code text}.
-   */
-  private static boolean hasCatalogCopyWith(ProcessCluster cluster, String text) {
-    int copyCount = 0;
-    for (int index = 0; index < 4; index++) {
-      try (Stream<Path> files =
-          Files.list(Path.of(cluster.getDataDirectory(), "n" + index, "storage/objects/catalog"))) {
-        for (Path file :
-            files.filter(path -> !path.getFileName().toString().startsWith("tmp-")).toList()) {
-          copyCount += Files.readString(file, StandardCharsets.ISO_8859_1).contains(text) ? 1 : 0;
-        }
-      } catch (IOException e) {
-        assertThat(e).isInstanceOf(NoSuchFileException.class);
-      }
+  @Test
+  void oldCopiesOfAllCoordinatorsLoseNothing() throws Exception {
+    try (var cluster = LocalCluster.startCluster(directory, 3);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst())) {
+      Table table = CounterTable.createTable(client, "counters", Map.of());
+      CounterTable.commitChanges(client, table, random, 1, expectedRows);
+      restartNodes(
+          cluster,
+          node -> StoredClusterTest.copyFiles(node.resolve("coordinator"), node.resolve("old")));
+      long snapshotId = CounterTable.commitChanges(client, table, random, 2, expectedRows);
+      table.createTag("january", snapshotId);
+      restartNodes(
+          cluster,
+          node -> {
+            Files.move(node.resolve("coordinator"), node.resolve("lost"));
+            Files.move(node.resolve("old"), node.resolve("coordinator"));
+          });
+
+      assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(expectedRows);
+      assertThat(table.getTaggedSnapshotId("january")).isEqualTo(snapshotId);
+      assertThat(CounterTable.commitChanges(client, table, random, 1, expectedRows))
+          .isGreaterThan(snapshotId);
+      assertThat(CounterTable.foldChanges(table)).isEqualTo(expectedRows);
     }
-    return copyCount >= 2;
+  }
+
+  private interface DirectoryChange {
+    void changeDirectory(Path nodeDirectory) throws IOException;
+  }
+
+  private static void restartNodes(LocalCluster cluster, DirectoryChange change)
+      throws IOException {
+    IntStream.range(0, 3).forEach(cluster::stopNode);
+    for (int index = 0; index < 3; index++) {
+      change.changeDirectory(cluster.getConfig(index).dataDirectory());
+    }
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.waitUntilReady();
   }
 
   private static void checkRecovery(ProcessCluster cluster, long lastSnapshotId)

@@ -94,6 +94,11 @@ public final class SnapshotLog {
         manifest.summary().snapshotId(), manifest.term(), manifest.attemptNumber());
   }
 
+  /** Reads the summary of a manifest, whether or not it was published. */
+  public SnapshotSummary readSummary(String manifestName) {
+    return Manifest.readFrom(store.readObject(parseManifestName(manifestName))).summary();
+  }
+
   private static ObjectRef parseManifestName(String manifestName) {
     return ObjectRef.parseName(manifestName)
         .orElseThrow(() -> new IllegalArgumentException("invalid manifestName=" + manifestName));

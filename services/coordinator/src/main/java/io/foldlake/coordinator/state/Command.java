@@ -7,6 +7,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.ClockSteps;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the coordinator state. Type and component names are part of the stored format. */
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Command.CreateTable.class),
   @JsonSubTypes.Type(Command.ImportTable.class),
+  @JsonSubTypes.Type(Command.RestoreTable.class),
+  @JsonSubTypes.Type(Command.MergeDroppedNames.class),
+  @JsonSubTypes.Type(Command.FinishRestore.class),
   @JsonSubTypes.Type(Command.DropTable.class),
   @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
   @JsonSubTypes.Type(Command.RaiseTerm.class),
@@ -45,6 +49,18 @@ public sealed interface Command {
 
   /** Adds a table that was recovered from the object store. */
   record ImportTable(TableState table) implements Command {}
+
+  /** Adds or replaces a table of a coordinator that is behind the object store. */
+  record RestoreTable(TableState table) implements Command {}
+
+  record MergeDroppedNames(DroppedNames.Image names) implements Command {}
+
+  /**
+   * Ends a series of {@link RestoreTable}. Only this command raises the catalog's version, so an
+   * interrupted restore is repeated.
+   */
+  record FinishRestore(long catalogVersion, List<String> droppedTableIds, List<TokenState> tokens)
+      implements Command {}
 
   record DropTable(String tableId) implements Command {}
 

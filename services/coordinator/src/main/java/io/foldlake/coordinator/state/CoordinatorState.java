@@ -4,6 +4,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.ClockSteps;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
       new RecordEnvelope<>("FLCS", 2, Image.class);
+
+  /** Exceeds the number of entries that can follow the last stored catalog. */
+  private static final long RESTORE_VERSION_GAP = 1_000_000_000;
 
   record NodeRecord(NodeInfo node, long modifiedVersion) {}
 
@@ -91,6 +95,12 @@ public final class CoordinatorState {
                     version));
         case Command.ImportTable command ->
             addTable(TableRecord.importTable(command.table(), version));
+        case Command.RestoreTable command -> restoreTable(command.table());
+        case Command.MergeDroppedNames command -> {
+          droppedNames.mergeImage(command.names());
+          yield Outcome.APPLIED;
+        }
+        case Command.FinishRestore command -> finishRestore(command);
         case Command.DropTable command -> dropTable(command.tableId());
         case Command.ForgetDroppedTable command ->
             droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
@@ -165,6 +175,40 @@ public final class CoordinatorState {
     return new Outcome(true, state, null, "");
   }
 
+  private Outcome restoreTable(TableState state) {
+    TableRecord previous = tablesById.get(state.tableId());
+    TableRecord namesake = tablesByName.get(state.tableName());
+    if (previous == null && namesake != null) {
+      removeTable(namesake.getState());
+    }
+    droppedTableIds.remove(state.tableId());
+    indexTable(TableRecord.restoreTable(state, previous, version));
+    viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
+  /** Skips the versions of the lost entries, which clients and running nodes can still hold. */
+  private Outcome finishRestore(Command.FinishRestore command) {
+    version = Math.max(version, command.catalogVersion()) + RESTORE_VERSION_GAP;
+    command.droppedTableIds().stream()
+        .filter(tableId -> tablesById.containsKey(tableId))
+        .forEach(this::dropTable);
+    droppedTableIds.addAll(command.droppedTableIds());
+    tablesById.values().forEach(table -> table.markChanged(version));
+    List.copyOf(nodes.values())
+        .forEach(
+            record -> nodes.put(record.node().nodeId(), new NodeRecord(record.node(), version)));
+    clockChangeVersion = version;
+    tokens.clear();
+    command.tokens().forEach(token -> tokens.put(token.tokenId(), token));
+    tokenChangeVersion = version;
+    nodeRemovalVersion = version;
+    tableRemovalVersion = version;
+    placementChangeVersion = version;
+    viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
   /**
    * The first node decides, since nodes with different stores could not read each other's files.
    */
@@ -186,14 +230,17 @@ public final class CoordinatorState {
   }
 
   private Outcome dropTable(String tableId) {
-    TableState table = getTableRecord(tableId).getState();
-    droppedNames.recordDrop(table);
-    tablesByName.remove(table.tableName());
-    tablesById.remove(tableId);
-    droppedTableIds.add(tableId);
+    removeTable(getTableRecord(tableId).getState());
     tableRemovalVersion = version;
     viewVersion = version;
     return Outcome.APPLIED;
+  }
+
+  private void removeTable(TableState table) {
+    droppedNames.recordDrop(table);
+    tablesByName.remove(table.tableName());
+    tablesById.remove(table.tableId());
+    droppedTableIds.add(table.tableId());
   }
 
   private Outcome putNode(NodeInfo source, boolean isDraining) {
@@ -284,6 +331,22 @@ public final class CoordinatorState {
     return tablesByName.values().stream().map(TableRecord::getState).toList();
   }
 
+  /** Returns the whole catalog, or with a {@code tableId} only that table. */
+  public synchronized Catalog getCatalog(@Nullable String tableId) {
+    if (tableId != null) {
+      TableRecord table = getTableRecord(tableId);
+      return Catalog.ofTables(table.getModifiedVersion(), List.of(table.getState()));
+    }
+    return new Catalog(
+        tablesById.values().stream()
+            .mapToLong(TableRecord::getModifiedVersion)
+            .reduce(Math.max(tableRemovalVersion, tokenChangeVersion), Math::max),
+        listTables(),
+        listDroppedTableIds(),
+        droppedNames.createImage(),
+        List.copyOf(tokens.values()));
+  }
+
   /** Returns the tokens, or null if they have not changed after {@code knownVersion}. */
   public synchronized @Nullable List<TokenState> listTokensIfModified(long knownVersion) {
     return tokenChangeVersion > knownVersion ? List.copyOf(tokens.values()) : null;
@@ -370,7 +433,6 @@ public final class CoordinatorState {
     clockSteps = Objects.requireNonNullElse(image.clockSteps(), ClockSteps.NONE);
     requests.restoreImage(image.requests());
     droppedNames.restoreImage(
-        Objects.requireNonNullElse(
-            image.droppedNames(), new DroppedNames.Image(new TreeMap<>(), 0)));
+        Objects.requireNonNullElse(image.droppedNames(), DroppedNames.Image.EMPTY));
   }
 }

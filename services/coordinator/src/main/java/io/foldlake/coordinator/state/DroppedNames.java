@@ -1,7 +1,9 @@
 package io.foldlake.coordinator.state;
 
 import io.foldlake.coordinator.TableState;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,9 +12,29 @@ import java.util.TreeMap;
  * For each table name, an upper bound of the snapshot ids that dropped tables issued under it.
  * Beyond {@code capacity} names, the lowest bound is evicted and applies to every name.
  */
-final class DroppedNames {
+public final class DroppedNames {
   /** The stored form. */
-  record Image(SortedMap<String, Long> snapshotIds, long evictedSnapshotId) {}
+  public record Image(SortedMap<String, Long> snapshotIds, long evictedSnapshotId) {
+    public static final Image EMPTY = new Image(Collections.emptySortedMap(), 0);
+
+    /** Names per part, which keeps a part within the size of a log entry. */
+    private static final int PART_NAME_COUNT = 500;
+
+    /** Returns the commands that add these bounds to a coordinator's. */
+    public List<Command> createMergeCommands() {
+      List<Command> commands = new ArrayList<>();
+      var remaining = new TreeMap<>(snapshotIds);
+      do {
+        SortedMap<String, Long> part = new TreeMap<>();
+        while (part.size() < PART_NAME_COUNT && !remaining.isEmpty()) {
+          Map.Entry<String, Long> entry = remaining.pollFirstEntry();
+          part.put(entry.getKey(), entry.getValue());
+        }
+        commands.add(new Command.MergeDroppedNames(new Image(part, evictedSnapshotId)));
+      } while (!remaining.isEmpty());
+      return commands;
+    }
+  }
 
   private final int capacity;
   private final SortedMap<String, Long> snapshotIds = new TreeMap<>();
@@ -27,9 +49,18 @@ final class DroppedNames {
   }
 
   void recordDrop(TableState table) {
-    long snapshotId = Math.max(table.headSnapshotId(), table.maxDroppedSnapshotId());
-    if (snapshotId > getMaxSnapshotId(table.tableName())) {
-      snapshotIds.put(table.tableName(), snapshotId);
+    raiseBound(table.tableName(), Math.max(table.headSnapshotId(), table.maxDroppedSnapshotId()));
+  }
+
+  void mergeImage(Image image) {
+    evictedSnapshotId = Math.max(evictedSnapshotId, image.evictedSnapshotId());
+    snapshotIds.values().removeIf(snapshotId -> snapshotId < evictedSnapshotId);
+    image.snapshotIds().forEach(this::raiseBound);
+  }
+
+  private void raiseBound(String tableName, long snapshotId) {
+    if (snapshotId > getMaxSnapshotId(tableName)) {
+      snapshotIds.put(tableName, snapshotId);
     }
     if (snapshotIds.size() > capacity) {
       var lowest = Collections.min(snapshotIds.entrySet(), Map.Entry.comparingByValue());

@@ -54,7 +54,10 @@ public final class Limits {
           Command.AdvanceCollectionEpoch _,
           Command.SetPlacement _,
           Command.SetClockSteps _,
-          Command.ImportClock _ -> {}
+          Command.ImportClock _,
+          Command.RestoreTable _,
+          Command.MergeDroppedNames _,
+          Command.FinishRestore _ -> {}
     }
   }
 

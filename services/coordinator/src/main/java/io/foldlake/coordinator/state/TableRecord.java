@@ -95,6 +95,20 @@ final class TableRecord {
     return table;
   }
 
+  /** Keeps the pins and the modified version of {@code previous}. */
+  static TableRecord restoreTable(TableState state, @Nullable TableRecord previous, long version) {
+    return new TableRecord(
+        previous == null
+            ? new Image(state, new TreeMap<>(), 0, version)
+            : new Image(state, previous.pins, previous.modifiedVersion, version));
+  }
+
+  /** Makes every cached copy of the table outdated. */
+  void markChanged(long version) {
+    modifiedVersion = version;
+    assignedVersion = version;
+  }
+
   TableState getState() {
     return new TableState(
         initialState.tableId(),

@@ -114,7 +114,7 @@ final class RatisGroup implements AutoCloseable {
           new Member(
               endpoint,
               log,
-              new CoordinatorService(endpoint, endpoint.getScheduler(), address, 3, log)));
+              new CoordinatorService(endpoint, endpoint.getScheduler(), address, 3, log, false)));
     } catch (RuntimeException e) {
       endpoint.close();
       throw e;

@@ -41,10 +41,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Orders and publishes the commits of one table during one term.
  *
- * <p>The only commit point is the conditional head update. A commit is refused only if no head
- * update that contains it can still take effect. When the outcome of an update is unknown, its
- * commits get COMMIT_UNKNOWN and the committer stops, so that its successor fences the update by
- * raising the term before it reads the head.
+ * <p>The only commit point is the conditional head update. A commit is refused only if no manifest
+ * can contain it. When the outcome of an update is unknown, its commits get COMMIT_UNKNOWN and the
+ * committer stops, so that its successor fences the update by raising the term before it reads the
+ * head.
  *
  * <p>One task runs {@link #runCommitter} and owns all state that is not volatile or synchronized.
  */
@@ -468,6 +468,7 @@ final class Committer {
             result.changelogFiles(),
             group.createWriterCommits(),
             group.getNewDefinition());
+    group.getCommits().forEach(PendingCommit::recordManifestAttempt);
     return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch(), term);
   }
 

@@ -173,6 +173,10 @@ public final class CommitterService implements AutoCloseable {
   }
 
   private void runCommitter(TableState state) {
+    if (state.headSnapshotId() == 0) {
+      // The gateway that created the table can have failed before it stored the copy.
+      context.coordinator().copyCatalog(state.tableId());
+    }
     LocalTable table = registry.getTable(state);
     Committer committer =
         new Committer(

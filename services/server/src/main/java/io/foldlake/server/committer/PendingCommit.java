@@ -14,6 +14,7 @@ final class PendingCommit {
   private @Nullable Long delayedSinceNanos;
   private boolean isResolved;
   private boolean isIsolated;
+  private boolean canHaveManifest;
 
   PendingCommit(GatewaySession session, CommitterProtocol.CommitDescriptor descriptor) {
     this.session = session;
@@ -46,6 +47,14 @@ final class PendingCommit {
     return isIsolated;
   }
 
+  /**
+   * A recovery cannot tell whether a table's last manifest was published, and publishes it. So from
+   * now on a failure of the commit is COMMIT_UNKNOWN.
+   */
+  void recordManifestAttempt() {
+    canHaveManifest = true;
+  }
+
   /** Records that backpressure delays the commit, and returns for how long it has. */
   long recordDelay(long nowNanos) {
     if (delayedSinceNanos == null) {
@@ -59,7 +68,9 @@ final class PendingCommit {
   }
 
   void failCommit(ErrorCode code, String detail) {
-    resolveCommit(new CommitterProtocol.CommitOutcome(descriptor.stageId(), null, code, detail));
+    resolveCommit(
+        new CommitterProtocol.CommitOutcome(
+            descriptor.stageId(), null, canHaveManifest ? ErrorCode.COMMIT_UNKNOWN : code, detail));
   }
 
   void failSequence(String tableName, ErrorCode code, String reason) {

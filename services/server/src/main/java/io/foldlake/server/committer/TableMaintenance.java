@@ -170,6 +170,16 @@ final class TableMaintenance implements AutoCloseable {
     deleteExpiredObjects(retention);
   }
 
+  /** A recovery then knows the floors, and the consumer positions that allowed them. */
+  private void tryCopyCatalog() {
+    try {
+      context.coordinator().copyCatalog(table.tableId());
+    } catch (FoldlakeException e) {
+      // Expiry must continue on a full disk.
+      LOG.info("cannot store the floors of table={}: {}", table.tableName(), e.getMessage());
+    }
+  }
+
   private void deleteExpiredObjects(GarbageCollector.Retention retention) {
     GarbageCollector.Retention previous = previousRetention;
     // Advanced first: after a failure, part of the range is gone and its remainder is left to
@@ -177,6 +187,7 @@ final class TableMaintenance implements AutoCloseable {
     previousRetention = retention;
     if (retention.snapshotFloor() > previous.snapshotFloor()
         || retention.changelogFloor() > previous.changelogFloor()) {
+      tryCopyCatalog();
       collector.deleteExpiredObjects(previous, retention);
     }
   }

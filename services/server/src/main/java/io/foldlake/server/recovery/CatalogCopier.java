@@ -4,34 +4,38 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
-import io.foldlake.coordinator.TableState;
-import io.foldlake.runtime.RecordCodec;
+import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.SharedRead;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.recovery.CatalogCopy.Kind;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a recent {@link CatalogCopy} in the object store. Only the first live worker writes. It
- * never deletes the copies of another cluster id, which are those that a recovery needs.
+ * Writes {@link CatalogCopy catalog copies}: for each change that this node makes, before it is
+ * acknowledged, and on the first live worker also periodically. It never deletes the copies of
+ * another cluster id, which are those that a recovery needs.
  */
 public final class CatalogCopier implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final long CHANGE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Replaces a copy that a former first worker wrote late, although nothing has changed. */
+  /** Removes the copies that a node kept through their deletion, although nothing has changed. */
   private static final long REWRITE_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private record WrittenCopy(
+      long catalogVersion, long placementVersion, ClockSteps clockSteps, long nanos) {}
 
   private final ServerContext context;
   private final PeriodicTask task;
-  private Set<String> writtenTableIds = Set.of();
-  private byte[] writtenContent = new byte[0];
-  private long writtenNanos;
+  private final SharedRead<WrittenCopy> catalogWriter = new SharedRead<>(this::replaceCopies);
+  private @Nullable WrittenCopy lastCopy;
   private long comparedNanos;
 
-  /** Starts copying. */
+  /** Starts the periodic copies. */
   public CatalogCopier(ServerContext context) {
     this.context = context;
     task =
@@ -39,54 +43,92 @@ public final class CatalogCopier implements AutoCloseable {
     task.start();
   }
 
+  /** Stores the current state of one table, or for null of the whole catalog. */
+  public void storeCopy(@Nullable String tableId) {
+    if (tableId == null) {
+      var _ = catalogWriter.getValue();
+    } else {
+      var _ = writeCopy(Kind.TABLE, context.coordinator().getCatalog(tableId));
+    }
+  }
+
   private void updateCopy() {
     ClusterView view = context.membership().getView();
     List<NodeInfo> workers = view.listLiveNodes(NodeRole.WORKER);
     if (workers.isEmpty() || !workers.getFirst().nodeId().equals(context.getLocalNodeId())) {
-      writtenContent = new byte[0];
+      lastCopy = null;
       return;
     }
     long nowNanos = context.scheduler().getNanoTime();
-    if (writtenContent.length > 0
-        && view.tables().keySet().equals(writtenTableIds)
-        && nowNanos - comparedNanos < CHANGE_INTERVAL_NANOS) {
-      return;
+    boolean isDue =
+        lastCopy == null
+            || lastCopy.placementVersion() != view.placement().version()
+            || !lastCopy.clockSteps().equals(view.clockSteps())
+            || nowNanos - lastCopy.nanos() > REWRITE_INTERVAL_NANOS;
+    if (isDue || nowNanos - comparedNanos >= CHANGE_INTERVAL_NANOS) {
+      if (isDue || hasCatalogChanged()) {
+        lastCopy = catalogWriter.getValue();
+      }
+      comparedNanos = nowNanos;
     }
-    List<TableState> tables = context.coordinator().listTables();
-    byte[] content =
-        RecordCodec.encodeRecord(List.of(tables, view.placement().version(), view.clockSteps()));
-    if (!Arrays.equals(content, writtenContent)
-        || nowNanos - writtenNanos > REWRITE_INTERVAL_NANOS) {
-      replaceCopy(context, tables);
-      writtenContent = content;
-      writtenNanos = nowNanos;
-    }
-    writtenTableIds = view.tables().keySet();
-    comparedNanos = nowNanos;
   }
 
-  /** Writes a copy, and then deletes the earlier ones of this cluster. */
-  static void replaceCopy(ServerContext context, List<TableState> tables) {
+  private boolean hasCatalogChanged() {
+    return lastCopy == null
+        || lastCopy.catalogVersion() != context.coordinator().getCatalog(null).version();
+  }
+
+  /**
+   * Writes the whole catalog, and deletes the copies that it includes. They are listed before the
+   * write, so two nodes never delete each other's.
+   */
+  private WrittenCopy replaceCopies() {
     String clusterId = context.coordinator().getClusterId();
-    List<CatalogCopy.Name> previousNames =
-        CatalogCopy.listCopies(context.store()).stream()
-            .filter(name -> name.clusterId().equals(clusterId))
+    Catalog catalog = context.coordinator().getCatalog(null);
+    List<CatalogCopy.Name> includedNames =
+        CatalogCopy.parseNames(context.store().list(CatalogCopy.NAMESPACE)).stream()
+            .filter(name ->
+                name.clusterId().equals(clusterId) && name.getVersion() <= catalog.version())
             .toList();
-    PlacementMap placement = context.membership().getView().placement();
+    WrittenCopy written = writeCopy(Kind.CATALOG, catalog);
+    CatalogCopy.deleteCopies(context.store(), includedNames);
+    return written;
+  }
+
+  private WrittenCopy writeCopy(Kind kind, Catalog catalog) {
+    ClusterView view = context.membership().getView();
+    if (view.nodes().isEmpty()) {
+      view = context.membership().refreshView();
+    }
+    PlacementMap placement = view.placement();
     new CatalogCopy(
             context.membership().getClusterTimeMillis(),
-            context.membership().getView().clockSteps(),
+            view.clockSteps(),
             placement.replicaCount(),
-            List.copyOf(placement.listNodeIds()),
-            tables,
-            context.coordinator().listDroppedTableIds())
+            listStorageNodes(view),
+            catalog.tables(),
+            catalog.droppedTableIds(),
+            catalog.droppedNames(),
+            catalog.tokens())
         .writeCopy(
             context.store(),
             new CatalogCopy.Name(
-                clusterId,
-                previousNames.isEmpty() ? 1 : previousNames.getLast().sequence() + 1,
+                kind,
+                context.coordinator().getClusterId(),
+                catalog.version(),
                 context.scheduler().generateRandomLong()));
-    CatalogCopy.deleteCopies(context.store(), previousNames);
+    return new WrittenCopy(
+        catalog.version(),
+        placement.version(),
+        view.clockSteps(),
+        context.scheduler().getNanoTime());
+  }
+
+  /** A copy can be begun before the first placement map, for which its put then waits. */
+  private static List<String> listStorageNodes(ClusterView view) {
+    return view.placement().version() == 0
+        ? view.listLiveNodes(NodeRole.STORAGE).stream().map(NodeInfo::nodeId).toList()
+        : List.copyOf(view.placement().listNodeIds());
   }
 
   @Override

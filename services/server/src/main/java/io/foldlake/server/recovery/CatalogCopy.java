@@ -1,20 +1,27 @@
 package io.foldlake.server.recovery;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
+import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.coordinator.state.RecordEnvelope;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.storage.ObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The coordinator's tables at one time, kept in the object store for the case that all coordinators
- * are lost. {@code docs/formats/catalog-copy.md} specifies it.
+ * The coordinator's catalog, or one table of it, kept in the object store for the case that the
+ * coordinators lose their state. {@code docs/formats/catalog-copy.md} specifies it.
  */
 record CatalogCopy(
     long timeMillis,
@@ -22,41 +29,131 @@ record CatalogCopy(
     int replicaCount,
     List<String> storageNodeIds,
     List<TableState> tables,
-    List<String> droppedTableIds) {
-  private static final String NAMESPACE = "catalog";
+    List<String> droppedTableIds,
+    DroppedNames.@Nullable Image droppedNames,
+    @Nullable List<TokenState> tokens) {
+  static final String NAMESPACE = "catalog";
   private static final Pattern NAME =
-      Pattern.compile(NAMESPACE + "/0/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
+      Pattern.compile(NAMESPACE + "/([0-2])/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
   private static final RecordEnvelope<CatalogCopy> ENVELOPE =
       new RecordEnvelope<>("FLCC", 2, CatalogCopy.class);
 
-  /** The name of a copy. Of one cluster's copies, that with the highest sequence is the newest. */
-  record Name(String clusterId, long sequence, long randomId) {
+  /** The index of the constant is the placement key of the name. */
+  enum Kind {
+    /** A whole catalog of format version 1, whose name has a counter instead of a version. */
+    UNVERSIONED,
+    CATALOG,
+    TABLE
+  }
+
+  record Name(Kind kind, String clusterId, long sequence, long randomId) {
+    /** Of one cluster's copies, the oldest first. */
+    static final Comparator<Name> ORDER =
+        Comparator.comparingLong(Name::getVersion).thenComparingLong(Name::sequence);
+
+    long getVersion() {
+      return kind == Kind.UNVERSIONED ? -1 : sequence;
+    }
+
+    @SuppressWarnings("EnumOrdinal")
     String getObjectName() {
       HexFormat hex = HexFormat.of();
-      return "%s/0/%s.%s.%s"
-          .formatted(NAMESPACE, clusterId, hex.toHexDigits(sequence), hex.toHexDigits(randomId));
+      return "%s/%d/%s.%s.%s"
+          .formatted(
+              NAMESPACE,
+              kind.ordinal(),
+              clusterId,
+              hex.toHexDigits(sequence),
+              hex.toHexDigits(randomId));
     }
   }
 
   ClockSteps getClockSteps() {
-    return Objects.requireNonNullElse(clockSteps, ClockSteps.NONE);
+    return requireNonNullElse(clockSteps, ClockSteps.NONE);
   }
 
   long getWallTimeMillis() {
     return getClockSteps().convertToWallTime(timeMillis);
   }
 
-  /** Returns the copies of all clusters, and those of one cluster by rising sequence. */
-  static List<Name> listCopies(ObjectStore store) {
-    return store.list(NAMESPACE).stream()
+  /** A catalog with all stored changes, and the copy that describes the storage nodes of then. */
+  record Merged(Catalog catalog, CatalogCopy newestCopy) {}
+
+  /** Returns the copies in a listing of {@link #NAMESPACE}, in {@link Name#ORDER}. */
+  static List<Name> parseNames(List<String> objectNames) {
+    return objectNames.stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
         .map(matcher ->
             new Name(
-                matcher.group(1),
-                HexFormat.fromHexDigitsToLong(matcher.group(2)),
-                HexFormat.fromHexDigitsToLong(matcher.group(3))))
+                Kind.values()[Integer.parseInt(matcher.group(1))],
+                matcher.group(2),
+                HexFormat.fromHexDigitsToLong(matcher.group(3)),
+                HexFormat.fromHexDigitsToLong(matcher.group(4))))
+        .sorted(Name.ORDER)
         .toList();
+  }
+
+  /** Returns the copies that can be read, for an operator who accepts the loss of the others. */
+  static List<Name> filterReadable(ObjectStore store, List<Name> names) {
+    return names.stream()
+        .filter(name -> {
+          try {
+            var _ = readCopy(store, name);
+            return true;
+          } catch (FoldlakeException _) {
+            return false;
+          }
+        })
+        .toList();
+  }
+
+  /**
+   * Applies to {@code base} the newest whole catalog in {@code names}, and the later tables. {@code
+   * names} are of one cluster, in order, and not empty.
+   */
+  static Merged mergeCopies(ObjectStore store, Catalog base, List<Name> names) {
+    Catalog catalog = base;
+    long minVersion = Long.MIN_VALUE;
+    for (Name name : names.reversed()) {
+      if (name.kind() != Kind.TABLE) {
+        CatalogCopy copy = readCopy(store, name);
+        minVersion = name.getVersion();
+        catalog =
+            new Catalog(
+                minVersion,
+                copy.tables,
+                copy.droppedTableIds,
+                requireNonNullElse(copy.droppedNames, DroppedNames.Image.EMPTY),
+                requireNonNullElse(copy.tokens, List.of()));
+        break;
+      }
+    }
+    List<TableState> tables = new ArrayList<>(catalog.tables());
+    List<String> droppedTableIds = new ArrayList<>(catalog.droppedTableIds());
+    for (Name name : names) {
+      if (name.getVersion() > minVersion) {
+        TableState table = readCopy(store, name).tables.getFirst();
+        for (TableState previous : List.copyOf(tables)) {
+          if (previous.tableName().equals(table.tableName())) {
+            tables.remove(previous);
+            if (!previous.tableId().equals(table.tableId())) {
+              droppedTableIds.add(previous.tableId());
+            }
+          }
+        }
+        tables.add(table);
+      }
+    }
+    tables.sort(Comparator.comparing(TableState::tableName));
+    return new Merged(
+        new Catalog(
+            names.getLast().getVersion(),
+            tables,
+            droppedTableIds,
+            catalog.droppedNames(),
+            catalog.tokens()),
+        readCopy(store, names.getLast()));
   }
 
   static CatalogCopy readCopy(ObjectStore store, Name name) {

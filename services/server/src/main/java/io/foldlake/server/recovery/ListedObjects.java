@@ -21,9 +21,9 @@ final class ListedObjects implements ObjectStore {
   private final ObjectStore store;
   private final Set<String> names;
 
-  ListedObjects(ObjectStore store, String tableId) {
+  ListedObjects(ObjectStore store, List<String> listedNames) {
     this.store = store;
-    names = new LinkedHashSet<>(store.list(tableId));
+    names = new LinkedHashSet<>(listedNames);
   }
 
   /** Returns false if {@code action} reads or checks an object that is not listed. */

@@ -1,5 +1,6 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,8 @@ public record RecoveryReport(
     long snapshotTimeMillis,
     long snapshotFloor,
     long changelogFloor,
-    List<String> notes) {}
+    List<String> notes) {
+  static RecoveryReport createFailure(String tableName, FoldlakeException cause, long timeMillis) {
+    return new RecoveryReport(tableName, cause.getMessage(), timeMillis, 0, 0, 0, 0, List.of());
+  }
+}

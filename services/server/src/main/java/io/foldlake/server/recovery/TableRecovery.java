@@ -3,9 +3,12 @@ package io.foldlake.server.recovery;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.coordinator.TableState.ConsumerPosition;
 import io.foldlake.server.ServerContext;
+import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.manifest.SnapshotLog;
+import io.foldlake.table.manifest.SnapshotSummary;
+import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -14,10 +17,17 @@ import io.foldlake.table.retention.GarbageCollector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Derives a table's state from an earlier copy of it and the objects that exist.
@@ -27,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  * of the highest term can have been published, and every id but the highest certainly was.
  */
 final class TableRecovery {
+  /** Exceeds the number of lost terms, whose committers and manifests can still appear. */
+  static final long TERM_GAP = 1_000_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TableRecovery.class);
+
   private record Candidate(String manifestName, WriteAttempt attempt) {}
 
   private static final Comparator<WriteAttempt> ATTEMPT_ORDER =
@@ -34,15 +49,26 @@ final class TableRecovery {
           .thenComparingLong(WriteAttempt::term)
           .thenComparingLong(WriteAttempt::number);
 
+  private final ServerContext context;
+  private final StorageQuorum quorum;
   private final TableState copy;
   private final ListedObjects objects;
   private final SnapshotLog log;
   private final GarbageCollector collector;
   private final List<String> notes = new ArrayList<>();
+  private @Nullable List<Candidate> intactCandidates;
 
-  TableRecovery(ServerContext context, TableState copy) {
+  /** Prepares {@link #computeState}. */
+  TableRecovery(ServerContext context, TableState copy, StorageQuorum quorum) {
+    this(context, copy, quorum, StorageQuorum.listMovingObjects(context.store(), copy.tableId()));
+  }
+
+  TableRecovery(
+      ServerContext context, TableState copy, StorageQuorum quorum, ObjectStore.Listing listing) {
+    this.context = context;
+    this.quorum = quorum;
     this.copy = copy;
-    objects = new ListedObjects(context.store(), copy.tableId());
+    objects = new ListedObjects(context.store(), quorum.requireComplete(listing));
     log =
         new SnapshotLog(
             copy.tableId(),
@@ -53,17 +79,106 @@ final class TableRecovery {
     collector = new GarbageCollector(copy.tableId(), log, objects);
   }
 
-  List<String> getNotes() {
-    return notes;
+  /** Returns the cluster time of the head. */
+  long getTimestampMillis(TableState state) {
+    return state.headManifest() == null
+        ? state.createdAtMillis()
+        : log.readSummary(state.headManifest()).timestampMillis();
   }
 
-  long getTimestampMillis(TableState state) {
-    return log.loadSnapshot(state.headManifest()).getTimestampMillis();
+  RecoveryReport createReport(
+      TableState state, CatalogCopy catalogCopy, List<String> missingNodeIds) {
+    if (!missingNodeIds.isEmpty()) {
+      notes.add(StorageQuorum.describeMissingNodes(missingNodeIds));
+    }
+    return new RecoveryReport(
+        state.tableName(),
+        null,
+        catalogCopy.getWallTimeMillis(),
+        state.headSnapshotId(),
+        catalogCopy.getClockSteps().convertToWallTime(getTimestampMillis(state)),
+        state.snapshotFloor(),
+        state.changelogFloor(),
+        notes);
+  }
+
+  /** Returns whether a manifest shows that the copy is not the coordinators' last state. */
+  boolean provesLaterState() {
+    return getIntactCandidates().stream()
+        .map(Candidate::attempt)
+        .anyMatch(attempt ->
+            attempt.snapshotId() > copy.headSnapshotId() + 1 || attempt.term() > copy.term());
+  }
+
+  /**
+   * Returns the copy with the last attempt after its head as the head, if the coordinator would
+   * accept that update. Requires that {@link #provesLaterState} is false.
+   */
+  Optional<TableState> adoptLastManifest() {
+    return getIntactCandidates().stream()
+        .findFirst()
+        .map(Candidate::manifestName)
+        .filter(this::isPublishable)
+        .map(name -> {
+          replicateManifest(name);
+          return copy.startTerm(copy.term() + 1, copy.headSnapshotId() + 1, name);
+        });
+  }
+
+  private boolean isPublishable(String manifestName) {
+    SnapshotSummary summary = log.readSummary(manifestName);
+    List<ObjectRef> newObjects =
+        Stream.concat(
+                summary.addedObjects().stream(),
+                ChangelogFile.streamObjects(summary.changelogFiles()))
+            .toList();
+    return newObjects.stream().allMatch(object -> object.epoch() >= copy.orphanFloor())
+        && objects.hasAllObjects(() ->
+            newObjects.forEach(object -> objects.checkListed(object.getName(copy.tableId()))));
+  }
+
+  /** An interrupted put can have left one copy. On full disks, that is left to repair. */
+  private void replicateManifest(String manifestName) {
+    try {
+      context.store().put(manifestName, List.of(context.store().readObject(manifestName)));
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.BACKPRESSURE) {
+        throw e;
+      }
+    }
+  }
+
+  private List<Candidate> getIntactCandidates() {
+    if (intactCandidates == null) {
+      intactCandidates = listCandidates(this::readIntactAttempt);
+    }
+    return intactCandidates;
+  }
+
+  /**
+   * Returns null for a manifest that stays unreadable while the storage nodes answer. Nothing could
+   * be recovered from it, and it must not keep the other tables unavailable.
+   */
+  private @Nullable WriteAttempt readIntactAttempt(String manifestName) {
+    for (boolean isRepeated = false; ; isRepeated = true) {
+      try {
+        return log.readAttempt(manifestName);
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+          throw e;
+        }
+        var _ = quorum.requireComplete(context.store().listWithNodes(CatalogCopy.NAMESPACE));
+        if (isRepeated) {
+          LOG.warn("Ignoring a manifest of table={}: {}", copy.tableName(), e.getMessage());
+          return null;
+        }
+      }
+    }
   }
 
   /** Throws DATA_UNAVAILABLE rather than return a head that is known to be outdated. */
   TableState computeState() {
-    List<Candidate> candidates = listCandidates();
+    List<Candidate> candidates = listCandidates(log::readAttempt);
     Snapshot head = findHead(candidates);
     long headId = head.getSnapshotId();
     long snapshotFloor =
@@ -89,49 +204,47 @@ final class TableRecovery {
         copy.createdAtMillis(),
         null,
         candidates.stream().mapToLong(each -> each.attempt().term()).reduce(copy.term(), Math::max)
-            + 1,
+            + TERM_GAP,
         headId,
         head.getManifestName(),
         snapshotFloor,
         changelogFloor,
         objects.findMaxEpoch(copy.collectionEpoch()) + 1,
         copy.orphanFloor(),
-        moveConsumers(changelogFloor),
+        copy.consumers(),
         tags,
         copy.maxDroppedSnapshotId());
   }
 
-  /**
-   * The floor has passed a consumer's copied position only if the consumer had advanced or expired.
-   */
-  private SortedMap<String, ConsumerPosition> moveConsumers(long changelogFloor) {
-    SortedMap<String, ConsumerPosition> consumers = new TreeMap<>(copy.consumers());
-    consumers.replaceAll((name, position) -> {
-      if (position.snapshotId() < copy.changelogFloor()
-          || position.snapshotId() >= changelogFloor) {
-        return position;
-      }
-      notes.add(
-          "consumer=%s moves from snapshot_id=%d to %d: it had read that far, unless it had just passed consumer_max_lag"
-              .formatted(name, position.snapshotId(), changelogFloor));
-      return new ConsumerPosition(changelogFloor, position.updatedAtMillis(), position.version());
-    });
-    return consumers;
-  }
-
   /** Returns the manifests that can have been published after the copy, the latest first. */
-  private List<Candidate> listCandidates() {
-    return objects.list(copy.tableId()).stream()
-        .filter(name ->
-            ObjectRef.parseName(name)
-                .filter(object ->
-                    object.kind() == ObjectRef.Kind.MANIFEST
-                        && object.epoch() >= copy.orphanFloor())
-                .isPresent())
-        .map(name -> new Candidate(name, log.readAttempt(name)))
-        .filter(candidate ->
-            candidate.attempt().snapshotId() > copy.headSnapshotId()
-                && candidate.attempt().term() >= copy.term())
+  private List<Candidate> listCandidates(Function<String, @Nullable WriteAttempt> readAttempt) {
+    // The epoch of a table's manifests never falls.
+    long minEpoch =
+        Optional.ofNullable(copy.headManifest())
+            .flatMap(ObjectRef::parseName)
+            .map(head -> Math.max(head.epoch(), copy.orphanFloor()))
+            .orElse(copy.orphanFloor());
+    List<String> names =
+        objects.list(copy.tableId()).stream()
+            .filter(name ->
+                ObjectRef.parseName(name)
+                    .filter(object ->
+                        object.kind() == ObjectRef.Kind.MANIFEST && object.epoch() >= minEpoch)
+                    .isPresent())
+            .toList();
+    Queue<Candidate> candidates = new ConcurrentLinkedQueue<>();
+    ParallelLoop.runIterations(
+        context.scheduler(),
+        names.size(),
+        index -> {
+          WriteAttempt attempt = readAttempt.apply(names.get(index));
+          if (attempt != null
+              && attempt.snapshotId() > copy.headSnapshotId()
+              && attempt.term() >= copy.term()) {
+            candidates.add(new Candidate(names.get(index), attempt));
+          }
+        });
+    return candidates.stream()
         .sorted(Comparator.comparing(Candidate::attempt, ATTEMPT_ORDER).reversed())
         .toList();
   }

@@ -103,8 +103,27 @@ class ClockScenarioTest {
     runSteps(() -> {
       restartNodes(Duration.ofMinutes(2));
       commitRow();
-      new CoordinatorLoss(scenario.cluster).loseAndRecover();
+      new CoordinatorLoss(scenario.cluster, Duration.ofSeconds(1)).loseAndRecover();
       scenario.sleepSeconds(1);
+      commitRow();
+      assertNothingExpired();
+      assertSnapshotTimes(0);
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void continuesTheTimeAfterAllCoordinatorsAreReverted(boolean hasOutage) {
+    runSteps(() -> {
+      byte[] oldState = scenario.cluster.getLogGroup().getState().encodeSnapshot();
+      if (hasOutage) {
+        restartNodes(Duration.ofMinutes(2));
+        commitRow();
+      }
+      scenario.sleepSeconds(30);
+      commitRow();
+      scenario.cluster.revertCoordinators(oldState);
+      scenario.sleepSeconds(5);
       commitRow();
       assertNothingExpired();
       assertSnapshotTimes(0);

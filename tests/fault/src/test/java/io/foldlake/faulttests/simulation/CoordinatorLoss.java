@@ -8,42 +8,55 @@ import io.foldlake.server.recovery.RecoveryReport;
 import java.time.Duration;
 import java.util.SplittableRandom;
 
-/** Destroys the state of all coordinators under traffic, and recovers as an operator would. */
+/** Destroys or reverts the state of all coordinators under traffic. */
 final class CoordinatorLoss {
-  /** Long enough for a copy of the catalog that is complete. */
-  private static final Duration COPY_DELAY = Duration.ofSeconds(13);
+  private static final int MAX_DELAY_MILLIS = 13_000;
 
   private final SimulatedCluster cluster;
   private final SplittableRandom random;
+  private byte[] oldState;
 
-  CoordinatorLoss(SimulatedCluster cluster) {
+  /** Copies the coordinators' state at a random time within {@code copyInterval}. */
+  CoordinatorLoss(SimulatedCluster cluster, Duration copyInterval) {
     this.cluster = cluster;
     random = cluster.getLoop().getRandom();
+    cluster
+        .getLoop()
+        .addEvent(
+            random.nextLong(copyInterval.toNanos()),
+            () -> oldState = cluster.getLogGroup().getState().encodeSnapshot());
   }
 
-  /** Returns the id of the latest recovered snapshot. */
-  long loseAndRecover() {
+  /** Recovers as an operator would. */
+  void loseAndRecover() {
+    pauseNode();
+    cluster.setAcceptsClients(false);
+    cluster.replaceCoordinators();
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
-    cluster.getClient().sleep(COPY_DELAY);
-    // A paused committer can leave a manifest that competes with its successor's.
+    cluster.waitUntil("the tables are recovered", this::recoverTables);
+    cluster.setAcceptsClients(true);
+  }
+
+  /** Needs no operator, so the clients continue. */
+  void revertCoordinators() {
+    pauseNode();
+    cluster.revertCoordinators(oldState);
+    cluster.waitUntil(
+        "the catalog is served",
+        () ->
+            cluster.callGateway(
+                cluster.chooseNode(), service -> !service.getCoordinator().listTables().isEmpty()));
+  }
+
+  /** A paused committer can leave a manifest that competes with its successor's. */
+  private void pauseNode() {
+    cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
+    cluster.getClient().sleep(Duration.ofMillis(random.nextInt(MAX_DELAY_MILLIS)));
     SimulatedProcess process = cluster.chooseNode().getProcess();
     process.armFault(
         random.nextInt(1, 200),
         () -> process.pauseProcess(Duration.ofMillis(random.nextInt(20, 2000))));
     cluster.getClient().sleep(Duration.ofMillis(random.nextInt(3000)));
-
-    cluster.setAcceptsClients(false);
-    cluster.replaceCoordinators();
-    cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
-    cluster.waitUntil("the tables are recovered", this::recoverTables);
-    long snapshotId =
-        cluster.getLogGroup().getState().listTables().stream()
-            .filter(table -> table.tableName().equals(SimulatedTable.NAME))
-            .findAny()
-            .orElseThrow(() -> new AssertionError("the recovery did not find the table"))
-            .headSnapshotId();
-    cluster.setAcceptsClients(true);
-    return snapshotId;
   }
 
   private boolean recoverTables() {

@@ -19,9 +19,6 @@ final class History {
   /** The result of the acknowledged alterations; null in a run without any. */
   TableDefinition latestDefinition;
 
-  /** The head after all coordinators were lost, which can hold commits that were refused. */
-  long recoveredSnapshotId;
-
   /** An upsert, or a delete if {@code value} is null. See {@link MergeModel} for the number. */
   record Operation(long key, String value, Long number) {
     Operation(long key, String value) {

@@ -77,7 +77,7 @@ final class HistoryChecker {
       assertThat(appliedNames.add(commit.name))
           .as("commit=%s is applied once", commit.name)
           .isTrue();
-      assertThat(commit.mayBeApplied || snapshotId == history.recoveredSnapshotId)
+      assertThat(commit.mayBeApplied)
           .as("commit=%s, which is applied, was not refused", commit.name)
           .isTrue();
       assertThat(snapshotId)

@@ -46,6 +46,9 @@ final class Scenario {
   static final Map<String, String> SHORT_RETENTION =
       Map.of("snapshot_retention", "1s", "changelog_retention", "1s");
 
+  /** Decides the committer and the owners, which must not depend on the messages of the start. */
+  private static final String TABLE_ID = "54820cd25c4ca867";
+
   private static final int MACHINE_COUNT = 4;
   private static final long MEMORY_BYTES = 640 << 10;
   private static final List<String> KIND_NAMES = createKindNames();
@@ -110,7 +113,8 @@ final class Scenario {
           scenario.cluster.callGateway(
               scenario.cluster.chooseNode(),
               service ->
-                  service.createTable(SimulatedTable.NAME, table.createDefinition(2, options)));
+                  service.createTable(
+                      SimulatedTable.NAME, TABLE_ID, table.createDefinition(2, options)));
           scenario.cluster.waitUntil(
               "the table has a committer", () -> scenario.readState().committerNodeId() != null);
           steps.accept(scenario);

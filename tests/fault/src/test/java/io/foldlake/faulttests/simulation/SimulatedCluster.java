@@ -114,9 +114,20 @@ final class SimulatedCluster {
 
   /** Cuts the power of all nodes, and restarts them with empty coordinators. */
   void replaceCoordinators() {
+    cutPower();
+    logGroup = new InMemoryLogGroup("replacement");
+  }
+
+  /** Cuts the power of all nodes, and restarts the coordinators from a snapshot of their state. */
+  void revertCoordinators(byte[] snapshot) {
+    cutPower();
+    logGroup.getState().restoreSnapshot(snapshot);
+  }
+
+  /** Cuts the power of all nodes. They restart within 2 s. */
+  void cutPower() {
     nodes.forEach(
         node -> node.crashNode(true, Duration.ofMillis(loop.getRandom().nextInt(20, 2000))));
-    logGroup = new InMemoryLogGroup("replacement");
   }
 
   void setAcceptsClients(boolean acceptsClients) {

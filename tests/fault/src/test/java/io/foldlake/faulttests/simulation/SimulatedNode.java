@@ -7,12 +7,15 @@ import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Disk;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
+import io.foldlake.storage.ServedClusters;
 import io.foldlake.storage.StorageNode;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -121,7 +124,8 @@ final class SimulatedNode {
               started,
               nodeId,
               SimulatedCluster.REPLICA_COUNT,
-              cluster.getLogGroup().addMember(getAddress()));
+              cluster.getLogGroup().addMember(getAddress()),
+              true);
       isCoordinatorRunning = true;
     }
     CoordinatorClient coordinator =
@@ -130,9 +134,14 @@ final class SimulatedNode {
         ClusterMembership.start(
             coordinator,
             new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, nodeId, false));
-    StorageNode storage = new StorageNode(started, transport, membership, disk.mountDisk(started));
+    Disk mountedDisk = disk.mountDisk(started);
+    ServedClusters.startRecording(started, transport, mountedDisk, coordinator::getClusterId);
+    StorageNode storage = new StorageNode(started, transport, membership, mountedDisk);
     storage.start();
     store = new ReplicatedObjectStore(started, transport, membership, storage);
+    var context = new ServerContext(started, transport, membership, coordinator, store);
+    coordinator.setCatalogWriter(new CatalogCopier(context)::storeCopy);
+    var _ = new CatalogChecker(context);
     server =
         new TableServer(
             new ServerContext(
@@ -145,8 +154,6 @@ final class SimulatedNode {
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
     cluster.addServer(server);
-    var _ =
-        new CatalogCopier(new ServerContext(started, transport, membership, coordinator, store));
   }
 
   /** Kills the process, if it runs, and starts it again after {@code downtime}. */

@@ -38,14 +38,6 @@ final class SimulatedReaders {
     return taggedSnapshotId;
   }
 
-  /** A recovery loses the tags that are newer than the copy of the catalog. */
-  void forgetLostTag() {
-    if (cluster.getLogGroup().getState().listTables().stream()
-        .noneMatch(table -> table.tags().containsValue(taggedSnapshotId))) {
-      taggedSnapshotId = null;
-    }
-  }
-
   /** Reads some of the snapshots after the consumer's position. They must not expire. */
   void advanceConsumer() {
     long position = history.changesBySnapshot.size() - 1L;

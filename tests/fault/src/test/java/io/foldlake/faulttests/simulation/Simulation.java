@@ -43,6 +43,8 @@ final class Simulation {
   private final SimulatedTable simulatedTable;
   private final History history = new History();
   private boolean isStopping;
+  private long coordinatorLossCount;
+  private long coordinatorRevertCount;
 
   /** The size of a run, how often it took rare paths, and a digest that identifies its schedule. */
   record Summary(
@@ -116,7 +118,8 @@ final class Simulation {
             "row_file_hit_count")) {
       counts.put(name, cluster.sumCounter(name));
     }
-    counts.put("coordinator_losses", history.recoveredSnapshotId > 0 ? 1L : 0L);
+    counts.put("coordinator_losses", coordinatorLossCount);
+    counts.put("coordinator_reverts", coordinatorRevertCount);
     counts.put(
         "column_changes",
         history.latestDefinition == null
@@ -152,12 +155,15 @@ final class Simulation {
     if (loop.drawChance(0.4)) {
       tasks.add(startRepeating(this::shrinkCaches, 400));
     }
+    var coordinatorLoss = new CoordinatorLoss(cluster, FAULT_DURATION);
     faults.injectFaults(FAULT_DURATION);
-    if (loop.drawChance(0.1) && faults.awaitDrainedNodes().isEmpty()) {
-      Long copiedTag = readers.getTaggedSnapshotId();
-      history.recoveredSnapshotId = new CoordinatorLoss(cluster).loseAndRecover();
-      if (!Objects.equals(copiedTag, readers.getTaggedSnapshotId())) {
-        readers.forgetLostTag();
+    if (loop.drawChance(0.2) && faults.awaitDrainedNodes().isEmpty()) {
+      if (random.nextBoolean()) {
+        coordinatorLoss.loseAndRecover();
+        coordinatorLossCount++;
+      } else {
+        coordinatorLoss.revertCoordinators();
+        coordinatorRevertCount++;
       }
     }
     isStopping = true;
@@ -173,10 +179,7 @@ final class Simulation {
     checkReads(readers);
     StorageChecker storage = new StorageChecker(cluster, faults.awaitDrainedNodes());
     storage.checkTable(SimulatedTable.NAME);
-    // Lost coordinators forget a table that was created or dropped after their last copy.
-    if (history.recoveredSnapshotId == 0) {
-      storage.checkDroppedTables(recreator.getDroppedTableIds());
-    }
+    storage.checkDroppedTables(recreator.getDroppedTableIds());
     checkReads(readers);
   }
 

@@ -1,0 +1,73 @@
+package io.foldlake.storage;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.RpcMethod;
+import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records the clusters in which a storage directory was used since it was last empty. A recovery
+ * tells by it that a node has come back without the files of a lost cluster, even after repair has
+ * copied some to it.
+ */
+public final class ServedClusters {
+  /** {@code clusterIds} is null for a directory that had objects before it had this record. */
+  public record Report(@Nullable List<String> clusterIds) {
+    public boolean includesCluster(String clusterId) {
+      return clusterIds == null || clusterIds.contains(clusterId);
+    }
+  }
+
+  public static final RpcMethod<Empty, Report> GET_REPORT =
+      new RpcMethod<>("storage.getServedClusters", Empty.class, Report.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServedClusters.class);
+  private static final String DIRECTORY = "clusters";
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  private ServedClusters() {}
+
+  /** Must precede the {@link StorageNode} of {@code disk}. {@code getClusterId} can block. */
+  public static void startRecording(
+      Scheduler scheduler, Transport transport, Disk disk, Supplier<String> getClusterId) {
+    try {
+      if (!disk.list("").contains(LocalObjects.ROOT)) {
+        disk.createDirectories(DIRECTORY);
+        for (String clusterId : disk.list(DIRECTORY)) {
+          disk.delete(DIRECTORY + "/" + clusterId);
+        }
+        disk.syncDirectory(DIRECTORY);
+        disk.createDirectories(LocalObjects.ROOT);
+      }
+      // The current cluster is never the subject of a recovery, so the report need not have it.
+      var report = new Report(disk.list("").contains(DIRECTORY) ? disk.list(DIRECTORY) : null);
+      transport.registerAsync(GET_REPORT, _ -> CompletableFuture.completedFuture(report));
+      if (report.clusterIds() != null) {
+        scheduler.execute(() -> recordCluster(scheduler, disk, getClusterId));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open storage/" + DIRECTORY + ": " + e, e);
+    }
+  }
+
+  private static void recordCluster(Scheduler scheduler, Disk disk, Supplier<String> getClusterId) {
+    try {
+      disk.createFile(DIRECTORY + "/" + getClusterId.get()).close();
+      disk.syncDirectory(DIRECTORY);
+    } catch (IOException | FoldlakeException e) {
+      LOG.debug("Cannot record the cluster id", e);
+      scheduler.schedule(RETRY_INTERVAL, () -> recordCluster(scheduler, disk, getClusterId));
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.RecoveryReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All coordinators come back empty or from old copies, while the object store is current. */
+class RecoveryScenarioTest {
+  private static final TokenState REVOKED_ROOT_TOKEN =
+      new TokenState("root", "revoked", new TreeMap<>(), 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 40})
+  void revertedCoordinatorsLoseNoCommit(int laterCommitCount) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          long snapshotId = 0;
+          for (int key = 1; key <= laterCommitCount; key++) {
+            snapshotId = scenario.commitRows(put(key, "later"));
+          }
+          scenario.cluster.revertCoordinators(oldState);
+
+          assertThat(scenario.scanRows(null)).hasSize(laterCommitCount + 1);
+          assertThat(scenario.commitSequence(1, put(0, "last")).snapshotId())
+              .isGreaterThan(snapshotId);
+        });
+  }
+
+  @Test
+  void revertedCoordinatorsFollowExpiryAndRepeatedReverts() {
+    runScenario(
+        Scenario.SHORT_RETENTION,
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          byte[] oldState = copyCoordinatorState(scenario);
+          for (int round = 1; round <= 2; round++) {
+            for (int index = 0; index < 40; index++) {
+              scenario.commitSequence(40L * (round - 1) + index + 1, put(round, "v" + index));
+              scenario.readChanges();
+            }
+            scenario.sleepSeconds(3);
+            TableState expected = scenario.readState();
+            scenario.cluster.revertCoordinators(oldState);
+            assertThat(scenario.readState().changelogFloor()).isEqualTo(expected.changelogFloor());
+            assertThat(scenario.scanRows(null)).hasSize(round + 1).containsEntry(1L, "v39");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyAcknowledgedCatalogChangeSurvives(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          long snapshotId = scenario.commitRows(put(0, "first"));
+          String droppedId = createTable(scenario, "dropped");
+          scenario.callCoordinator((coordinator, tableId) -> {
+            coordinator.createTag(tableId, "deleted", 0);
+            coordinator.setConsumer(tableId, "deleted", 0);
+            coordinator.setConsumer(tableId, "moved", 0);
+          });
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+
+          scenario.callCoordinator((coordinator, tableId) -> {
+            coordinator.putToken(REVOKED_ROOT_TOKEN);
+            coordinator.dropTable(droppedId);
+            coordinator.createTag(tableId, "created", snapshotId);
+            coordinator.deleteTag(tableId, "deleted", null);
+            coordinator.setConsumer(tableId, "moved", snapshotId);
+            coordinator.updateConsumer(tableId, "deleted", null, null);
+          });
+          createTable(scenario, "created");
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+            assertThat(recoverTables(scenario, false))
+                .extracting(RecoveryReport::error)
+                .containsOnlyNulls();
+          }
+
+          scenario.cluster.waitUntil("every node runs", scenario.cluster::isEveryNodeRunning);
+          TableState state = scenario.readState();
+          assertThat(state.tags()).isEqualTo(Map.of("created", snapshotId));
+          assertThat(state.consumers()).containsOnlyKeys("moved");
+          assertThat(state.consumers().get("moved").snapshotId()).isEqualTo(snapshotId);
+          assertThat(readCoordinator(scenario, Coordinator::listTokens))
+              .containsExactly(REVOKED_ROOT_TOKEN);
+          assertThat(readCoordinator(scenario, Coordinator::listTables))
+              .extracting(TableState::tableName)
+              .containsExactlyInAnyOrder(SimulatedTable.NAME, "created");
+          assertThat(scanTable(scenario, "created")).isEqualTo(Map.of(1L, "created"));
+          createTable(scenario, "dropped");
+          assertThat(
+                  readCoordinator(scenario, coordinator -> coordinator.getTableByName("dropped"))
+                      .maxDroppedSnapshotId())
+              .isPositive();
+        });
+  }
+
+  @Test
+  void recoveryRefusesWhenTwoStorageNodesCameBackEmpty() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(12);
+          scenario.cluster.replaceCoordinators();
+          emptyDisks(scenario, 2);
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContainingAll("INVALID_ARGUMENT", "[n0, n1]", "--allow-missing-nodes");
+
+          // The nodes are still known to have been empty when they hold repaired copies.
+          scenario.cluster.cutPower();
+          assertFailure(ErrorCode.INVALID_ARGUMENT, () -> recoverTables(scenario, false));
+          assertThat(recoverTables(scenario, true).getFirst().notes())
+              .anyMatch(note -> note.contains("[n0, n1]"));
+        });
+  }
+
+  @Test
+  void recoveryAcceptsOneEmptyStorageNode() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.replaceCoordinators();
+          emptyDisks(scenario, 1);
+          assertThat(recoverTables(scenario, false).getFirst().notes()).isEmpty();
+        });
+  }
+
+  @Test
+  void commitWhoseManifestCanExistIsNotRefused() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.setInterceptor(call -> {
+            Object result = call.invokeMethod();
+            if (call.getMethodName().equals("put")
+                && call.arguments[0].toString().endsWith(".manifest")) {
+              throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "a reply was lost");
+            }
+            return result;
+          });
+          assertFailure(ErrorCode.COMMIT_UNKNOWN, () -> scenario.commitRows(put(1, "unknown")));
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          scenario.cluster.cutPower();
+          assertThat(scenario.scanRows(null)).containsEntry(1L, "unknown");
+        });
+  }
+
+  @Test
+  void revertedCoordinatorsRefuseRequestsWhileStorageNodesAreMissing() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.commitRows(put(0, "first"));
+          scenario.callCoordinator((coordinator, id) -> coordinator.createTag(id, "tag", 1));
+          scenario.cluster.getNodes().stream()
+              .skip(2)
+              .forEach(node -> node.crashNode(true, Duration.ofSeconds(25)));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(5);
+
+          SimulatedNode gateway = scenario.cluster.getNodes().getFirst();
+          assertThatThrownBy(() -> scenario.callTable(gateway, table -> table.readHead()))
+              .hasMessageContainingAll("TEMPORARILY_REFUSED", "[n2, n3]");
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "first"));
+        });
+  }
+
+  @Test
+  void operatorEndsTheCheckWithoutTheMissingNodes() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.getNodes().stream()
+              .skip(2)
+              .forEach(node -> node.crashNode(true, Duration.ofSeconds(20)));
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(6);
+          scenario.cluster.callGateway(
+              scenario.cluster.getNodes().getFirst(),
+              service -> {
+                assertThat(service.getCoordinator().getClusterStatus().catalogProblem())
+                    .contains("[n2, n3]");
+                service.recoverTables(false, true);
+                return assertThat(service.getCoordinator().listTables()).hasSize(1);
+              });
+          scenario.sleepSeconds(15);
+        });
+  }
+
+  @Test
+  void leaderChangeListsNoTable() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(1);
+          // Without storage nodes, a comparison with the object store could not end.
+          scenario.cluster.getNodes().stream()
+              .skip(2)
+              .forEach(node -> node.crashNode(false, Duration.ofSeconds(10)));
+          SimulatedNode leader = scenario.cluster.getNodes().getFirst();
+          scenario.cluster.getLogGroup().electLeader(leader.getAddress());
+          List<TableState> tables =
+              scenario.cluster.callGateway(
+                  leader, service -> service.getCoordinator().listTables());
+          assertThat(tables).hasSize(1);
+          scenario.sleepSeconds(12);
+        });
+  }
+
+  private static byte[] copyCoordinatorState(Scenario scenario) {
+    return scenario.cluster.getLogGroup().getState().encodeSnapshot();
+  }
+
+  private static void emptyDisks(Scenario scenario, int nodeCount) {
+    scenario.cluster.getNodes().stream()
+        .limit(nodeCount)
+        .forEach(node -> node.replaceDisk(new SimulatedDisk(scenario.cluster.getLoop())));
+  }
+
+  private static List<RecoveryReport> recoverTables(Scenario scenario, boolean allowsMissingNodes) {
+    scenario.sleepSeconds(10);
+    return callService(scenario, service -> service.recoverTables(false, allowsMissingNodes));
+  }
+
+  /** Creates a table with one row, whose value is the table's name. */
+  private static String createTable(Scenario scenario, String name) {
+    return callService(
+        scenario,
+        service -> {
+          var table = service.createTable(name, Scenario.TABLE.createDefinition(1, Map.of()));
+          Futures.join(Scenario.TABLE.submitCommit(table, null, 0, List.of(put(1, name))));
+          return table.getTableId();
+        });
+  }
+
+  private static Map<Long, String> scanTable(Scenario scenario, String name) {
+    return callService(
+        scenario,
+        service -> {
+          try (SnapshotReader reader = service.openTable(name, null).openSnapshot(null)) {
+            return Scenario.TABLE.scanRows(reader);
+          }
+        });
+  }
+
+  private static <T> T readCoordinator(Scenario scenario, Function<Coordinator, T> request) {
+    return callService(scenario, service -> request.apply(service.getCoordinator()));
+  }
+
+  private static <T> T callService(Scenario scenario, Function<TableService, T> request) {
+    return scenario.cluster.callGateway(scenario.cluster.chooseNode(), request);
+  }
+}
