@@ -189,7 +189,7 @@ test("serves metrics that Prometheus accepts", () =>
 test("stays short with 1,000 nodes and 100 tables", () =>
   checkPage("large", {}, async (page) => {
     // Multiplies the nodes and tables of a real reply.
-    const reply = await (await page.request.get("/console/api/cluster")).json();
+    const reply = await serveFixedReply(page);
     const { nodes, tables } = reply.cluster;
     for (const node of nodes) {
       node.is_alive = true;
@@ -200,7 +200,6 @@ test("stays short with 1,000 nodes and 100 tables", () =>
     for (let index = tables.length; index < 100; index++) {
       tables.push({ ...tables[0], name: `table_${index}` });
     }
-    await page.route("**/api/cluster", (route) => route.fulfill({ json: reply }));
     await page.goto("/");
     await waitForText(page, "#detail", "1,024 buckets");
 
@@ -214,6 +213,85 @@ test("stays short with 1,000 nodes and 100 tables", () =>
     await page.locator("#consumers button").click();
     assert.equal(await page.locator("#consumers tbody tr").count(), 100);
     await assertNoHorizontalOverflow(page);
+  }));
+
+/** Serves `reply`, which the caller may change, in place of the gateway's. */
+async function serveFixedReply(page) {
+  const reply = await (await page.request.get("/console/api/cluster")).json();
+  await page.route("**/api/cluster", (route) => route.fulfill({ json: reply }));
+  return reply;
+}
+
+function createNodeDownProblem(nodeId) {
+  return {
+    code: "node_down",
+    severity: "warning",
+    message: `Node ${nodeId} is down.`,
+    action: "Run:",
+    command: `foldlake cluster remove ${nodeId}`,
+  };
+}
+
+test("updates a panel that has a selection, and keeps the selection of unchanged text", () =>
+  checkPage("selection", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    reply.problems = [createNodeDownProblem("n0")];
+    await page.goto("/");
+    await page.locator("#problems code").selectText();
+    reply.problems[0].message = "Node n0 is still down.";
+    await waitForText(page, "#problems", "still down");
+    assert.equal(await page.evaluate(() => String(getSelection())), "foldlake cluster remove n0");
+    reply.problems = [createNodeDownProblem("n2")];
+    await waitForText(page, "#problems", "Node n2 is down");
+    assert.doesNotMatch(await page.locator("#problems").textContent(), /n0/);
+  }));
+
+test("keeps the focus and a click on a link across an update", () =>
+  checkPage("focus", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    const table = reply.cluster.tables.find(({ name }) => name === "expiring");
+    table.content.row_count = 0;
+    await page.goto("/");
+    const link = page.locator("#tables a", { hasText: "expiring" });
+    await link.focus();
+    table.content.row_count = 777;
+    await waitForText(page, "#tables tbody tr:first-child", "777");
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "expiring");
+
+    await link.hover();
+    await page.mouse.down();
+    table.content.row_count = 888;
+    await waitForText(page, "#tables", "888");
+    await page.mouse.up();
+    await page.waitForURL(/#table=expiring/);
+  }));
+
+test("withdraws the verdict while a request is still unanswered", () =>
+  checkPage("unanswered", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    await page.route("**/api/table*", () => {});
+    await page.clock.install();
+    await page.goto("/");
+    await waitForText(page, "#summary", "3 of 3 up");
+    // An unanswered request for a table must not stop the other panels.
+    reply.problems = [];
+    await page.clock.runFor(2000);
+    await waitForText(page, "#verdict", "Healthy");
+    await new Promise((resolve) => page.route("**/api/cluster", () => resolve()));
+    await page.clock.runFor(5000);
+    assert.equal(await page.locator("#verdict").textContent(), "");
+    assert.match(await page.locator("#connection").textContent(), /out of date/);
+  }));
+
+test("shows no node as up on the word of a lost leader", () =>
+  checkPage("no-quorum", {}, async (page) => {
+    const { cluster: report } = await serveFixedReply(page);
+    report.leader = null;
+    report.nodes.push({ ...report.nodes[0], id: "n3", roles: ["storage"] });
+    await page.goto("/");
+    await waitForText(page, "#nodes", "n3");
+    assert.match(await page.locator("#nodes tbody tr").first().textContent(), /^n3 unknown/);
+    await waitForText(page, "#summary", "3 of 4 up");
   }));
 
 test("reports a dead node, a lost quorum and a dead gateway", () =>

@@ -7,7 +7,10 @@ import { createDetailPanel } from "./table-detail.js";
 import { createConsumerPanel, createTablePanel, sortTables } from "./tables.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
-const REQUEST_TIMEOUT_MILLIS = 30_000;
+const CLUSTER_TIMEOUT_MILLIS = 30_000;
+
+/** Figures that no answer has confirmed for this long are withdrawn or marked. */
+const MAX_AGE_MILLIS = 5000;
 
 const getElement = (id) => document.getElementById(id);
 const setProblems = createProblemPanel(getElement("problems"), getElement("verdict"));
@@ -19,12 +22,13 @@ const clusterViews = [
   createNodePanel(getElement("nodes")),
 ];
 let latestCluster;
-let latestDetailRequest;
+let pendingDetail;
+let staleTimer;
 
-async function fetchJson(path) {
+async function fetchJson(path, timeoutMillis) {
   // Unlike the document's URL, the origin has no credentials, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+  const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMillis) });
   if (!response.ok) {
     throw new Error(`${response.status} ${await response.text()}`);
   }
@@ -37,20 +41,32 @@ async function showSelectedTable() {
     latestCluster.tables.find((candidate) => candidate.name === name) ??
     sortTables(latestCluster.tables)[0];
   setTables(latestCluster, table?.name);
-  const request =
+  if (pendingDetail && pendingDetail.name === table?.name) {
+    return;
+  }
+  const request = { name: table?.name };
+  pendingDetail = request;
+  const detail =
     table &&
-    fetchJson(`api/table?${new URLSearchParams({ name: table.name })}`).catch((error) => ({
-      error: error.message,
-    }));
-  latestDetailRequest = request;
-  const detail = await request;
-  if (request === latestDetailRequest) {
+    (await fetchJson(`api/table?${new URLSearchParams(request)}`, MAX_AGE_MILLIS).catch(
+      (error) => ({ error: error.message }),
+    ));
+  if (request === pendingDetail) {
+    pendingDetail = undefined;
     setDetail(table, detail);
   }
 }
 
 async function refreshPage() {
-  const { cluster, problems } = await fetchJson("api/cluster");
+  const { cluster, problems } = await fetchJson("api/cluster", CLUSTER_TIMEOUT_MILLIS);
+  if (!cluster.leader) {
+    // The gateway has probed the coordinators. Of other nodes it has only the last leader's word.
+    for (const node of cluster.nodes) {
+      if (node.id !== cluster.served_by && !node.roles.includes("coordinator")) {
+        node.is_alive = null;
+      }
+    }
+  }
   latestCluster = cluster;
   getElement("updated").textContent =
     `Gateway ${cluster.served_by} · ${formatTime(cluster.time_millis + cluster.wall_clock_offset_millis)}`;
@@ -62,13 +78,21 @@ async function refreshPage() {
   for (const setCluster of clusterViews) {
     setCluster(cluster);
   }
-  await showSelectedTable();
+  setConnectionError(undefined);
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(
+    () => setConnectionError(new Error(`for ${MAX_AGE_MILLIS / 1000} s`)),
+    MAX_AGE_MILLIS,
+  );
+  // The next poll does not wait for the table.
+  void showSelectedTable();
 }
 
 function setConnectionError(error) {
   getElement("connection").hidden = !error;
   document.querySelector("main").classList.toggle("stale", Boolean(error));
   if (error) {
+    clearTimeout(staleTimer);
     getElement("connection").textContent =
       `No answer from this gateway (${error.message}). The figures below are out of date. Every gateway serves the console.`;
     getElement("verdict").replaceChildren();
@@ -77,7 +101,7 @@ function setConnectionError(error) {
 
 async function pollCluster() {
   if (!document.hidden) {
-    await refreshPage().then(() => setConnectionError(undefined), setConnectionError);
+    await refreshPage().catch(setConnectionError);
   }
   setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
 }

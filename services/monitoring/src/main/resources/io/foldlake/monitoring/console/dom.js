@@ -35,12 +35,15 @@ export function createMeter(fraction, severity) {
   return meter;
 }
 
-/** Each column has a `title`, a `renderCell` function of the row and optionally `isNumber`. */
-export function createTable(columns, rows) {
-  const createRow = (tag, getContent) =>
+/**
+ * Each column has a `title`, a `renderCell` function of the row and optionally `isNumber`.
+ * `getKey` identifies a row across updates.
+ */
+export function createTable(columns, rows, getKey) {
+  const createRow = (tag, key, getContent) =>
     createElement(
       "tr",
-      {},
+      { "data-key": key },
       columns.map((column) =>
         createElement(tag, column.isNumber ? { class: "number" } : {}, getContent(column)),
       ),
@@ -51,20 +54,12 @@ export function createTable(columns, rows) {
     createElement(
       "thead",
       {},
-      createRow("th", (column) => column.title),
+      createRow("th", "", (column) => column.title),
     ),
     createElement(
       "tbody",
       {},
-      rows.map((row) => createRow("td", (column) => column.renderCell(row))),
+      rows.map((row) => createRow("td", getKey(row), (column) => column.renderCell(row))),
     ),
   );
-}
-
-/** Replaces the content of `container`, unless that would remove the user's selection. */
-export function updateContent(container, ...children) {
-  const selection = document.getSelection();
-  if (selection.isCollapsed || !container.contains(selection.anchorNode)) {
-    container.replaceChildren(...children.flat());
-  }
 }

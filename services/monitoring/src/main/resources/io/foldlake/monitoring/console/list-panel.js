@@ -1,5 +1,6 @@
-import { createElement, createTable, updateContent } from "./dom.js";
+import { createElement, createTable } from "./dom.js";
 import { formatInteger } from "./format.js";
+import { updateContent } from "./update.js";
 
 const INITIAL_ROW_COUNT = 8;
 const ADDED_ROW_COUNT = 100;
@@ -8,7 +9,7 @@ const ADDED_ROW_COUNT = 100;
  * Fills `section` with a list that shows its first rows and can be filtered by `getSearchText`.
  * Returns the function that sets the rows, and the elements above them.
  */
-export function createListPanel(section, { title, columns, getSearchText }) {
+export function createListPanel(section, { title, columns, getKey, getSearchText }) {
   const count = createElement("span", { class: "muted" });
   const filter = createElement("input", {
     type: "search",
@@ -34,11 +35,11 @@ export function createListPanel(section, { title, columns, getSearchText }) {
     count.textContent =
       (text ? `${formatInteger(matches.length)} of ` : "") + formatInteger(rows.length);
     moreButton.hidden = hiddenCount <= 0;
-    moreButton.textContent = `Show ${Math.min(hiddenCount, ADDED_ROW_COUNT)} more`;
+    updateContent(moreButton, `Show ${Math.min(hiddenCount, ADDED_ROW_COUNT)} more`);
     updateContent(
       body,
       matches.length > 0
-        ? createTable(columns, matches.slice(0, maxRowCount))
+        ? createTable(columns, matches.slice(0, maxRowCount), getKey)
         : createElement("p", { class: "muted" }, "None"),
     );
   }
@@ -50,7 +51,7 @@ export function createListPanel(section, { title, columns, getSearchText }) {
   });
   return (latestRows, ...overviewElements) => {
     rows = latestRows;
-    overview.replaceChildren(...overviewElements);
+    updateContent(overview, overviewElements);
     renderRows();
   };
 }

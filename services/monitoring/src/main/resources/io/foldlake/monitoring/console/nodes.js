@@ -7,6 +7,7 @@ const MIN_MAPPED_NODE_COUNT = 9;
 
 /** The states in the order of the list; a node has the first that applies. */
 const STATES = [
+  { name: "unknown", severity: "warning", matchesNode: (node) => node.is_alive === null },
   { name: "down", severity: "critical", matchesNode: (node) => !node.is_alive },
   {
     name: "disk full",
@@ -65,6 +66,7 @@ export function createNodePanel(section) {
   const setRows = createListPanel(section, {
     title: "Nodes",
     columns: COLUMNS,
+    getKey: (node) => node.id,
     getSearchText: (node) =>
       [node.id, node.state.name, node.address, node.failure_domain, ...node.roles].join(" "),
   });

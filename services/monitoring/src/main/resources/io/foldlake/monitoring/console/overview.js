@@ -1,6 +1,7 @@
-import { createBadge, createElement, updateContent } from "./dom.js";
+import { createBadge, createElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger, MISSING_VALUE } from "./format.js";
 import { createListPanel } from "./list-panel.js";
+import { updateContent } from "./update.js";
 
 const PROBLEM_COLUMNS = [
   { title: "Severity", renderCell: ({ severity }) => createBadge(severity, severity) },
@@ -49,7 +50,16 @@ export function renderSummary(container, cluster) {
     cluster.leader
       ? createCard(title, ...content)
       : createCard(title, MISSING_VALUE, "unknown without a leader");
-  const missingCount = cluster.under_replicated_count;
+  const describeReplication = () => {
+    const lostCount = computeSum(cluster.tables, (table) => table.missing_objects.count);
+    if (lostCount > 0) {
+      return [`${formatCompact(lostCount)} missing`, "critical"];
+    }
+    return cluster.under_replicated_count > 0
+      ? [`${formatCompact(cluster.under_replicated_count)} under-replicated`, "warning"]
+      : ["Complete", ""];
+  };
+  const [replicationState, replicationSeverity] = describeReplication();
   updateContent(
     container,
     createAvailabilityCard(
@@ -66,9 +76,9 @@ export function renderSummary(container, cluster) {
       ? [
           createLeaderCard(
             "Replication",
-            missingCount > 0 ? `${formatCompact(missingCount)} under-replicated` : "Complete",
+            replicationState,
             `${formatCount(cluster.replica_count, "replica")}${cluster.is_rebalancing ? ", rebalancing" : ""}`,
-            missingCount > 0 ? "warning" : "",
+            replicationSeverity,
           ),
           createLeaderCard(
             "Stored",
@@ -93,11 +103,13 @@ export function createProblemPanel(section, verdict) {
   const setRows = createListPanel(section, {
     title: "Problems",
     columns: PROBLEM_COLUMNS,
+    getKey: (problem) => `${problem.code} ${problem.command}`,
     getSearchText: (problem) => `${problem.severity} ${problem.code} ${problem.message}`,
   });
   return (problems) => {
     const count = problems.filter((problem) => problem.severity !== "info").length;
-    verdict.replaceChildren(
+    updateContent(
+      verdict,
       count > 0
         ? createBadge(formatCount(count, "problem"), problems[0].severity)
         : createBadge("Healthy", "ok"),

@@ -1,5 +1,6 @@
-import { createElement, createName, createTable, updateContent } from "./dom.js";
+import { createElement, createName, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
+import { updateContent } from "./update.js";
 
 /** Up to this many buckets, a cell has room for its number of runs. */
 const MAX_LABELLED_BUCKET_COUNT = 256;
@@ -116,8 +117,14 @@ export function createDetailPanel(section) {
     grid.style.display = detail.error ? "none" : "";
     if (!detail.error) {
       updateContent(heatMap, createHeatMap(detail), createPairs("Tags", detail.tags));
-      updateContent(snapshots, createTable(SNAPSHOT_COLUMNS, detail.snapshots));
-      updateContent(schema, createTable(SCHEMA_COLUMNS, detail.columns));
+      updateContent(
+        snapshots,
+        createTable(SNAPSHOT_COLUMNS, detail.snapshots, ({ id }) => id),
+      );
+      updateContent(
+        schema,
+        createTable(SCHEMA_COLUMNS, detail.columns, ({ name }) => name),
+      );
     }
   };
 }

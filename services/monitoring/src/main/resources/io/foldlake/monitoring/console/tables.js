@@ -82,6 +82,7 @@ export function createTablePanel(section) {
   const setRows = createListPanel(section, {
     title: "Tables",
     columns: TABLE_COLUMNS,
+    getKey: (table) => table.name,
     getSearchText: (table) => table.name,
   });
   return (cluster, selectedName) =>
@@ -99,6 +100,7 @@ export function createConsumerPanel(section) {
   const setRows = createListPanel(section, {
     title: "Consumers",
     columns: CONSUMER_COLUMNS,
+    getKey: (consumer) => JSON.stringify([consumer.table, consumer.consumer]),
     getSearchText: (consumer) => `${consumer.consumer} ${consumer.table}`,
   });
   const getRemainingMillis = (consumer) =>

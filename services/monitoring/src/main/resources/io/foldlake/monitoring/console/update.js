@@ -1,0 +1,64 @@
+// Changes only what differs, so that selections, the focus and clicks in progress survive an update.
+
+/** Nodes of one kind can take each other's content. */
+function getKind(node) {
+  return `${node.nodeName} ${node.dataset?.key ?? ""}`;
+}
+
+function updateNode(node, source) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== source.data) {
+      node.data = source.data;
+    }
+    return;
+  }
+  for (const name of node.getAttributeNames().filter((name) => !source.hasAttribute(name))) {
+    node.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) {
+    if (node.getAttribute(name) === value) {
+      continue;
+    }
+    if (name === "style") {
+      // The content security policy refuses the attribute, but not the property.
+      node.style.cssText = value;
+    } else {
+      node.setAttribute(name, value);
+    }
+  }
+  updateChildren(node, source);
+}
+
+function updateChildren(parent, source) {
+  const unusedNodes = Map.groupBy(parent.childNodes, getKind);
+  const children = [...source.childNodes].map((sourceChild) => {
+    const child = unusedNodes.get(getKind(sourceChild))?.shift();
+    if (child) {
+      updateNode(child, sourceChild);
+    }
+    return child ?? sourceChild;
+  });
+  for (const child of [...unusedNodes.values()].flat()) {
+    child.remove();
+  }
+  let nextNode = parent.firstChild;
+  for (const child of children) {
+    if (child === nextNode) {
+      nextNode = child.nextSibling;
+    } else {
+      parent.insertBefore(child, nextNode);
+    }
+  }
+}
+
+/** Makes the content of `container` equal to `children`. Elements with a `data-key` keep it. */
+export function updateContent(container, ...children) {
+  const source = document.createDocumentFragment();
+  source.append(...children.flat());
+  const focused = document.activeElement;
+  updateChildren(container, source);
+  // An element loses the focus when its row moves.
+  if (focused !== document.activeElement && container.contains(focused)) {
+    focused.focus({ preventScroll: true });
+  }
+}
