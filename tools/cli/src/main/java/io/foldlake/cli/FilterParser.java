@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Filter;
 import io.foldlake.common.FoldlakeException;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -20,14 +20,20 @@ import org.apache.arrow.vector.types.pojo.Schema;
 final class FilterParser {
   private static final Pattern CONDITION =
       Pattern.compile(
-          "\\s*(.+?)(?:\\s*(!=|<=|>=|=|<|>)\\s*(.*)|\\s+(in)\\s+(.*)|\\s+(is_null|is_not_null)\\s*)",
+          "\\s*(.+?)(?:\\s*([!<>=]++)\\s*(.*)|\\s+(in)\\s+(.*)|\\s+(is_null|is_not_null)\\s*)",
           Pattern.DOTALL);
+  private static final Set<String> COMPARISONS = Set.of("=", "!=", "<", "<=", ">", ">=");
+
+  /** One value of {@code in} and its comma. Single quotes around the value protect commas. */
+  private static final Pattern LIST_VALUE =
+      Pattern.compile("\\s*+('.*?'|[^,]*?)\\s*,", Pattern.DOTALL);
 
   private FilterParser() {}
 
   static Filter parseFilter(String text, Schema schema, BufferAllocator allocator) {
     Matcher matcher = CONDITION.matcher(text);
-    if (!matcher.matches()) {
+    if (!matcher.matches()
+        || (matcher.group(2) != null && !COMPARISONS.contains(matcher.group(2)))) {
       throw FoldlakeException.invalidArgument(
           "filter=%s is not of the form 'column operator value'; an operator is =, !=, <, <=, >, >=, in, is_null or is_not_null",
           text);
@@ -50,8 +56,10 @@ final class FilterParser {
       return new Filter(
           column,
           "in",
-          Stream.of(matcher.group(5).split("\\s*,\\s*", -1))
-              .map(value -> parseValue(value, vector))
+          LIST_VALUE
+              .matcher(matcher.group(5) + ",")
+              .results()
+              .map(value -> parseValue(value.group(1), vector))
               .toList());
     }
   }
