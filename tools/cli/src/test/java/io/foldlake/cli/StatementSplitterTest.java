@@ -15,4 +15,13 @@ class StatementSplitterTest {
     assertThat(statements.remainder()).isEqualTo("SELECT 'open;");
     assertThat(StatementSplitter.splitStatements("SELECT 1; -- done").remainder()).isEmpty();
   }
+
+  @Test
+  void skipsNestedComments() {
+    var statements =
+        StatementSplitter.splitStatements(
+            "/* /* first */ SELECT 1; */ SELECT 2; /* open; SELECT 3;");
+    assertThat(statements.complete()).containsExactly("SELECT 2");
+    assertThat(statements.remainder()).isEqualTo("/* open; SELECT 3;");
+  }
 }
