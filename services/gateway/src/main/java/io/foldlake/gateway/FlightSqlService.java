@@ -64,41 +64,49 @@ final class FlightSqlService {
 
   CallListener sendFlightInfo(FlightCall call, Flight.FlightDescriptor descriptor) {
     Any command = parseCommand(descriptor.getCmd());
-    SqlStatement statement = findStatement(command);
-    Any ticket =
-        statement == null
-            ? command
-            : Any.pack(
-                FlightSql.TicketStatementQuery.newBuilder()
-                    .setStatementHandle(statement.encodeHandle())
-                    .build());
     return describeCommand(
         call,
         command,
         schema ->
             Flight.FlightInfo.newBuilder()
-                .setSchema(schema)
+                .setSchema(encodeSchema(schema))
                 .setFlightDescriptor(descriptor)
                 .addEndpoint(
                     Flight.FlightEndpoint.newBuilder()
-                        .setTicket(Flight.Ticket.newBuilder().setTicket(ticket.toByteString())))
+                        .setTicket(
+                            Flight.Ticket.newBuilder().setTicket(createTicket(command, schema))))
                 .setTotalRecords(-1)
                 .setTotalBytes(-1)
                 .build());
+  }
+
+  private static ByteString createTicket(Any command, Schema resultSchema) {
+    SqlStatement statement = findStatement(command);
+    if (statement == null) {
+      return command.toByteString();
+    }
+    if (command.is(FlightSql.CommandPreparedStatementQuery.class)) {
+      statement = statement.withResultSchema(resultSchema);
+    }
+    return Any.pack(
+            FlightSql.TicketStatementQuery.newBuilder()
+                .setStatementHandle(statement.encodeHandle())
+                .build())
+        .toByteString();
   }
 
   CallListener sendSchema(FlightCall call, ByteString command) {
     return describeCommand(
         call,
         parseCommand(command),
-        schema -> Flight.SchemaResult.newBuilder().setSchema(schema).build());
+        schema -> Flight.SchemaResult.newBuilder().setSchema(encodeSchema(schema)).build());
   }
 
   private CallListener describeCommand(
-      FlightCall call, Any command, Function<ByteString, Message> createReply) {
+      FlightCall call, Any command, Function<Schema, Message> createReply) {
     SqlStatement statement = findStatement(command);
     if (statement == null) {
-      call.sendProtobuf(createReply.apply(encodeSchema(SqlMetadata.getResultSchema(command))));
+      call.sendProtobuf(createReply.apply(SqlMetadata.getResultSchema(command)));
       call.finishCall();
       return CallListener.NONE;
     }
@@ -106,14 +114,13 @@ final class FlightSqlService {
         call,
         engine.describeQuery(getReadableTables(), statement.sql(), statement.parameters()),
         () -> {},
-        description ->
-            call.sendProtobuf(createReply.apply(encodeSchema(description.resultSchema()))));
+        description -> call.sendProtobuf(createReply.apply(description.resultSchema())));
   }
 
   CallListener startGet(FlightCall call, ByteString ticket) {
     Any command = parseCommand(ticket);
     SqlStatement statement = findStatement(command);
-    var sender = new SqlResultSender(call);
+    var sender = new SqlResultSender(call, statement);
     if (statement == null) {
       new SqlMetadata(getReadableTables()).sendResult(command, sender);
       call.finishCall();
@@ -133,7 +140,7 @@ final class FlightSqlService {
     if (statement == null) {
       throw createUnsupportedError(command);
     }
-    return new SqlParameterReceiver(call, statement.sql());
+    return new SqlParameterReceiver(call, statement);
   }
 
   CallListener runAction(FlightCall call, Flight.Action action) {
@@ -151,12 +158,13 @@ final class FlightSqlService {
         engine.describeQuery(getReadableTables(), sql, null),
         () -> {},
         description -> {
+          var statement = new SqlStatement(sql, null, description.parameters(), null);
           Any result =
               Any.pack(
                   FlightSql.ActionCreatePreparedStatementResult.newBuilder()
-                      .setPreparedStatementHandle(new SqlStatement(sql, null).encodeHandle())
+                      .setPreparedStatementHandle(statement.encodeHandle())
                       .setDatasetSchema(encodeSchema(description.resultSchema()))
-                      .setParameterSchema(encodeSchema(description.parameterSchema()))
+                      .setParameterSchema(encodeSchema(statement.createParameterSchema()))
                       .build());
           call.sendProtobuf(Flight.Result.newBuilder().setBody(result.toByteString()).build());
         });
@@ -195,7 +203,10 @@ final class FlightSqlService {
     return switch (getCommandName(command)) {
       case "CommandStatementQuery" ->
           new SqlStatement(
-              unpackCommand(command, FlightSql.CommandStatementQuery.class).getQuery(), List.of());
+              unpackCommand(command, FlightSql.CommandStatementQuery.class).getQuery(),
+              List.of(),
+              List.of(),
+              null);
       case "CommandPreparedStatementQuery" ->
           SqlStatement.decodeHandle(
               unpackCommand(command, FlightSql.CommandPreparedStatementQuery.class)

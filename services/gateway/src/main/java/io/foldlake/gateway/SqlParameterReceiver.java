@@ -13,6 +13,7 @@ import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
+import io.foldlake.sql.ParameterDeclaration;
 import io.foldlake.sql.QueryParameter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,13 +27,13 @@ final class SqlParameterReceiver implements CallListener {
   private static final int MAX_PARAMETER_BYTES = 1 << 20;
 
   private final FlightCall call;
-  private final String sql;
+  private final SqlStatement statement;
   private @Nullable List<ArrowField> fields;
   private @Nullable List<QueryParameter> parameters;
 
-  SqlParameterReceiver(FlightCall call, String sql) {
+  SqlParameterReceiver(FlightCall call, SqlStatement statement) {
     this.call = call;
-    this.sql = sql;
+    this.statement = statement;
   }
 
   @Override
@@ -60,11 +61,11 @@ final class SqlParameterReceiver implements CallListener {
     }
     parameters =
         IntStream.range(0, rowFields.size())
-            .mapToObj(index -> readParameter(rowFields.get(index), rows.arrays().get(index)))
+            .mapToObj(index -> readParameter(index, rowFields.get(index), rows.arrays().get(index)))
             .toList();
   }
 
-  private static QueryParameter readParameter(ArrowField field, ArrowArray array) {
+  private QueryParameter readParameter(int index, ArrowField field, ArrowArray array) {
     if (field.type() instanceof ArrowType.Null) {
       return QueryParameter.UNTYPED_NULL;
     }
@@ -76,14 +77,25 @@ final class SqlParameterReceiver implements CallListener {
       throw FoldlakeException.limitExceeded(
           "parameter=%s exceeds max_parameter_bytes=%d", field.name(), MAX_PARAMETER_BYTES);
     }
-    return QueryParameter.createParameter(type, ColumnValues.getValue(type, column, 0));
+    Object value = ColumnValues.getValue(type, column, 0);
+    // A client that sends a schema of its own has chosen the type of the value.
+    if (index < statement.declarations().size()
+        && field.name().equals(SqlStatement.getParameterName(index))) {
+      ParameterDeclaration declaration = statement.declarations().get(index);
+      if (type.equals(declaration.createTransferType())) {
+        return declaration.convertValue(field.name(), value);
+      }
+    }
+    return QueryParameter.createParameter(type, value);
   }
 
   @Override
   public void onHalfClose() {
     ByteString result =
         FlightSql.DoPutPreparedStatementResult.newBuilder()
-            .setPreparedStatementHandle(new SqlStatement(sql, parameters).encodeHandle())
+            .setPreparedStatementHandle(
+                new SqlStatement(statement.sql(), parameters, statement.declarations(), null)
+                    .encodeHandle())
             .build()
             .toByteString();
     call.sendProtobuf(Flight.PutResult.newBuilder().setAppMetadata(result).build());

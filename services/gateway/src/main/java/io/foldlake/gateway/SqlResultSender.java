@@ -10,14 +10,20 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Sends Arrow vectors of any type on a DoGet call. */
 final class SqlResultSender implements ResultSink {
   private final FlightCall call;
+  private final @Nullable SqlStatement statement;
   private volatile CompletableFuture<?> readiness = new CompletableFuture<>();
 
-  SqlResultSender(FlightCall call) {
+  /**
+   * @param statement null for a metadata command
+   */
+  SqlResultSender(FlightCall call, @Nullable SqlStatement statement) {
     this.call = call;
+    this.statement = statement;
   }
 
   void signalReadiness() {
@@ -26,6 +32,9 @@ final class SqlResultSender implements ResultSink {
 
   @Override
   public void sendSchema(Schema schema) {
+    if (statement != null) {
+      statement.checkResultSchema(schema);
+    }
     call.sendProtobuf(
         Flight.FlightData.newBuilder()
             .setDataHeader(

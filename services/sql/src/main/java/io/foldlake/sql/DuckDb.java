@@ -108,7 +108,9 @@ final class DuckDb {
   }
 
   private static FoldlakeException createError(int code, String message) {
-    if (code == OUT_OF_MEMORY_ERROR) {
+    // DuckDB reports an internal error when it lacks the memory to format a message.
+    if (code == OUT_OF_MEMORY_ERROR
+        || (message.startsWith("INTERNAL") && message.contains("std::bad_alloc"))) {
       // The later lines suggest settings that queries cannot change.
       return SqlLimits.createMemoryError(message.lines().findFirst().orElse(""));
     }

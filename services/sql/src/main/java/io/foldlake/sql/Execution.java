@@ -1,8 +1,9 @@
 package io.foldlake.sql;
 
-import io.foldlake.format.ColumnType;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,13 @@ final class Execution {
 
   long getQueryId() {
     return request.queryId();
+  }
+
+  /** Returns whether the statement has {@code name}, in that case, as a word outside a string. */
+  boolean hasIdentifier(String name) {
+    return Pattern.compile("(?<![\\w'])" + Pattern.quote(name.replace("\"", "\"\"")) + "(?![\\w'])")
+        .matcher(request.sql())
+        .find();
   }
 
   boolean isSchemaOnly() {
@@ -64,6 +72,12 @@ final class Execution {
     }
   }
 
+  void checkNotFailed() {
+    if (stepFailure != null || isInterrupted) {
+      throw new CancellationException("the query has failed or was cancelled");
+    }
+  }
+
   /** Runs the statement on the calling thread, and returns the message that ends the query. */
   ProcessMessage runStatement(Database database, ProcessConnection output) {
     try (Session opened = database.openSession()) {
@@ -82,24 +96,26 @@ final class Execution {
   private ProcessMessage executeStatement(Session opened, ProcessConnection output) {
     String statement = StatementGuard.admitStatement(opened, request.sql());
     List<QueryParameter> parameters = request.parameters();
-    List<ColumnType> types = parameters == null ? opened.inferParameterTypes(statement) : List.of();
+    List<ParameterUse> uses =
+        parameters == null ? ParameterInference.inferUses(opened, statement) : List.of();
     List<QueryParameter> values =
         parameters == null
-            ? types.stream().map(type -> QueryParameter.createParameter(type, null)).toList()
+            ? uses.stream().map(use -> QueryParameter.createParameter(use.type(), null)).toList()
             : parameters;
-    try (Session.Result result = opened.executeQuery(statement, values)) {
+    try (Session.Result result = ResultCasts.executeQuery(opened, statement, values)) {
       output.sendMessage(
           new ProcessMessage.ResultSchema(
               new ProcessMessage.Bytes(result.getSchema().serializeAsMessage())));
       for (VectorSchemaRoot batch;
           !isSchemaOnly() && !isInterrupted && (batch = result.readBatch()) != null; ) {
+        ResultValidator.checkValues(batch);
         ResultEncoder.encodeRows(
             batch,
             (header, body) ->
                 output.sendMessage(
                     new ProcessMessage.ResultBatch(ProcessMessage.Bytes.copyBytes(header)), body));
       }
-      return new ProcessMessage.Completion(types);
+      return new ProcessMessage.Completion(uses);
     }
   }
 

@@ -4,7 +4,6 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.ColumnType;
 import io.foldlake.format.RowBatch;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -41,8 +40,8 @@ sealed interface ProcessMessage {
   /** Has the header of an Arrow record batch, whose buffers are the body. */
   record ResultBatch(Bytes header) implements ProcessMessage {}
 
-  /** Ends a query, with the types that were inferred for its parameters. */
-  record Completion(List<ColumnType> parameterTypes) implements ProcessMessage {}
+  /** Ends a query, with the uses that were inferred for its parameters. */
+  record Completion(List<ParameterUse> parameterUses) implements ProcessMessage {}
 
   /** Ends a query or answers a request. An unexpected exception has no code. */
   record Failure(@Nullable ErrorCode code, String detail) implements ProcessMessage {

@@ -1,6 +1,5 @@
 package io.foldlake.sql;
 
-import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import java.time.Duration;
@@ -14,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,11 @@ final class Query {
 
   private void forwardResult(ProcessMessage message, NativeBuffer body) {
     if (message instanceof ProcessMessage.ResultSchema(ProcessMessage.Bytes schema)) {
-      resultSchema = Schema.deserializeMessage(schema.viewBytes());
+      resultSchema =
+          new Schema(
+              Schema.deserializeMessage(schema.viewBytes()).getFields().stream()
+                  .map(Query::addDecimalMetadata)
+                  .toList());
       if (sink != null) {
         sink.sendSchema(resultSchema);
       }
@@ -113,17 +118,32 @@ final class Query {
     }
   }
 
+  /** Without this Flight SQL metadata, the JDBC driver reports a precision and a scale of 0. */
+  private static Field addDecimalMetadata(Field field) {
+    if (!(field.getType() instanceof ArrowType.Decimal decimal)) {
+      return field;
+    }
+    Map<String, String> metadata =
+        Map.of(
+            "ARROW:FLIGHT:SQL:PRECISION", Integer.toString(decimal.getPrecision()),
+            "ARROW:FLIGHT:SQL:SCALE", Integer.toString(decimal.getScale()));
+    return new Field(
+        field.getName(), new FieldType(field.isNullable(), decimal, null, metadata), null);
+  }
+
   QueryDescription convertOutcome(ProcessMessage lastMessage) {
     if (lastMessage instanceof ProcessMessage.Failure failure) {
       throw failure.createException();
     }
-    List<ColumnType> types = ((ProcessMessage.Completion) lastMessage).parameterTypes();
-    List<ColumnDefinition> columns =
-        IntStream.range(0, types.size())
-            .mapToObj(
-                index -> new ColumnDefinition(index + 1, "$" + (index + 1), types.get(index), true))
-            .toList();
-    return new QueryDescription(resultSchema, ArrowTypes.toArrowSchema(columns, false, Map.of()));
+    var probe = new LargeValueProbe(catalog);
+    return new QueryDescription(
+        resultSchema,
+        ((ProcessMessage.Completion) lastMessage)
+            .parameterUses().stream()
+                .map(use ->
+                    ParameterDeclaration.declareParameter(
+                        use, () -> probe.hasLargeValues(use.columnNames())))
+                .toList());
   }
 
   /** Returns the answer, if the request has one, and writes its body. Thread-safe. */

@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ final class QueryCatalog implements AutoCloseable {
   private final SqlCounters counters;
   private final Map<String, BoundTable> tables = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
+  private final Set<String> referencedTableNames = ConcurrentHashMap.newKeySet();
   private boolean isClosed;
 
   QueryCatalog(TableCatalog service, ChangelogAccess changelogs, SqlCounters counters) {
@@ -42,6 +45,10 @@ final class QueryCatalog implements AutoCloseable {
 
   SqlCounters getCounters() {
     return counters;
+  }
+
+  List<String> getReferencedTableNames() {
+    return List.copyOf(referencedTableNames);
   }
 
   /** Returns the table of that name, or else the only one whose name differs in case alone. */
@@ -103,6 +110,7 @@ final class QueryCatalog implements AutoCloseable {
     String[] nameAndId = ((String) getArgument(function, arguments, 0)).split("/", 2);
     String tableName = nameAndId[0];
     String tableId = nameAndId.length > 1 ? nameAndId[1] : null;
+    referencedTableNames.add(tableName);
     if (isSchemaOnly && function == TableFunction.READ_TABLE) {
       // The head is not needed, which saves a round trip to the coordinator.
       TableHandle handle = openTable(tableName);
@@ -163,8 +171,10 @@ final class QueryCatalog implements AutoCloseable {
     Object argument = arguments.get(index);
     if (argument == null) {
       throw FoldlakeException.invalidArgument(
-          "argument=%d of function=%s is null; a table name cannot be a parameter",
-          index + 1, function.getSqlName());
+          "argument=%d of function=%s is null%s",
+          index + 1,
+          function.getSqlName(),
+          index == 0 ? "; a table name cannot be a parameter" : "");
     }
     return argument;
   }

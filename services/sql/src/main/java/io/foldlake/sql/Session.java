@@ -15,12 +15,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
 import org.apache.arrow.c.CDataDictionaryProvider;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 /** A DuckDB connection. Only {@link #interruptStatement} may be called from another thread. */
 final class Session implements AutoCloseable {
   private static final int BATCH_ROW_COUNT = 8192;
+  private static final Set<String> UNRESOLVED_TYPE_NAMES =
+      Set.of("UNKNOWN", "INVALID", "ANY", "\"NULL\"");
 
   private final Handle connection;
   private final BufferAllocator allocator;
@@ -51,14 +56,10 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** Returns the type that DuckDB infers for each parameter, or the string type. */
-  List<ColumnType> inferParameterTypes(String sql) {
+  /** Binds {@code sql}, and returns the types of the parameters for which DuckDB infers one. */
+  Map<String, ColumnType> inferParameterTypes(String sql) {
     try (Arena arena = Arena.ofConfined();
         Handle statement = parseStatement(sql)) {
-      List<String> names = getParameterNames(statement);
-      if (names.isEmpty()) {
-        return List.of();
-      }
       Map<String, ColumnType> types = new HashMap<>();
       MemorySegment output = arena.allocate(ValueLayout.JAVA_LONG, 2);
       try (Handle parameters =
@@ -67,12 +68,21 @@ final class Session implements AutoCloseable {
         new Handle("schema", output.get(ValueLayout.JAVA_LONG, 0)).close();
         for (long index = 0; index < getLong("schema_get_count", parameters.address()); index++) {
           long type = getLong("schema_get_field", parameters.address(), index, output.address());
-          types.put(
-              new String(DuckDb.copyView(output), StandardCharsets.UTF_8),
-              SqlTypes.parseTypeName(DuckDb.formatType(type)));
+          String typeName = DuckDb.formatType(type);
+          if (!UNRESOLVED_TYPE_NAMES.contains(typeName)) {
+            types.put(
+                new String(DuckDb.copyView(output), StandardCharsets.UTF_8),
+                SqlTypes.parseTypeName(typeName));
+          }
         }
       }
-      return names.stream().map(name -> types.getOrDefault(name, SqlTypes.STRING)).toList();
+      return types;
+    }
+  }
+
+  List<String> getParameterNames(String sql) {
+    try (Handle statement = parseStatement(sql)) {
+      return getParameterNames(statement);
     }
   }
 
@@ -121,16 +131,26 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /** Returns all rows of a small result, with each value as text. */
+  List<List<String>> readTextRows(String sql, List<QueryParameter> parameters) {
+    List<List<String>> rows = new ArrayList<>();
+    try (Result result = executeQuery(sql, parameters)) {
+      for (VectorSchemaRoot batch; (batch = result.readBatch()) != null; ) {
+        List<FieldVector> vectors = batch.getFieldVectors();
+        IntStream.range(0, batch.getRowCount())
+            .mapToObj(row ->
+                vectors.stream().map(vector -> String.valueOf(vector.getObject(row))).toList())
+            .forEach(rows::add);
+      }
+    }
+    return rows;
+  }
+
   private Schema importSchema(Handle result) {
     try (ArrowSchema exported = ArrowSchema.allocateNew(allocator);
         var dictionaries = new CDataDictionaryProvider()) {
       callFunction("arrow_result_get_schema", result.address(), exported.memoryAddress());
-      Schema schema = Data.importSchema(allocator, exported, dictionaries, false);
-      if (!dictionaries.getDictionaryIds().isEmpty()) {
-        throw FoldlakeException.invalidArgument(
-            "the result has an ENUM column; cast it to VARCHAR");
-      }
-      return schema;
+      return Data.importSchema(allocator, exported, dictionaries, false);
     }
   }
 

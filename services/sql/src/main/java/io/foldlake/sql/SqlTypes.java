@@ -25,7 +25,7 @@ final class SqlTypes {
   static final ColumnType STRING = ColumnType.of(Kind.STRING);
   static final ColumnType BIGINT = ColumnType.of(Kind.INT64);
   static final ColumnType INSTANT = new ColumnType(Kind.TIMESTAMP, 0, 6, "UTC");
-  private static final Pattern DECIMAL_NAME = Pattern.compile("DECIMAL\\((\\d+), ?(\\d+)\\)");
+  private static final Pattern DECIMAL_NAME = Pattern.compile("DECIMAL\\((\\d\\d?), ?(\\d\\d?)\\)");
 
   private SqlTypes() {}
 
@@ -126,19 +126,22 @@ final class SqlTypes {
     }
   }
 
-  /** Returns the text that DuckDB casts to a {@link ColumnValues} object. */
+  /**
+   * Returns the text that DuckDB casts to a {@link ColumnValues} object. A year has no plus sign.
+   */
   static String formatValue(ColumnType type, Object value) {
     return switch (type.kind()) {
       case DECIMAL -> ((BigDecimal) value).toPlainString();
       case BINARY -> HexFormat.of().withPrefix("\\x").formatHex((byte[]) value);
-      case DATE -> LocalDate.ofEpochDay((Long) value).toString();
+      case DATE -> LocalDate.ofEpochDay((Long) value).toString().replace("+", "");
       case TIMESTAMP -> {
         long unitsPerSecond = Math.powExact(10L, type.scale());
         int nanos =
             (int) (Math.floorMod((Long) value, unitsPerSecond) * (1_000_000_000 / unitsPerSecond));
         yield LocalDateTime.ofEpochSecond(
                 Math.floorDiv((Long) value, unitsPerSecond), nanos, ZoneOffset.UTC)
-            .format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME);
+            .format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .replace("+", "");
       }
       default -> value.toString();
     };

@@ -1,7 +1,5 @@
 package io.foldlake.sql;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,11 +8,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits only statements that read. DuckDB's own settings deny files, the network and SET, but some
@@ -29,26 +29,34 @@ final class StatementGuard {
   private static final Pattern EXPLAIN_PREFIX =
       Pattern.compile("^\\s*EXPLAIN\\s+(ANALYZE\\s+)?", Pattern.CASE_INSENSITIVE);
   private static final Pattern SHOW_TABLES =
-      Pattern.compile("\\s*+SHOW\\s++TABLES[\\s;]*+", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("\\s*+SHOW\\s++(?:ALL\\s++)?TABLES[\\s;]*+", Pattern.CASE_INSENSITIVE);
   private static final SortedSet<String> ALLOWED_FUNCTIONS =
       Stream.concat(
               Stream.of(TableFunction.values()).map(TableFunction::getSqlName),
               Stream.of("generate_series", "json_each", "json_tree", "range", "unnest"))
           .collect(Collectors.toCollection(TreeSet::new));
+
+  /** The names of the views that DuckDB finds without a schema, in preference to a table. */
+  private static volatile @Nullable Set<String> catalogViewNames;
+
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private static final Pattern PLAIN_CONSTANT = Pattern.compile("(?:[0-9]++|'[\\w :.@-]*+')\\s*+");
   private static final Pattern AFTER_CONSTANT = Pattern.compile("[,);]|(?i:AND|OR|LIMIT)\\s");
 
   /** The check takes as long as planning, and lookups differ only in their constants. */
-  private static final Cache<String, Boolean> ADMITTED_SHAPES =
-      Caffeine.newBuilder()
-          .maximumWeight(1 << 20)
-          .<String, Boolean>weigher((sql, _) -> sql.length() + 100)
-          .executor(Runnable::run)
-          .build();
+  private static final Cache<String, Boolean> ADMITTED_SHAPES = createStatementCache();
 
   private StatementGuard() {}
+
+  /** Returns a cache that holds a bounded amount of SQL text. */
+  static Cache<String, Boolean> createStatementCache() {
+    return Caffeine.newBuilder()
+        .maximumWeight(1 << 20)
+        .<String, Boolean>weigher((sql, _) -> sql.length() + 100)
+        .executor(Runnable::run)
+        .build();
+  }
 
   /**
    * Returns the statement to execute for {@code sql}. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED.
@@ -102,7 +110,7 @@ final class StatementGuard {
   }
 
   private static void checkStatement(Session session, String sql) {
-    JsonNode tree = parseQueries(session, EXPLAIN_PREFIX.matcher(sql).replaceFirst(""));
+    JsonNode tree = parseQueries(session, removeExplain(sql));
     if (tree.path("error").asBoolean()) {
       throw tree.path("error_type").asText().equals("parser")
           ? FoldlakeException.invalidArgument("%s", tree.path("error_message").asText())
@@ -113,23 +121,61 @@ final class StatementGuard {
       throw FoldlakeException.invalidArgument(
           "statement_count=%d; expected 1", tree.path("statements").size());
     }
-    checkFunctions(tree);
+    checkSources(tree, getCatalogViewNames(session));
   }
 
-  private static JsonNode parseQueries(Session session, String sql) {
-    try (Session.Result result =
-        session.executeQuery(
-            "SELECT json_serialize_sql(?::VARCHAR, skip_null := true, skip_empty := true)",
-            List.of(new QueryParameter("VARCHAR", sql)))) {
+  static String removeExplain(String sql) {
+    return EXPLAIN_PREFIX.matcher(sql).replaceFirst("");
+  }
+
+  /** Returns the syntax tree of {@code sql}, or an object with the field {@code error}. */
+  static JsonNode parseQueries(Session session, String sql) {
+    try {
       return MAPPER.readTree(
-          requireNonNull(result.readBatch()).getVector(0).getObject(0).toString());
+          session
+              .readTextRows(
+                  "SELECT json_serialize_sql(?::VARCHAR, skip_null := true, skip_empty := true)",
+                  List.of(new QueryParameter("VARCHAR", sql)))
+              .getFirst()
+              .getFirst());
     } catch (JsonProcessingException e) {
       throw FoldlakeException.limitExceeded(
           "the statement is too complex: %s", e.getOriginalMessage());
     }
   }
 
-  private static void checkFunctions(JsonNode node) {
+  private static Set<String> getCatalogViewNames(Session session) {
+    Set<String> names = catalogViewNames;
+    if (names == null) {
+      names =
+          session
+              .readTextRows(
+                  "SELECT view_name FROM duckdb_views() WHERE schema_name != 'information_schema'",
+                  List.of())
+              .stream()
+              .map(List::getFirst)
+              .collect(Collectors.toUnmodifiableSet());
+      catalogViewNames = names;
+    }
+    return names;
+  }
+
+  private static void checkSources(JsonNode node, Set<String> viewNames) {
+    String tableName = node.path("table_name").asText().toLowerCase(Locale.ROOT);
+    boolean readsCatalog =
+        switch (node.path("type").asText()) {
+          case "BASE_TABLE" ->
+              viewNames.contains(tableName)
+                  || node.path("schema_name").asText().equalsIgnoreCase("information_schema");
+          case "SHOW_REF" -> !node.has("query");
+          default -> false;
+        };
+    if (readsCatalog) {
+      throw FoldlakeException.invalidArgument(
+          "name=%s refers to DuckDB's own catalog, which has no Foldlake tables; use tables(),"
+              + " DESCRIBE or read_table('NAME')",
+          tableName);
+    }
     if (node.path("type").asText().equals("TABLE_FUNCTION")) {
       String name = node.path("function").path("function_name").asText().toLowerCase(Locale.ROOT);
       if (!ALLOWED_FUNCTIONS.contains(name)) {
@@ -137,6 +183,6 @@ final class StatementGuard {
             "table function=%s is not available; functions=%s", name, ALLOWED_FUNCTIONS);
       }
     }
-    node.forEach(StatementGuard::checkFunctions);
+    node.forEach(child -> checkSources(child, viewNames));
   }
 }

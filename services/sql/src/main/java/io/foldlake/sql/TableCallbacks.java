@@ -6,6 +6,7 @@ import static io.foldlake.sql.DuckDb.createHandle;
 import static io.foldlake.sql.DuckDb.getLong;
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
@@ -195,6 +196,12 @@ final class TableCallbacks {
             declaredNames.contains(name) || (suffix > 1 && originalNames.contains(name));
             suffix++) {
           name = column.name() + "_" + suffix;
+        }
+        if (!name.equals(column.name())
+            && Execution.getCurrentExecution().hasIdentifier(column.name())) {
+          throw FoldlakeException.invalidArgument(
+              "column=%s differs from an earlier column only in case, which SQL ignores; name it %s",
+              column.name(), name);
         }
         declaredNames.add(name);
         long type = DuckDb.getType(factory, SqlTypes.getTypeName(column.type()));

@@ -156,8 +156,7 @@ class SqlEngineTest {
       assertThat(
               Futures.join(
                       engine.describeQuery(null, "SELECT ? FROM range(9) WHERE range = ?", null))
-                  .parameterSchema()
-                  .getFields())
+                  .parameters())
           .hasSize(2);
     }
   }

@@ -19,6 +19,11 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.arrow.flight.FlightClient;
+import org.apache.arrow.flight.FlightStream;
+import org.apache.arrow.flight.Location;
+import org.apache.arrow.flight.Ticket;
+import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.junit.jupiter.api.Test;
 
 /** SQL through the stock Flight SQL JDBC driver and the command, and the examples of its guide. */
@@ -177,6 +182,33 @@ class SqlTest extends RunningClusterTest {
             .hasMessageContaining("SNAPSHOT_NOT_FOUND");
       }
     }
+  }
+
+  @Test
+  void refusesTicketWhoseColumnsHaveChanged() throws Exception {
+    createTable("altered");
+    try (FlightClient flight =
+            FlightClient.builder(client.getAllocator(), new Location(cluster.getEndpoint(0)))
+                .build();
+        FlightSqlClient.PreparedStatement statement =
+            new FlightSqlClient(flight).prepare("FROM altered")) {
+      Ticket ticket = statement.execute().getEndpoints().getFirst().getTicket();
+      cluster.runCommand("table", "alter", "altered", "--drop-column", "status");
+      try (FlightStream stream = flight.getStream(ticket)) {
+        assertThatThrownBy(stream::next).hasMessageStartingWith("SCHEMA_CHANGED");
+      }
+    }
+  }
+
+  @Test
+  void commandPrintsTimesArraysAndRepeatedNames() throws IOException {
+    assertThat(
+            cluster.runJsonCommand(
+                "sql",
+                "SELECT '04:30:00.000000001'::TIME_NS AS a, ['2027-01-07']::DATE[1] AS a, 3 AS a_1"))
+        .isEqualTo(
+            ProcessCluster.parseJson(
+                "[{\"a\":\"04:30:00.000000001\",\"a_2\":[\"2027-01-07\"],\"a_1\":3}]"));
   }
 
   @Test

@@ -23,11 +23,12 @@ import org.apache.arrow.flight.FlightStream;
 import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TimeMicroVector;
-import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.TimeNanoVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.BaseListVector;
+import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -129,10 +130,13 @@ final class SqlClient implements AutoCloseable {
   /** A join can repeat a name, which a JSON object cannot. */
   private static List<String> getUniqueNames(Schema schema) {
     Set<String> names = new LinkedHashSet<>();
-    for (Field field : schema.getFields()) {
-      String name = field.getName();
-      for (int suffix = 1; !names.add(name); suffix++) {
-        name = field.getName() + "_" + suffix;
+    List<String> originalNames = schema.getFields().stream().map(Field::getName).toList();
+    for (String originalName : originalNames) {
+      String name = originalName;
+      for (int suffix = 1;
+          (suffix > 1 && originalNames.contains(name)) || !names.add(name);
+          suffix++) {
+        name = originalName + "_" + suffix;
       }
     }
     return List.copyOf(names);
@@ -145,15 +149,11 @@ final class SqlClient implements AutoCloseable {
     }
     Object value =
         switch (vector) {
-          case UInt8Vector unsignedLongs -> unsignedLongs.getObjectNoOverflow(row);
-          case BaseIntVector integers -> integers.getValueAsLong(row);
           case TimeMicroVector times ->
               LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(row)));
-          case ListVector lists ->
-              IntStream.range(lists.getElementStartIndex(row), lists.getElementEndIndex(row))
-                  .<@Nullable Object>mapToObj(
-                      index -> readValue(lists.getDataVector(), index, true))
-                  .toList();
+          case TimeNanoVector times -> LocalTime.ofNanoOfDay(times.get(row));
+          case ListVector lists -> readElements(lists, lists.getDataVector(), row);
+          case FixedSizeListVector arrays -> readElements(arrays, arrays.getDataVector(), row);
           case StructVector structs -> {
             Map<String, @Nullable Object> fields = new LinkedHashMap<>();
             structs
@@ -168,6 +168,13 @@ final class SqlClient implements AutoCloseable {
       case org.apache.arrow.vector.PeriodDuration interval -> interval.toISO8601IntervalString();
       default -> isNested ? ArrowValues.convertToJson(value) : value;
     };
+  }
+
+  private static List<@Nullable Object> readElements(
+      BaseListVector lists, FieldVector elements, int row) {
+    return IntStream.range(lists.getElementStartIndex(row), lists.getElementEndIndex(row))
+        .<@Nullable Object>mapToObj(index -> readValue(elements, index, true))
+        .toList();
   }
 
   @Override
