@@ -9,6 +9,7 @@ from typing import Any, TypeAlias
 import pyarrow as pa
 
 from foldlake.errors import InvalidArgumentError
+from foldlake.temporal import correct_temporal_columns
 
 Rows: TypeAlias = Any
 """A pandas or Polars DataFrame, an Arrow table, batch or stream, a list of dicts, or a dict of columns."""
@@ -22,17 +23,35 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
     try:
         if pandas is not None and isinstance(rows, pandas.DataFrame):
             # A named index holds data, such as the key. An unnamed one only numbers the rows.
-            return pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
+            table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
+            return correct_temporal_columns(table, lambda name: _find_pandas_objects(rows, name))
         if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
             names = list(dict.fromkeys(name for row in rows for name in row))
             if not rows and schema is not None:
                 return schema.empty_table()
-            return pa.table({name: [row.get(name) for row in rows] for name in names})
+            rows = {name: [row.get(name) for row in rows] for name in names}
+        if isinstance(rows, Mapping):
+            return correct_temporal_columns(pa.table(rows), lambda name: _find_objects(rows[name]))
         return pa.table(rows)
+    except InvalidArgumentError:
+        raise
     except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise InvalidArgumentError(
             f"cannot convert rows of type={type(rows).__name__} to Arrow: {error}"
         ) from error
+
+
+def _find_objects(column: Any) -> Sequence[Any] | None:
+    """Return the values of a column that holds Python objects, or None if it has a type of its own."""
+    if isinstance(column, Sequence):
+        return column
+    return list(column) if str(getattr(column, "dtype", "")) == "object" else None
+
+
+def _find_pandas_objects(frame: Any, name: str) -> Sequence[Any] | None:
+    if name in frame.columns:
+        return _find_objects(frame[name])
+    return _find_objects(frame.index.get_level_values(name)) if name in frame.index.names else None
 
 
 def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
