@@ -199,13 +199,12 @@ class Table:
             self._run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
 
     def restore_table(self, *, snapshot_id: int | None = None, tag: str | None = None) -> int:
-        """Commit the difference to an earlier snapshot, and return the id of the new snapshot."""
+        """Publish a snapshot with exactly the rows of an earlier one, and return its id."""
         restored_id = self._resolve_snapshot(snapshot_id, tag)
         reply = self._run_action(
             "restore_table",
             has_effect=True,
             snapshot_id=restored_id,
-            base_snapshot_id=self.describe_table()["snapshot_id"],
             writer_id=f"restore-{uuid.uuid4()}",
         )
         return SnapshotId(reply["snapshot_id"], self.table_id)

@@ -315,10 +315,7 @@ public final class Table {
     }
   }
 
-  /**
-   * Commits the difference between the latest snapshot and a retained or tagged one, and returns
-   * when it is published.
-   */
+  /** Publishes a snapshot that has exactly the rows of a retained or tagged one. */
   public RestoreResult restoreTable(long snapshotId) {
     // An attempt without a reply can have been published, so a later error is COMMIT_UNKNOWN.
     byte[] reply =
@@ -328,12 +325,7 @@ public final class Table {
             Gateway.encodeAction(
                 "restore_table",
                 encodeRequest(
-                    "snapshot_id",
-                    snapshotId,
-                    "base_snapshot_id",
-                    describeTable().snapshotId(),
-                    "writer_id",
-                    "restore-" + UUID.randomUUID())),
+                    "snapshot_id", snapshotId, "writer_id", "restore-" + UUID.randomUUID())),
             ErrorCode.SNAPSHOT_EXPIRED);
     return Json.convertValue(Gateway.parseActionResult(reply), RestoreResult.class);
   }

@@ -15,6 +15,7 @@ import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   private final long sequence;
   private final @Nullable Long previousContentHash;
   private final StagedCommit staged;
+  private final long beginNanos;
   private CommitterProtocol.@Nullable CommitDescriptor descriptor;
   private @Nullable String sourcePosition;
   private @Nullable Long writerEpoch;
@@ -56,6 +58,7 @@ final class StagingCommitBuilder implements CommitBuilder {
     this.writerId = writerId;
     this.sequence = sequence;
     this.previousContentHash = previousContentHash;
+    beginNanos = target.scheduler().getNanoTime();
     staged = target.stagingArea().beginCommit(definitions.received(), definitions.staged());
   }
 
@@ -97,12 +100,26 @@ final class StagingCommitBuilder implements CommitBuilder {
 
   @Override
   public CompletableFuture<CommitResult> submitCommit() {
+    return submitDescriptor(sealRows());
+  }
+
+  @Override
+  public CompletableFuture<CommitResult> submitRestore(long targetSnapshotId, long baseSnapshotId) {
+    CommitterProtocol.CommitDescriptor sealed = sealRows();
+    long elapsedMillis = Duration.ofNanos(target.scheduler().getNanoTime() - beginNanos).toMillis();
+    return submitDescriptor(
+        sealed.withRestore(
+            targetSnapshotId,
+            new CommitterProtocol.RestoreCondition(baseSnapshotId, elapsedMillis)));
+  }
+
+  private CommitterProtocol.CommitDescriptor sealRows() {
     checkNotFinished();
     staged.awaitSpills();
     isFinished = true;
     descriptor =
         staged.sealCommit(writerId, sequence, writerEpoch, previousContentHash, sourcePosition);
-    return submitDescriptor(descriptor);
+    return descriptor;
   }
 
   /** Submits this commit, which has no rows, as the carrier of {@code alteration}. */

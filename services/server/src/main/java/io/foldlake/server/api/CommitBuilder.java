@@ -39,6 +39,13 @@ public interface CommitBuilder extends AutoCloseable {
   CompletableFuture<CommitResult> submitCommit();
 
   /**
+   * As {@link #submitCommit}, for the difference from {@code baseSnapshotId} to {@code
+   * targetSnapshotId}. If rows were written after the base, it fails with TEMPORARILY_REFUSED, and
+   * other commits wait for a new attempt; or with LIMIT_EXCEEDED if that would take too long.
+   */
+  CompletableFuture<CommitResult> submitRestore(long targetSnapshotId, long baseSnapshotId);
+
+  /**
    * Begins the same writer's next sequence, after {@link #submitCommit}. It is published only if
    * this commit is.
    */

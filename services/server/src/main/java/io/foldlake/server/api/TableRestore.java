@@ -1,5 +1,7 @@
 package io.foldlake.server.api;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnType;
@@ -32,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public final class TableRestore {
   private static final int TOMBSTONE_BATCH_BYTES = 256 << 10;
 
+  /**
+   * The first attempt finds that the table is being written, and the second can begin too early.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final TableHandle table;
   private final TableSchema schema;
   private final CommitBuilder commit;
@@ -54,15 +61,48 @@ public final class TableRestore {
    * Blocks until the commit is published. Throws LIMIT_EXCEEDED if the difference is too large for
    * one commit.
    *
-   * <p>The difference is taken from {@code baseSnapshotId}, or from the latest snapshot if it is
-   * null. With a {@code writerId} it is that writer's first commit, so repetitions with the same
-   * base are applied once.
+   * <p>Without {@code baseSnapshotId}, the new snapshot has exactly the rows of the target. With
+   * it, the difference is taken from that snapshot, and is applied on top of any later commits.
+   * With a {@code writerId} it is that writer's first commit, so repetitions are applied once.
    */
   public static Result restoreTable(
       TableHandle table,
       long snapshotId,
       @Nullable Long baseSnapshotId,
       @Nullable String writerId) {
+    if (baseSnapshotId != null) {
+      return commitDifference(table, snapshotId, baseSnapshotId, writerId, false);
+    }
+    for (int attemptNumber = 1; ; attemptNumber++) {
+      try {
+        return commitDifference(
+            table, snapshotId, findBaseOfOriginal(table, writerId), writerId, true);
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.TEMPORARILY_REFUSED || attemptNumber == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** A repetition reports the row counts of the published restore, so it needs that one's base. */
+  private static @Nullable Long findBaseOfOriginal(TableHandle table, @Nullable String writerId) {
+    return writerId == null
+        ? null
+        : table
+            .readHead()
+            .snapshot()
+            .getLastWriterCommit(writerId)
+            .map(original -> original.snapshotId() - 1)
+            .orElse(null);
+  }
+
+  private static Result commitDifference(
+      TableHandle table,
+      long snapshotId,
+      @Nullable Long baseSnapshotId,
+      @Nullable String writerId,
+      boolean isExact) {
     try (SnapshotReader target = table.openSnapshot(snapshotId);
         SnapshotReader base = table.openSnapshot(baseSnapshotId);
         CommitBuilder commit =
@@ -74,11 +114,14 @@ public final class TableRestore {
           restore.restoreBucket(bucket.bucket(), target, base);
         }
       }
-      return new Result(
-          Futures.join(commit.submitCommit()).snapshotId(),
-          base.getSnapshot().getSnapshotId(),
-          restore.upsertCount,
-          restore.deleteCount);
+      long baseId = base.getSnapshot().getSnapshotId();
+      CommitResult result =
+          Futures.join(isExact ? commit.submitRestore(snapshotId, baseId) : commit.submitCommit());
+      if (result.isDuplicate() && baseSnapshotId == null) {
+        // An earlier attempt was published meanwhile.
+        return commitDifference(table, snapshotId, result.snapshotId() - 1, writerId, true);
+      }
+      return new Result(result.snapshotId(), baseId, restore.upsertCount, restore.deleteCount);
     }
   }
 

@@ -58,6 +58,7 @@ final class CommitGroup {
       boolean hasDiskSpace,
       long maxSizeBytes,
       long largeCommitBytes,
+      RestoreGate restoreGate,
       long nowNanos) {}
 
   CommitGroup(String tableName, Snapshot base, Limits limits, List<PendingCommit> pendingCommits) {
@@ -269,6 +270,16 @@ final class CommitGroup {
           ErrorCode.TEMPORARILY_REFUSED,
           "table=%s has more than doubled its column count since the call began"
               .formatted(tableName));
+      return false;
+    }
+    CommitterProtocol.RestoreCondition restore = commit.getDescriptor().restore();
+    if (restore != null) {
+      commit.isolateCommit();
+      if (!limits.restoreGate().checkRestore(tableName, commit, restore, limits.nowNanos())) {
+        return false;
+      }
+    } else if (limits.restoreGate().isHolding() && commit.getDescriptor().sizeBytes() > 0) {
+      delayCommit(commit, "a restore is in progress");
       return false;
     }
     if (!limits.hasDiskSpace()) {

@@ -63,6 +63,7 @@ final class Committer {
   private final long term;
   private final CommitQueue queue;
   private final AdmissionControl admission;
+  private final RestoreGate restoreGate;
   private final OwnerAssignment assignment;
   private final CompactionTracker compactions;
   private final TableMaintenance maintenance;
@@ -108,6 +109,7 @@ final class Committer {
     pendingReviewNanos = retryNanos;
     queue = new CommitQueue(retryNanos);
     admission = new AdmissionControl(table.initialDefinition().bucketCount(), retryNanos);
+    restoreGate = new RestoreGate(head.getSnapshotId(), retryNanos);
     assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
     compactions = new CompactionTracker(context, this::wakeUp);
     maintenance =
@@ -300,6 +302,7 @@ final class Committer {
             context.store().hasSpaceForCommits(),
             Long.MAX_VALUE,
             Long.MAX_VALUE,
+            restoreGate,
             closeNanos);
     CommitGroup group =
         new CommitGroup(table.tableName(), head, limits, List.of(current.getCommit()));
@@ -346,7 +349,9 @@ final class Committer {
             head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
                 ? settings.largeCommitBytes()
                 : Long.MAX_VALUE,
+            restoreGate,
             closeNanos);
+    restoreGate.updateHold(pendingCommits, closeNanos);
     CommitGroup group = new CommitGroup(table.tableName(), head, limits, pendingCommits);
     if (!group.getHistoryAnswers().isEmpty()) {
       // A linearizable read that shows this term proves that no other committer has extended the
@@ -419,6 +424,7 @@ final class Committer {
     }
     if (written != null && updateHead(written, commits)) {
       admission.recordCommits(group.getBuckets(), closeNanos);
+      restoreGate.recordPublication(commits, head.getSnapshotId() + 1, closeNanos);
       fullCompactions.forEach(request -> request.recordCommits(group.getBuckets()));
       counters.addCount("snapshots", 1);
       counters.addCount("commits", commits.size());

@@ -64,24 +64,38 @@ public final class CommitterProtocol {
       @Nullable TableAlteration alteration,
       @Nullable ColumnChecksums columnChecksums,
       @Nullable Long writerEpoch,
-      boolean isTakeover) {
+      boolean isTakeover,
+      @Nullable RestoreCondition restore) {
     /** Differs from the hash of a commit without rows, so that none repeats a takeover. */
     private static final long TAKEOVER_HASH = 0x8EBC6AF09C88C6E3L;
 
+    private static final long RESTORE_HASH = 0x589965CC75374CC3L;
+
     /** Returns this commit, which has no rows, as the carrier of an alteration. */
     public CommitDescriptor withAlteration(TableAlteration carried) {
-      return replaceContent(carried.computeHash(), carried, false);
+      return replaceContent(carried.computeHash(), carried, false, null);
     }
 
     /**
      * Returns this commit, which has no rows, as a takeover. The committer assigns its sequence.
      */
     public CommitDescriptor withTakeover() {
-      return replaceContent(TAKEOVER_HASH, null, true);
+      return replaceContent(TAKEOVER_HASH, null, true, null);
+    }
+
+    /**
+     * Returns this commit as a restore, which another one of the same target repeats whatever its
+     * base.
+     */
+    public CommitDescriptor withRestore(long targetSnapshotId, RestoreCondition condition) {
+      return replaceContent(RESTORE_HASH + targetSnapshotId, null, false, condition);
     }
 
     private CommitDescriptor replaceContent(
-        long hash, @Nullable TableAlteration carried, boolean carriesTakeover) {
+        long hash,
+        @Nullable TableAlteration carried,
+        boolean carriesTakeover,
+        @Nullable RestoreCondition condition) {
       return new CommitDescriptor(
           stageId,
           writerId,
@@ -96,9 +110,17 @@ public final class CommitterProtocol {
           carried,
           null,
           writerEpoch,
-          carriesTakeover);
+          carriesTakeover,
+          condition);
     }
   }
+
+  /**
+   * A restore is published only if no rows were written after {@code baseSnapshotId}.
+   *
+   * @param differenceMillis how long it took to stage the restore
+   */
+  public record RestoreCondition(long baseSnapshotId, long differenceMillis) {}
 
   /** Commits in order. {@code submitNumber} starts at 0 and rises by 1 after each answer. */
   public record SubmitRequest(long sessionId, long submitNumber, List<CommitDescriptor> commits) {}

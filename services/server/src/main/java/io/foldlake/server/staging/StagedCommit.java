@@ -264,7 +264,8 @@ public final class StagedCommit {
         null,
         writerId == null ? null : hasher.getColumnChecksums(sourcePosition),
         writerEpoch,
-        false);
+        false,
+        null);
   }
 
   /** Returns the distribution of the spilled rows, coarse enough to keep the descriptor small. */

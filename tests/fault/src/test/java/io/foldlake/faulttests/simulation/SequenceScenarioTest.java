@@ -59,7 +59,8 @@ class SequenceScenarioTest {
                   null,
                   null,
                   null,
-                  false);
+                  false,
+                  null);
           scenario.deposeCommitter(deposed);
           scenario.commitSequence(2, put(1, "b"));
 

@@ -1,0 +1,61 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.putRange;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.server.api.TableRestore;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore while a writer commits without a pause. */
+class RestoreScenarioTest {
+  /** The larger value makes the restore a large commit, which is prepared in the background. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void publishesExactlyTheTargetAndKeepsLaterCommitsWhole(int valueLength) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          long targetId = scenario.commitRows(putRange(0, 40, "a".repeat(valueLength)));
+          scenario.commitRows(putRange(0, 40, "mistake"));
+          AtomicBoolean isStopping = new AtomicBoolean();
+          AtomicLong sequence = new AtomicLong();
+          // Each commit writes one key that the restore writes, and one new key.
+          CompletableFuture<?> writer =
+              scenario.cluster.startTask(() -> {
+                while (!isStopping.get()) {
+                  long next = sequence.incrementAndGet();
+                  scenario.commitSequence(next, put(1, "v" + next), put(100 + next, "v" + next));
+                }
+              });
+          scenario.cluster.waitUntil("the writer has begun", () -> sequence.get() > 2);
+
+          TableRestore.Result result = restoreTable(scenario, targetId);
+          long restoredSequence = sequence.get();
+          scenario.cluster.waitUntil(
+              "the writer continues", () -> sequence.get() > restoredSequence + 1);
+          isStopping.set(true);
+          writer.join();
+
+          assertThat(scenario.scanRows(result.snapshotId())).isEqualTo(scenario.scanRows(targetId));
+          assertThat(scenario.scanRows(null))
+              .containsEntry(1L, "v" + sequence)
+              .containsEntry(100 + sequence.get(), "v" + sequence);
+          assertThat(restoreTable(scenario, targetId))
+              .usingRecursiveComparison()
+              .ignoringFields("baseSnapshotId")
+              .isEqualTo(result);
+        });
+  }
+
+  private static TableRestore.Result restoreTable(Scenario scenario, long targetId) {
+    return scenario.queryTable(
+        table -> TableRestore.restoreTable(table, targetId, null, "restore"));
+  }
+}
