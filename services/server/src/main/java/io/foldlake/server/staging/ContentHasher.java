@@ -154,7 +154,7 @@ final class ContentHasher {
     checksumsByColumn.forEach((fieldId, checksums) ->
         hashes.merge(fieldId, checksums.getValue(), ContentHasher::mixValue));
     partialFieldIds.forEach(fieldId -> hashes.merge(fieldId, NULL_MARKER, ContentHasher::mixValue));
-    hashes.put(0, addSourcePosition(0, sourcePosition));
+    hashes.put(0, addSourcePosition(isRetracting ? DELETE_MARKER : 0, sourcePosition));
     return ColumnChecksums.computeChecksums(schemaSnapshotId, hashes);
   }
 
