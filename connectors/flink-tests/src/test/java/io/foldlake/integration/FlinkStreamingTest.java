@@ -94,6 +94,32 @@ class FlinkStreamingTest {
   }
 
   @Test
+  void startsAfterSnapshotOfRecreatedTableOnlyWithItsTableId() throws Exception {
+    Table dropped = createTable("successor");
+    cluster.commitRows("successor", List.of(1, "dropped", 1));
+    dropped.dropTable();
+    Table table = createTable("successor");
+    cluster.commitRows("successor", List.of(2, "first", 2));
+    cluster.commitRows("successor", List.of(3, "second", 3));
+    String query =
+        "SELECT status FROM successor /*+ OPTIONS('scan.mode' = 'changes', 'scan.snapshot-id' = '1'";
+
+    assertThatThrownBy(
+            () -> {
+              try (var changes = tables.executeSql(query + ") */").collect()) {
+                readChanges(changes, 1);
+              }
+            })
+        .hasStackTraceContaining("can be of a dropped table");
+    try (var changes =
+        tables
+            .executeSql(query + ", 'scan.table-id' = '" + table.getTableId() + "') */")
+            .collect()) {
+      assertThat(readChanges(changes, 1)).containsExactly("+I[second]");
+    }
+  }
+
+  @Test
   void followsRenamesAndFailsWhenSelectedColumnIsWidened() throws Exception {
     Table table = createTable("evolving");
     cluster.commitRows("evolving", List.of(1, "a", 1));
