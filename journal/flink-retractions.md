@@ -30,6 +30,20 @@ first call, so answering in kind gives both. A test fails if that changes.
 We first planned keyed state of the last written version for it. With it, the last row wins instead of the highest version; without it,
 a retracted row stays. Neither equals the batch result, so a table with a version column refuses the clause.
 
+## Changelogs that Flink derives wrongly
+
+More query shapes in the generated test found two errors upstream of the sink.
+
+- For `JOIN ... ON a.id = b.id AND b.total > a.amount`, Flink drops before-images, so a row that an update removes from the join
+  stays. Inner lookup joins and table functions are planned the same way. Requesting before-images always would fix these, but doubles
+  the rows of a plain copy, changes its plan and so its savepoints, and puts `ChangelogNormalize` behind an upsert stream, which drops
+  deletes of rows that were loaded before the job. So the sink refuses such a join unless `sink.before-images` is set.
+- A Top-N that outputs its rank, or has an offset, emits changes by rank, while the planner takes the input's key for an upsert key.
+  Before-images would not help, as a row's new rank can precede the retraction of its old one. The sink refuses it.
+
+The sink finds both in the descriptions of the upstream operators, since it gets no logical plan. The join check needs the planner's
+call for the changelog mode, which a compiled plan does not repeat.
+
 ## Watermarks
 
 Flink put a watermark operator after the source, which saw the scan's rows in key order and soon reached the highest time.

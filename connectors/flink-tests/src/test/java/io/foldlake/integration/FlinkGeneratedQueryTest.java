@@ -105,9 +105,10 @@ class FlinkGeneratedQueryTest {
 
   /** Gives each reference to the source a consumer, which shows its progress. */
   private String formatStreamingInsert(String sink, GeneratedQuery query) {
-    return "INSERT INTO %s (id, label, version, amount) %s %s"
+    return "INSERT INTO %s /*+ OPTIONS('sink.before-images' = '%b') */ (id, label, version, amount) %s %s"
         .formatted(
             sink,
+            query.sql().contains(GeneratedQuery.FILTERING_JOIN),
             SOURCE_REFERENCE
                 .matcher(query.sql())
                 .replaceAll(_ ->

@@ -208,6 +208,37 @@ class FlinkStreamingTest {
         .hasStackTraceContaining("make column=code nullable");
   }
 
+  @Test
+  void refusesJoinsAndRanksWhoseChangesDoNotFold() {
+    createTable("ranked");
+    tables.getConfig().set("execution.checkpointing.interval", "1 s");
+    tables.executeSql(
+        "CREATE TABLE ranks (code STRING, row_index BIGINT PRIMARY KEY NOT ENFORCED)");
+    String ranks =
+        " FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY weight) AS row_index FROM ranked) WHERE row_index ";
+    for (String query :
+        List.of(
+            "SELECT id, status, CAST(row_index AS INT)" + ranks + "<= 5",
+            "SELECT id, status, weight" + ranks + "BETWEEN 3 AND 5")) {
+      assertThatThrownBy(() -> tables.explainSql("INSERT INTO ranked " + query))
+          .hasStackTraceContaining("Top-N by rank, which is not in primary_key=[id]");
+    }
+    for (String join :
+        List.of(
+            "ranked AS a JOIN ranked AS b ON a.id = b.id AND a.weight > b.weight",
+            "(SELECT *, PROCTIME() AS arrival FROM ranked) AS a JOIN ranked FOR SYSTEM_TIME AS OF a.arrival AS b ON a.weight = b.id")) {
+      assertThatThrownBy(() ->
+              tables.explainSql("INSERT INTO ranked SELECT a.id, b.status, a.weight FROM " + join))
+          .hasStackTraceContaining("'sink.before-images' = 'true'");
+    }
+    for (String insert :
+        List.of(
+            "INSERT INTO ranks SELECT CONCAT(status, '],(', status), row_index" + ranks + "<= 5",
+            "INSERT INTO ranked SELECT id, status, weight" + ranks + "<= 5")) {
+      assertThat(tables.explainSql(insert)).contains("Rank(");
+    }
+  }
+
   /** Returns an insert whose job has read the table and was stopped. The next job restores it. */
   private String stopJobAfterScan(Table table) throws InterruptedException {
     cluster.commitRows(table.getName(), List.of(1, "a", 1));

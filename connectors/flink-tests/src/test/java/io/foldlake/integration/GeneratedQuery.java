@@ -11,6 +11,9 @@ import java.util.Random;
  * @param needsConflictClause whether Flink cannot derive that they are unique
  */
 record GeneratedQuery(String sql, String primaryKey, boolean needsConflictClause) {
+  /** Marks a query that the sink accepts only with {@code sink.before-images}. */
+  static final String FILTERING_JOIN = "AND parent.amount > child.amount";
+
   static final int KEY_COUNT = 40;
   static final int GROUP_COUNT = 12;
   static final List<String> LABELS = List.of("sent", "late", "lost");
@@ -28,6 +31,14 @@ record GeneratedQuery(String sql, String primaryKey, boolean needsConflictClause
         "SELECT child.id, parent.label, child.version, parent.amount FROM $source AS child"
             + " %s JOIN (SELECT * FROM $source WHERE %s) AS parent ON child.%s = parent.id";
     return List.of(
+        new GeneratedQuery(
+            "SELECT child.id, child.label, child.version, parent.amount FROM $source AS child %s JOIN (%s GROUP BY group_id) AS parent ON child.id = parent.id %s"
+                .formatted(
+                    chooseValue(random, "INNER", "LEFT"),
+                    groups.replace("SUM(", "MAX("),
+                    FILTERING_JOIN),
+            "id",
+            false),
         new GeneratedQuery(rows, "id", false),
         new GeneratedQuery(rows, "id, label", false),
         new GeneratedQuery(rows + " WHERE label = 'lost'", "id", false),

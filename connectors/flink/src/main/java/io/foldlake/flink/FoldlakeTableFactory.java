@@ -54,6 +54,7 @@ public final class FoldlakeTableFactory
             ConnectorOptions.SCAN_CONSUMER,
             ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,
             ConnectorOptions.SINK_ALLOW_REPLAY,
+            ConnectorOptions.SINK_BEFORE_IMAGES,
             LookupOptions.CACHE_TYPE,
             LookupOptions.PARTIAL_CACHE_MAX_ROWS,
             LookupOptions.PARTIAL_CACHE_EXPIRE_AFTER_ACCESS,
@@ -80,7 +81,8 @@ public final class FoldlakeTableFactory
         table.reference(),
         table.description(),
         getRowType(context),
-        table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY));
+        table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY),
+        table.options().get(ConnectorOptions.SINK_BEFORE_IMAGES));
   }
 
   private static RowType getRowType(Context context) {

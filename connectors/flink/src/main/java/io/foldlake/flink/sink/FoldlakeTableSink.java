@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.execution.CheckpointingMode;
@@ -18,8 +16,6 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
-import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
-import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ChangelogMode;
@@ -28,9 +24,6 @@ import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriting;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializer;
-import org.apache.flink.table.runtime.operators.sink.SinkUpsertMaterializerV2;
-import org.apache.flink.table.runtime.operators.sink.WatermarkCompactingSinkMaterializer;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 
@@ -40,17 +33,21 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   private final TableDescription description;
   private final RowType rowType;
   private final boolean isReplayAllowed;
+  private final boolean requestsBeforeImages;
   private int[] fieldIndexes;
+  private boolean isUpdating;
 
   public FoldlakeTableSink(
       TableReference table,
       TableDescription description,
       RowType rowType,
-      boolean isReplayAllowed) {
+      boolean isReplayAllowed,
+      boolean requestsBeforeImages) {
     this.table = table;
     this.description = description;
     this.rowType = rowType;
     this.isReplayAllowed = isReplayAllowed;
+    this.requestsBeforeImages = requestsBeforeImages;
     fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
     for (Map.Entry<String, String> option : description.options().entrySet()) {
       if (isReplayAllowed
@@ -75,6 +72,11 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     return description.options().getOrDefault("version_column", "");
   }
 
+  /** Only its before-image lets an update lower the version. */
+  private boolean needsBeforeImages() {
+    return requestsBeforeImages || !getVersionColumn().isEmpty();
+  }
+
   private List<String> listWrittenColumns() {
     return Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
   }
@@ -90,11 +92,12 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       return ChangelogMode.insertOnly();
     }
     checkRetractableColumns();
-    if (getVersionColumn().isEmpty()) {
+    isUpdating |= requestedMode.contains(RowKind.UPDATE_AFTER);
+    if (!needsBeforeImages()) {
       return ChangelogMode.upsert(requestedMode.keyOnlyDeletes());
     }
-    // Only its before-image lets an update lower the version. Flink compares the query's key with
-    // the table's in a call without UPDATE_BEFORE, and only if that call returns an upsert mode.
+    // Flink compares the query's key with the table's in a call without UPDATE_BEFORE, and only if
+    // that call returns an upsert mode.
     return requestedMode.contains(RowKind.UPDATE_BEFORE)
         ? ChangelogMode.all()
         : ChangelogMode.upsert(/* keyOnlyDeletes= */ false);
@@ -118,32 +121,35 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     }
   }
 
-  /**
-   * Flink's materializer passes on the last of the rows of a key, without before-images. A version
-   * column keeps the highest, even after the query has retracted it.
-   */
-  private void checkUniqueKey(DataStream<RowData> input) {
-    Transformation<?> last = input.getTransformation();
-    if (!getVersionColumn().isEmpty()
-        && Stream.concat(Stream.of(last), last.getInputs().stream())
-            .anyMatch(FoldlakeTableSink::isMaterializer)) {
+  /** Refuses the plans whose changes would not fold to the batch result. */
+  private void checkPlan(UpstreamPlan plan) {
+    // The materializer passes on the last row of a key, without before-images. A version column
+    // keeps the highest, even after the query has retracted it.
+    if (plan.hasMaterializer() && !getVersionColumn().isEmpty()) {
       throw new ValidationException(
           ("table=%s has version_column=%s, so an updating query needs a unique primary_key=%s"
                   + " instead of ON CONFLICT; select the first row of ROW_NUMBER() OVER (PARTITION"
                   + " BY the key ORDER BY the version DESC)")
               .formatted(table.name(), getVersionColumn(), description.primaryKey()));
     }
-  }
-
-  private static boolean isMaterializer(Transformation<?> step) {
-    if (step instanceof OneInputTransformation<?, ?> transformation
-        && transformation.getOperatorFactory() instanceof SimpleOperatorFactory<?> factory) {
-      Object operator = factory.getOperator();
-      return operator instanceof SinkUpsertMaterializer
-          || operator instanceof SinkUpsertMaterializerV2
-          || operator instanceof WatermarkCompactingSinkMaterializer;
+    String join = isUpdating && !needsBeforeImages() ? plan.findFilteringJoin().orElse(null) : null;
+    if (join != null) {
+      throw new ValidationException(
+          ("A row that an update removes from this join would stay in table=%s; add the hint"
+                  + " /*+ OPTIONS('sink.before-images' = 'true') */ to that table. join=%s")
+              .formatted(table.name(), join));
     }
-    return false;
+    String rank =
+        plan.findRankOutsideKey(
+                description.primaryKey().stream().map(rowType::getFieldIndex).toList())
+            .orElse(null);
+    if (rank != null) {
+      throw new ValidationException(
+          ("Flink emits the changes of this Top-N by rank, which is not in primary_key=%s of"
+                  + " table=%s; make the partition and the rank the key, or start at rank 1 and"
+                  + " do not select the rank. rank=%s")
+              .formatted(description.primaryKey(), table.name(), rank));
+    }
   }
 
   @Override
@@ -163,7 +169,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           ProviderContext provider, DataStream<RowData> input) {
         if (!context.isBounded()) {
           checkCheckpointing(input);
-          checkUniqueKey(input);
+          checkPlan(new UpstreamPlan(input.getTransformation()));
         }
         return addOperators(provider, input);
       }
@@ -228,7 +234,9 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
 
   @Override
   public DynamicTableSink copy() {
-    FoldlakeTableSink copy = new FoldlakeTableSink(table, description, rowType, isReplayAllowed);
+    FoldlakeTableSink copy =
+        new FoldlakeTableSink(table, description, rowType, isReplayAllowed, requestsBeforeImages);
+    copy.isUpdating = isUpdating;
     copy.fieldIndexes = fieldIndexes;
     return copy;
   }
