@@ -8,6 +8,8 @@ package io.foldlake.cluster;
  *     and which a replica lacks or cannot confirm; the sum over nodes describes the cluster
  * @param repairedPlacementVersion the latest generation under which it has refused older puts,
  *     confirmed all its objects on their replicas and trimmed the copies that belong elsewhere
+ * @param isCountOutdated whether a restart or a new generation may have left objects
+ *     under-replicated that are not counted yet
  */
 public record StorageStatus(
     long capacityBytes,
@@ -16,4 +18,5 @@ public record StorageStatus(
     long usedBytes,
     long objectCount,
     long underReplicatedCount,
-    long repairedPlacementVersion) {}
+    long repairedPlacementVersion,
+    boolean isCountOutdated) {}

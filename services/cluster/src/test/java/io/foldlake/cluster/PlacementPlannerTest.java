@@ -136,7 +136,7 @@ class PlacementPlannerTest {
   private void reportRepaired(String... nodeIds) {
     for (String nodeId : nodeIds) {
       statuses.put(
-          nodeId, new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version()));
+          nodeId, new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false));
     }
     advanceTime(STEP_MILLIS);
   }

@@ -121,6 +121,14 @@ final class Diagnosis {
                   .formatted(liveCount)
               : "Repair is automatic, and begins 30 s after a node is lost. Stop no other storage node until the count is 0. If it does not fall, check free space and the storage nodes' logs.");
     }
+    List<String> countingIds = listStorageNodeIds(StorageStatus::isCountOutdated);
+    if (report.underReplicatedCount() == 0 && !countingIds.isEmpty()) {
+      addProblem(
+          Code.UNDER_REPLICATED,
+          describeNodes(countingIds, "still comparing replicas after a start or a new placement")
+              + ", so objects may lack one.",
+          "Stop no other storage node until this ends. If it lasts, read those nodes' logs.");
+    }
   }
 
   private void checkDisks() {
@@ -164,7 +172,10 @@ final class Diagnosis {
       addProblem(
           Code.NODE_DRAINED,
           describeNodes(drainedIds, "drained") + ".",
-          "Stop the process and run:",
+          listNodeIds(node -> isDrained(node) && node.roles().contains(NodeRole.COORDINATOR))
+                  .isEmpty()
+              ? "Stop the process and run:"
+              : "Start a replacement for each coordinator among them first. Then stop the process and run:",
           formatRemoval(drainedIds));
     }
   }
@@ -198,7 +209,9 @@ final class Diagnosis {
           "Files of table \"%s\" that %s: %d, such as %s. Reads that need them fail."
               .formatted(
                   table.name(),
-                  report.replicaCount() > 0 ? "no reachable node holds" : "the object store lacks",
+                  report.replicaCount() > 0
+                      ? "no reachable node holds intact"
+                      : "the object store lacks",
                   table.missingObjects().count(),
                   joinNames(table.missingObjects().examples())),
           report.replicaCount() > 0

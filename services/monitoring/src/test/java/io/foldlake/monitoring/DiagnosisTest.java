@@ -43,7 +43,7 @@ class DiagnosisTest {
         "rack",
         isAlive,
         isDraining,
-        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0));
+        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false));
   }
 
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
@@ -151,6 +151,21 @@ class DiagnosisTest {
 
     assertThat(findCodes()).containsExactly(Code.NODE_DRAINING, Code.NODE_DRAINED);
     assertThat(findProblems().getFirst().action()).startsWith("Add a storage node");
+  }
+
+  @Test
+  void drainedCoordinatorNeedsAReplacement() {
+    nodes.set(2, createNode(2, true, true, 500, 0));
+    assertThat(findProblems().getLast().action()).startsWith("Start a replacement");
+  }
+
+  @Test
+  void countOfZeroIsNotTrustedUntilEveryNodeHasCounted() {
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true);
+    nodes.add(
+        new ClusterReport.Node(
+            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage));
+    assertThat(findCodes()).containsExactly(Code.UNDER_REPLICATED);
   }
 
   @Test

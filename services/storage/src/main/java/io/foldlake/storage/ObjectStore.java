@@ -46,12 +46,15 @@ public interface ObjectStore {
   /** Returns the sorted names in {@code namespace} that reachable nodes hold. */
   List<String> list(String namespace);
 
-  /** {@code nodeIds} are the storage nodes that answered, or null for a store without nodes. */
-  record Listing(List<String> names, @Nullable Set<String> nodeIds) {}
+  /**
+   * @param nodeIds the storage nodes that answered, or null for a store without nodes
+   * @param damagedNames those of {@code names} of which every listed copy is known to be damaged
+   */
+  record Listing(List<String> names, @Nullable Set<String> nodeIds, Set<String> damagedNames) {}
 
   /** As {@link #list}, for a caller that must know whether the result is complete. */
   default Listing listWithNodes(String namespace) {
-    return new Listing(list(namespace), null);
+    return new Listing(list(namespace), null, Set.of());
   }
 
   /**

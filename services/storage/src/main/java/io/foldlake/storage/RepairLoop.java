@@ -46,10 +46,14 @@ final class RepairLoop {
   // Guarded by this.
   private Set<String> requestedNames = new LinkedHashSet<>();
   private boolean isFullPassRequested;
+  private long recountRequestCount;
   private CompletableFuture<Void> wakeUp = new CompletableFuture<>();
 
   private volatile long underReplicatedCount;
   private volatile long repairedVersion;
+  private volatile long countedVersion;
+  private volatile long countedRequestCount;
+  private volatile boolean hasUnnotifiedPeers = true;
   private volatile boolean isClosed;
 
   // Accessed only by the repair task.
@@ -92,7 +96,7 @@ final class RepairLoop {
 
   void requestFullPass() {
     synchronized (this) {
-      isFullPassRequested = true;
+      recountRequestCount++;
     }
     wakeTask();
   }
@@ -107,6 +111,19 @@ final class RepairLoop {
 
   long getUnderReplicatedCount() {
     return underReplicatedCount + objects.getDamagedNames().size();
+  }
+
+  /** Returns whether this node, or a peer that has not heard of its start, has yet to count. */
+  boolean isCountOutdated() {
+    long version = cluster.getPlacement().getGenerationVersion();
+    return version != 0
+        && (hasUnnotifiedPeers
+            || countedVersion != version
+            || countedRequestCount != getRecountRequestCount());
+  }
+
+  private synchronized long getRecountRequestCount() {
+    return recountRequestCount;
   }
 
   long getRepairedVersion() {
@@ -186,16 +203,21 @@ final class RepairLoop {
     if (version != listedVersion) {
       peerIds = computePeerIds(placement);
     }
+    // Cleared one pass after the notification, when the peers have reported their own state.
+    hasUnnotifiedPeers = unnotifiedPeerIds.stream().anyMatch(cluster::isAlive);
     notifyPeers();
     objects.getDamagedNames().forEach(damagedCopyHandler);
 
     long startNanos = scheduler.getNanoTime();
-    boolean isFullPass = collectPendingNames(version, startNanos);
+    long requestCount = getRecountRequestCount();
+    boolean isFullPass = collectPendingNames(version, startNanos, requestCount);
     RepairPass pass = new RepairPass(cluster, objects, placement);
     pass.offerCopies(pendingNames);
     underReplicatedCount = pass.getUnderReplicatedCount();
     offerDurationNanos = scheduler.getNanoTime() - startNanos;
     if (isFullPass) {
+      countedVersion = version;
+      countedRequestCount = requestCount;
       nextFullPassNanos =
           startNanos
               + Math.clamp(
@@ -213,16 +235,16 @@ final class RepairLoop {
     if (pendingNames.isEmpty()) {
       pendingNames = new LinkedHashSet<>();
     }
-    return !pendingNames.isEmpty()
-        || !objects.getDamagedNames().isEmpty()
-        || unnotifiedPeerIds.stream().anyMatch(cluster::isAlive);
+    return !pendingNames.isEmpty() || !objects.getDamagedNames().isEmpty() || isCountOutdated();
   }
 
   /** Adds the requested names, or all names, to the pending ones. Returns whether it added all. */
-  private boolean collectPendingNames(long version, long nowNanos) throws IOException {
+  private boolean collectPendingNames(long version, long nowNanos, long requestCount)
+      throws IOException {
     List<String> currentLivePeerIds = peerIds.stream().filter(cluster::isAlive).toList();
     boolean isFullPass =
-        version != listedVersion
+        version != countedVersion
+            || requestCount != countedRequestCount
             || !currentLivePeerIds.equals(livePeerIds)
             || nowNanos - nextFullPassNanos >= 0;
     Set<String> names;

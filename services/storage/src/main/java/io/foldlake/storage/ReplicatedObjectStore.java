@@ -14,6 +14,7 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ListRequest;
+import io.foldlake.storage.StorageProtocol.ListResponse;
 import io.foldlake.storage.StorageProtocol.Names;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -25,8 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
@@ -169,7 +170,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
   @Override
   public Listing listWithNodes(String namespace) {
     ObjectName.checkNamespace(namespace);
-    Set<String> names = new TreeSet<>();
+    SortedMap<String, Boolean> isIntactByName = new TreeMap<>();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
     Placement placement = cluster.getPlacement();
     Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
@@ -181,15 +182,20 @@ public final class ReplicatedObjectStore implements ObjectStore {
           List<String> page = List.of();
           do {
             ListRequest request = new ListRequest(namespace, page.isEmpty() ? "" : page.getLast());
-            page =
-                cluster.awaitResponse(nodeId, StorageProtocol.LIST, request, CALL_TIMEOUT).names();
-            synchronized (names) {
-              names.addAll(page);
+            ListResponse response =
+                cluster.awaitResponse(nodeId, StorageProtocol.LIST, request, CALL_TIMEOUT);
+            page = response.names();
+            Set<String> damagedNames = new HashSet<>(response.damagedNames());
+            synchronized (isIntactByName) {
+              page.forEach(name ->
+                  isIntactByName.merge(name, !damagedNames.contains(name), Boolean::logicalOr));
             }
           } while (page.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
           listedNodeIds.add(nodeId);
         });
-    return new Listing(List.copyOf(names), listedNodeIds);
+    List<String> names = List.copyOf(isIntactByName.keySet());
+    isIntactByName.values().removeIf(isIntact -> isIntact);
+    return new Listing(names, listedNodeIds, isIntactByName.keySet());
   }
 
   /**

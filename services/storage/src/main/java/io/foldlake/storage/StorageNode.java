@@ -11,6 +11,7 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ListRequest;
+import io.foldlake.storage.StorageProtocol.ListResponse;
 import io.foldlake.storage.StorageProtocol.Names;
 import io.foldlake.storage.StorageProtocol.ProbeRequest;
 import io.foldlake.storage.StorageProtocol.ProbeResponse;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -86,6 +88,7 @@ public final class StorageNode implements AutoCloseable {
         StorageProtocol.REPAIR_ALL,
         request -> {
           repairLoop.requestFullPass();
+          scheduler.execute(this::reportStatus);
           return request;
         });
   }
@@ -112,7 +115,8 @@ public final class StorageNode implements AutoCloseable {
         objects.getUsedBytes(),
         objects.getObjectCount(),
         repairLoop.getUnderReplicatedCount(),
-        repairLoop.getRepairedVersion());
+        repairLoop.getRepairedVersion(),
+        repairLoop.isCountOutdated());
   }
 
   /** Refuses further requests and tells the background tasks to stop, without waiting for them. */
@@ -176,14 +180,16 @@ public final class StorageNode implements AutoCloseable {
     return new Empty();
   }
 
-  private Names handleList(ListRequest request) throws IOException {
+  private ListResponse handleList(ListRequest request) throws IOException {
     ObjectName.checkNamespace(request.namespace());
-    return new Names(
+    List<String> names =
         objects.listNames(request.namespace()).stream()
             .filter(name -> name.compareTo(request.previousName()) > 0)
             .sorted()
             .limit(StorageProtocol.MAX_PAGE_NAME_COUNT)
-            .toList());
+            .toList();
+    return new ListResponse(
+        names, names.stream().filter(objects.getDamagedNames()::contains).toList());
   }
 
   private ProbeResponse handleProbe(ProbeRequest request) throws IOException {

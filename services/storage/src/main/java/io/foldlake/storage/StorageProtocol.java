@@ -22,8 +22,8 @@ final class StorageProtocol {
       new RpcMethod<>("storage.read", ReadRequest.class, ReadResponse.class);
   static final RpcMethod<Names, Empty> DELETE =
       new RpcMethod<>("storage.delete", Names.class, Empty.class);
-  static final RpcMethod<ListRequest, Names> LIST =
-      new RpcMethod<>("storage.list", ListRequest.class, Names.class);
+  static final RpcMethod<ListRequest, ListResponse> LIST =
+      new RpcMethod<>("storage.list", ListRequest.class, ListResponse.class);
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>("storage.probe", ProbeRequest.class, ProbeResponse.class);
 
@@ -70,6 +70,9 @@ final class StorageProtocol {
 
   /** Requests the sorted names after {@code previousName}. */
   record ListRequest(String namespace, String previousName) {}
+
+  /** {@code damagedNames} are those of {@code names} whose copies have failed a read. */
+  record ListResponse(List<String> names, List<String> damagedNames) {}
 
   /** With {@code testsWrite}, the node writes and syncs a file before it answers. */
   record ProbeRequest(boolean testsWrite) {}

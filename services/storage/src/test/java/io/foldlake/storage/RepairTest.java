@@ -32,6 +32,16 @@ class RepairTest {
       Files.move(directory.resolve("n1"), directory.resolve("discarded"));
       TestNode emptied = cluster.startNode("n1");
 
+      // In this order, a count of 0 is never older than the state that says it is current.
+      waitUntil(
+          "the nodes report complete replication",
+          () ->
+              !emptied.storage.getStatus().isCountOutdated()
+                  && cluster.nodes.values().stream()
+                      .noneMatch(node -> node.storage.getStatus().isCountOutdated())
+                  && cluster.sumUnderReplicatedCounts() == 0);
+      assertThat(smallNames)
+          .allMatch(name -> cluster.listHolders(name).containsAll(cluster.getReplicas(name)));
       cluster.waitForReplication(smallNames);
       cluster.waitForReplication(largeNames);
       cluster.assertCopiesAreIntact(smallNames, SIZE_BYTES);

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The HTTP endpoints and {@code cluster status}. The last test stops nodes. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -145,8 +147,9 @@ class MonitoringTest extends RunningClusterTest {
         .contains("consumer_expired");
   }
 
-  @Test
-  void statusReportsAFileThatEveryReplicaHasLost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusReportsAFileThatEveryReplicaHasLost(boolean isDamaged) throws Exception {
     Table table = CounterTable.createTable(client, "damaged", Map.of());
     commitRows(table, List.of(1, 10));
     assertThat(client.diagnoseCluster().hasProblem("files_missing")).isFalse();
@@ -154,11 +157,19 @@ class MonitoringTest extends RunningClusterTest {
     List<Path> copies = findDataFiles(table);
     byte[] content = Files.readAllBytes(copies.getFirst());
     for (Path copy : copies) {
-      Files.delete(copy);
+      if (isDamaged) {
+        Files.write(copy, new byte[content.length]);
+      } else {
+        Files.delete(copy);
+      }
     }
+    // The read finds the damage before the scrubber does.
+    cluster.tryCommand("verify", "damaged");
 
     assertThat(waitForStatus("files_missing", "text"))
-        .contains("CRITICAL files_missing", "\"damaged\" that no reachable node holds: 1, such as");
+        .contains(
+            "CRITICAL files_missing",
+            "\"damaged\" that no reachable node holds intact: 1, such as");
     waitUntil(() ->
         sendRequest(1, "GET", "/metrics/cluster")
             .body()

@@ -55,7 +55,9 @@ public final class GarbageCollector {
     }
   }
 
-  /** The stored objects that a retention does not keep, and the kept ones that are not stored. */
+  /**
+   * The stored objects that a retention does not keep, and the kept ones without an intact copy.
+   */
   public record Inventory(Set<String> unreferencedNames, Set<String> missingNames) {}
 
   /** The floors that the table's options allow, as arguments of the coordinator's floor update. */
@@ -176,15 +178,15 @@ public final class GarbageCollector {
 
   /** Lists the store, after {@code retention} was read, and so after its objects were written. */
   public Inventory compareWithStore(Retention retention) {
-    Set<String> storedNames = new LinkedHashSet<>(store.list(tableId));
+    ObjectStore.Listing listing = store.listWithNodes(tableId);
+    Set<String> storedNames = new LinkedHashSet<>(listing.names());
     var inventory = new Inventory(new LinkedHashSet<>(storedNames), new TreeSet<>());
     visitLiveObjects(
         retention,
         object -> {
           String name = object.getName(tableId);
-          if (storedNames.contains(name)) {
-            inventory.unreferencedNames().remove(name);
-          } else {
+          inventory.unreferencedNames().remove(name);
+          if (!storedNames.contains(name) || listing.damagedNames().contains(name)) {
             inventory.missingNames().add(name);
           }
         });

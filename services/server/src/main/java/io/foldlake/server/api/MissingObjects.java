@@ -3,7 +3,8 @@ package io.foldlake.server.api;
 import java.util.List;
 
 /**
- * The objects of a table's retained snapshots, tags and changelog that no reachable node holds.
+ * The objects of a table's retained snapshots, tags and changelog that no reachable node holds
+ * intact.
  *
  * @param count a lower bound if a missing manifest hides other objects
  * @param examples the names of a few of them, or the error of reading that manifest

@@ -44,7 +44,10 @@ final class ObjectAudit {
   void recordComparison(Set<String> unlistedNames) {
     Set<String> names = new TreeSet<>(unlistedNames);
     if (!names.isEmpty()) {
-      store.list(tableId).forEach(names::remove);
+      ObjectStore.Listing listing = store.listWithNodes(tableId);
+      listing.names().stream()
+          .filter(name -> !listing.damagedNames().contains(name))
+          .forEach(names::remove);
     }
     result =
         new MissingObjects(names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList());

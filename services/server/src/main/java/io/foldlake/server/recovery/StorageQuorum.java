@@ -38,7 +38,7 @@ record StorageQuorum(int replicaCount, Collection<String> nodeIds, Set<String> e
     ObjectStore.Listing first = store.listWithNodes(namespace);
     Set<String> names = new TreeSet<>(first.names());
     names.addAll(store.list(namespace));
-    return new ObjectStore.Listing(List.copyOf(names), first.nodeIds());
+    return new ObjectStore.Listing(List.copyOf(names), first.nodeIds(), first.damagedNames());
   }
 
   /** Throws TEMPORARILY_REFUSED rather than return the names of an incomplete listing. */
