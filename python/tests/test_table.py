@@ -179,3 +179,16 @@ def test_queries_values_larger_than_a_message_to_the_sql_process(
     assert rows["value"].to_pylist() == values
     with pytest.raises(foldlake.TableNotFoundError):
         client.run_query("FROM absent")
+
+
+def test_refuses_filters_that_confuse_text_and_bytes(client):
+    rows = {"id": [1], "text": ["abcd"], "blob": [b"abcd"]}
+    table = client.create_table("text_and_bytes", rows, "id")
+    table.upsert_rows(rows)
+    for condition in [("text", "=", b"abcd"), ("blob", "=", "abcd"), ("blob", "in", [b"x", "abcd"])]:
+        with pytest.raises(foldlake.InvalidArgumentError, match=f"column={condition[0]}"):
+            table.scan_rows(filters=[condition])
+        with pytest.raises(foldlake.InvalidArgumentError, match=f"column={condition[0]}"):
+            table.read_changes(0, filters=[condition])
+    filters = [("text", "=", "abcd"), ("blob", "in", [b"abcd"]), ("blob", "is_not_null")]
+    assert len(table.scan_rows(filters=filters).to_arrow()) == 1

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypeAlias
 
 import pyarrow as pa
@@ -132,3 +132,19 @@ def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_string_view(data_type):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(data_type) else data_type
+
+
+def check_filter_values(filters: Sequence[Sequence[Any]], schema: pa.Schema) -> None:
+    """Refuse text for a binary column and bytes for any other: a request has both as strings."""
+    for name, *operands in filters:
+        if name not in schema.names or len(operands) < 2:
+            continue
+        column_type = schema.field(name).type
+        wrong_type = str if pa.types.is_binary(column_type) else bytes
+        is_collection = isinstance(operands[1], Iterable) and not isinstance(operands[1], str | bytes)
+        for value in operands[1] if is_collection else [operands[1]]:
+            if isinstance(value, wrong_type):
+                raise InvalidArgumentError(
+                    f"value={value!r} of type={wrong_type.__name__} cannot filter column={name}"
+                    f" of type={column_type}"
+                )

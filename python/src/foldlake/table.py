@@ -10,7 +10,7 @@ import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.changes import ChangeStream
-from foldlake.conversion import Rows, convert_keys, flatten_encodings, split_batches
+from foldlake.conversion import Rows, check_filter_values, convert_keys, flatten_encodings, split_batches
 from foldlake.errors import (
     InvalidArgumentError,
     SchemaChangedError,
@@ -113,6 +113,7 @@ class Table:
         tag: str | None = None,
     ) -> Scan:
         """Select the rows that match all `filters`, from the latest snapshot by default."""
+        check_filter_values(filters, self.schema)
         return Scan(self, self._resolve_snapshot(snapshot_id, tag), columns, filters)
 
     def get_row(
@@ -152,6 +153,7 @@ class Table:
         named as at `schema_snapshot_id`, to whose schema earlier changes are converted. The default is
         `schema`, or the schema of an earlier `end_snapshot_id`.
         """
+        check_filter_values(filters, self.schema)
         if schema_snapshot_id is None:
             schema_snapshot_id = self.schema_version.snapshot_id
             if end_snapshot_id is not None:

@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+import io.foldlake.common.FoldlakeException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,20 @@ import org.jspecify.annotations.Nullable;
  *     value; a collection of them for {@code in}; null for the null tests
  */
 public record Filter(String column, String operator, @Nullable Object value) {
+  /** Refuses bytes for a column that is not binary, which would be compared with their Base64. */
+  void checkValue(List<TableDescription.ColumnDescription> columns) {
+    boolean hasBytes =
+        value instanceof Collection<?> values
+            ? values.stream().anyMatch(byte[].class::isInstance)
+            : value instanceof byte[];
+    if (hasBytes
+        && columns.stream()
+            .anyMatch(other -> other.name().equals(column) && !other.type().equals("binary"))) {
+      throw FoldlakeException.invalidArgument(
+          "a byte[] cannot filter column=%s, which is not binary", column);
+    }
+  }
+
   /** Returns the form that the protocol defines. */
   List<@Nullable Object> encodeFilter() {
     return Arrays.asList(column, operator, encodeValue(value));

@@ -207,6 +207,7 @@ public final class Table {
   }
 
   public TableScanner openScanner(ScanRequest request) {
+    checkFilters(request.filters());
     return new TableScanner(this, request, false);
   }
 
@@ -215,6 +216,7 @@ public final class Table {
    * most 18 digits. The owners of the buckets do the work, and send no rows.
    */
   public ScanTotals computeTotals(ScanRequest request) {
+    checkFilters(request.filters());
     try (TableScanner scanner = new TableScanner(this, request, true)) {
       return ScanTotals.readTotals(scanner);
     }
@@ -251,6 +253,7 @@ public final class Table {
   /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
   public ChangelogReader openChangelogReader(ChangelogRequest request) {
     checkPosition(request.start());
+    checkFilters(request.filters());
     return new ChangelogReader(this, request);
   }
 
@@ -365,6 +368,10 @@ public final class Table {
       describedNanos = System.nanoTime();
     }
     return Objects.requireNonNullElse(bucketOwners, List.of());
+  }
+
+  private void checkFilters(List<Filter> filters) {
+    filters.forEach(filter -> filter.checkValue(definition.columns()));
   }
 
   GatewayPool getPool() {

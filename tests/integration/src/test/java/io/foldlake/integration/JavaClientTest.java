@@ -15,6 +15,7 @@ import io.foldlake.client.NodeStatistics;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
+import io.foldlake.client.TableChange;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterDescription;
 import io.foldlake.common.ChangelogPosition;
@@ -317,6 +318,26 @@ class JavaClientTest extends RunningClusterTest {
       assertThat(reader.readBatch().snapshotId()).isEqualTo(2);
     }
     assertThat(CounterTable.foldChanges(table)).isEqualTo(Map.of(2L, 2L, 3L, 3L));
+  }
+
+  @Test
+  void refusesBytesInFilterOfStringColumn() {
+    Table table = CounterTable.createTable(client, "text_filter", Map.of());
+    table.alterTable(
+        List.of(TableChange.addColumn("text", "string"), TableChange.addColumn("blob", "binary")));
+    List<Filter> filters = List.of(new Filter("text", "in", List.of(new byte[] {1})));
+    assertErrorCode(
+        ErrorCode.INVALID_ARGUMENT,
+        () -> table.openScanner(ScanRequest.ALL_ROWS.withFilters(filters)).close());
+    assertErrorCode(
+        ErrorCode.INVALID_ARGUMENT,
+        () ->
+            table.openChangelogReader(ChangelogRequest.startAfter(0).withFilters(filters)).close());
+    assertThat(
+            CounterTable.scanRows(
+                table,
+                ScanRequest.ALL_ROWS.withFilters(List.of(new Filter("blob", "=", new byte[] {1})))))
+        .isEmpty();
   }
 
   @Test
