@@ -192,3 +192,22 @@ def test_refuses_filters_that_confuse_text_and_bytes(client):
             table.read_changes(0, filters=[condition])
     filters = [("text", "=", "abcd"), ("blob", "in", [b"abcd"]), ("blob", "is_not_null")]
     assert len(table.scan_rows(filters=filters).to_arrow()) == 1
+
+
+@pytest.mark.parametrize("data_type", [pa.decimal32(9, 2), pa.decimal64(18, 2)])
+def test_accepts_narrow_decimals(client, data_type):
+    largest = Decimal("9" * data_type.precision).scaleb(-2)
+    values = pa.array([-largest, largest, None], data_type)
+    rows = pa.table({"id": [1, 2, 3], "same": values, "wider": values})
+    schema = rows.schema.set(2, pa.field("wider", pa.decimal128(30, 3)))
+    table = client.create_table(f"decimal{data_type.bit_width}", schema, "id")
+
+    table.upsert_rows(rows)
+
+    assert table.scan_rows().to_arrow().sort_by("id").to_pylist() == rows.to_pylist()
+
+
+def test_accepts_a_categorical_column_of_only_nulls(table):
+    table.upsert_rows(pandas.DataFrame({"id": [1], "value": pandas.Categorical([None])}))
+
+    assert read_state(table) == {1: None}

@@ -179,6 +179,21 @@ class RowDecoderTest {
     }
   }
 
+  @Test
+  void acceptsNullsOfAnyTypeWithOrWithoutTheirDictionary() {
+    List<Encoded> messages =
+        new ArrowStreams()
+            .addColumn("id", INT64, 1)
+            .addDictionaryColumn("value", DOUBLE, (Object) null)
+            .encodeMessages(CodecType.NO_COMPRESSION);
+    for (ColumnType type : List.of(STRING, MICROS, MONEY, WIDE_DECIMAL)) {
+      for (List<Encoded> stream :
+          List.of(messages, List.of(messages.getFirst(), messages.getLast()))) {
+        assertThat(decodeRows(type, stream)).containsExactly(Arrays.asList(1L, null, "U"));
+      }
+    }
+  }
+
   static Stream<Arguments> listInvalidInputs() {
     Supplier<ArrowStreams> keys = () -> new ArrowStreams().addColumn("id", INT64, 1, 2);
     return Stream.of(

@@ -1,14 +1,17 @@
 package io.foldlake.changelog.arrow;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.DictionaryEncoding;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +61,7 @@ public record ArrowField(
       throw FoldlakeException.limitExceeded(
           "column name length=%d exceeds limit=%d", name.length(), MAX_NAME_LENGTH);
     }
-    ArrowType type = ArrowType.getTypeForField(field);
+    ArrowType type = readType(field);
     // Every field of a header can refer to the same long string.
     if (type instanceof ArrowType.Timestamp timestamp
         && Objects.requireNonNullElse(timestamp.getTimezone(), "").length() > MAX_NAME_LENGTH) {
@@ -84,12 +87,44 @@ public record ArrowField(
     return new ArrowField(name, type, field.nullable(), indexType, dictionary.id());
   }
 
+  private static ArrowType readType(Field field) {
+    if (field.typeType() == Type.Decimal
+        && field.type(new Decimal()) instanceof Decimal decimal
+        && decimal.bitWidth() != 128
+        && decimal.bitWidth() != 256) {
+      return new NarrowDecimal(decimal.precision(), decimal.scale(), decimal.bitWidth());
+    }
+    return ArrowType.getTypeForField(field);
+  }
+
+  /** A decimal32 or decimal64, whose bit width the constructor of Arrow's class refuses. */
+  private static final class NarrowDecimal extends ArrowType.Decimal {
+    private final int storedBitWidth;
+
+    NarrowDecimal(int precision, int scale, int storedBitWidth) {
+      super(precision, scale, 128);
+      this.storedBitWidth = storedBitWidth;
+    }
+
+    @Override
+    public int getBitWidth() {
+      return storedBitWidth;
+    }
+
+    @Override
+    public String toString() {
+      return "Decimal(%d, %d, %d)".formatted(getPrecision(), getScale(), storedBitWidth);
+    }
+  }
+
   private static boolean isReadable(ArrowType type) {
     return switch (type) {
       case ArrowType.Int integer -> isPowerOfTwoInRange(integer.getBitWidth(), 8, 64);
       case ArrowType.Decimal decimal ->
           isPowerOfTwoInRange(decimal.getBitWidth(), 32, 256)
               && decimal.getPrecision() >= 1
+              && (decimal.getBitWidth() > Long.SIZE
+                  || decimal.getPrecision() <= ColumnType.MAX_LONG_DECIMAL_PRECISION)
               && decimal.getScale() >= -Byte.MAX_VALUE
               && decimal.getScale() <= Byte.MAX_VALUE;
       case ArrowType.FixedSizeBinary binary -> binary.getByteWidth() >= 0;

@@ -57,7 +57,7 @@ final class ColumnCaster {
     if (source instanceof ArrowType.Null) {
       int rowCount = column.rowCount();
       return target.isStoredAsLong()
-          ? column
+          ? new LongColumn(rowCount, new long[rowCount], column.validity())
           : new BytesColumn(rowCount, new int[rowCount + 1], new byte[0], column.validity());
     }
     if (column instanceof BytesColumn bytes) {

@@ -27,15 +27,9 @@ public final class ColumnDecoder {
   private final ColumnDefinition target;
   private @Nullable Column dictionary;
 
-  /** Throws INVALID_ARGUMENT if no value of the field's type fits {@code target}. */
   public ColumnDecoder(ArrowField field, ColumnDefinition target) {
     this.field = field;
     this.target = target;
-    if (!ColumnCaster.isCastable(field.type(), target.type())) {
-      throw FoldlakeException.invalidArgument(
-          "column=%s has type=%s, which cannot be cast to type=%s",
-          target.name(), field.type(), ArrowTypes.formatType(target.type()));
-    }
   }
 
   /**
@@ -87,7 +81,8 @@ public final class ColumnDecoder {
       ArrowArray array, int from, int rowCount, long @Nullable [] usedRows, int maxDataBytes) {
     try {
       Column column = ArrayReader.readRows(array, from, rowCount, usedRows, maxDataBytes);
-      if (column != null && field.indexType() != null) {
+      // Nulls fit every type, and a stream can send their dictionary later or never.
+      if (column != null && field.indexType() != null && hasValues(column)) {
         column = resolveIndexes((LongColumn) column, from, maxDataBytes);
       }
       if (column == null) {
@@ -99,7 +94,12 @@ public final class ColumnDecoder {
             "null at row=%d, but the column is not nullable",
             from + RowMasks.findClearBit(validity, 0, rowCount));
       }
-      return switch (new ColumnCaster(field.type(), target.type(), from).castColumn(column)) {
+      ArrowType sourceType = hasValues(column) ? field.type() : ArrowType.Null.INSTANCE;
+      if (!ColumnCaster.isCastable(sourceType, target.type())) {
+        throw FoldlakeException.invalidArgument(
+            "type=%s cannot be cast to type=%s", sourceType, ArrowTypes.formatType(target.type()));
+      }
+      return switch (new ColumnCaster(sourceType, target.type(), from).castColumn(column)) {
         case LongColumn longs -> new LongColumn(rowCount, longs.values(), validity);
         case BytesColumn bytes
             when usedRows != null && target.type().kind() == ColumnType.Kind.DECIMAL ->
@@ -110,6 +110,11 @@ public final class ColumnDecoder {
     } catch (FoldlakeException e) {
       throw new FoldlakeException(e.getCode(), "column=" + target.name() + ": " + e.getDetail(), e);
     }
+  }
+
+  private static boolean hasValues(Column column) {
+    long[] presentRows = column.validity();
+    return presentRows == null || Bitmaps.countBits(presentRows, column.rowCount()) > 0;
   }
 
   private @Nullable Column resolveIndexes(LongColumn indexColumn, int from, int maxDataBytes) {
