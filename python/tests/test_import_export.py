@@ -1,6 +1,7 @@
 """`foldlake import` and `export`, checked against files and tables that pyarrow writes and reads."""
 
 import datetime
+import sys
 from decimal import Decimal
 
 import pyarrow as pa
@@ -13,7 +14,7 @@ def read_rows(table):
 
 
 def build_rows_of_every_type():
-    texts = ["", None, "=1+1", "'@x", 'a,"b"\r\nc;', " NULL ", "é😀"]
+    texts = ["", None, "=1+1", "'@x", 'a,"b"\r\nc;', " NULL ", "é😀", " x ", "\0|"]
     count = len(texts)
 
     def repeat_values(values, data_type):
@@ -22,18 +23,27 @@ def build_rows_of_every_type():
     return pa.table(
         {
             "id": range(count),
-            "text": texts,
+            " text, or, not": texts,
             "flag": repeat_values([True, False, None], pa.bool_()),
             "tiny": repeat_values([-128, 127, None], pa.int8()),
             "large": repeat_values([-(2**63), 2**63 - 1], pa.int64()),
-            "single": repeat_values([0.1, float("-inf")], pa.float32()),
-            "double": repeat_values([1.234, 5e-324, 1e300, None], pa.float64()),
+            "single": repeat_values([0.1, float("-inf"), 3.4028235e38, 1e-45], pa.float32()),
+            "double": repeat_values([1.234, 5e-324, -sys.float_info.max, 2.0**63, None], pa.float64()),
             "wide": repeat_values([Decimal("-12345678901234567890.123"), None], pa.decimal128(30, 3)),
             "bytes": repeat_values([b"", b"\xfb\xff", None], pa.binary()),
             "day": repeat_values([datetime.date(1, 1, 1), datetime.date(2027, 2, 1)], pa.date32()),
             "local": repeat_values([0, -1, None], pa.timestamp("s")),
             "zoned": repeat_values([1, 1_800_000_000_123_456], pa.timestamp("us", "Europe/Dublin")),
             "precise": repeat_values([-1, 1_800_000_000_123_456_789], pa.timestamp("ns", "UTC")),
+            "widest": repeat_values([10**38 - 1, 1 - 10**38], pa.decimal128(38, 0)),
+            "fraction": repeat_values([Decimal("-1e-18"), Decimal("0." + "9" * 18)], pa.decimal128(18, 18)),
+            "last_day": repeat_values([-(2**31), 2**31 - 1], pa.date32()),
+            "last_s": repeat_values([-(2**53), 2**53], pa.timestamp("s", "UTC")),
+            **{
+                f"last_{unit}_{zone}": repeat_values([-(2**63), 2**63 - 1], pa.timestamp(unit, zone))
+                for unit in ("ms", "us", "ns")
+                for zone in (None, "CET")
+            },
         }
     )
 
@@ -49,6 +59,28 @@ def test_restores_every_value_from_an_export(client, run_command, extension):
     assert run_command("import", target.name, file_name).stderr == ""
 
     assert read_rows(target).cast(rows.schema).equals(rows)
+
+
+def test_restores_blank_rows_and_outer_spaces_from_csv(client, run_command):
+    rows = pa.table({"id": ["", " ", " x "], " value": [None, " ", " y "]})
+    client.create_table("blank_source", rows, "id").upsert_rows(rows)
+    target = client.create_table("blank_target", rows, "id")
+
+    assert run_command("export", "blank_source", "rows.csv").stderr == ""
+    assert run_command("import", "blank_target", "rows.csv").stderr == ""
+
+    assert read_rows(target).to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.parametrize("extension", ["csv", "parquet"])
+def test_refuses_to_export_seconds_that_the_format_cannot_hold(client, run_command, tmp_path, extension):
+    rows = pa.table({"id": [1], "value": pa.array([2**63 - 1], pa.timestamp("s"))})
+    client.create_table(f"seconds_{extension}", rows, "id").upsert_rows(rows)
+
+    result = run_command("export", f"seconds_{extension}", f"rows.{extension}")
+
+    assert "INVALID_ARGUMENT: column=value has value=9223372036854775807 seconds" in result.stderr
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_creates_a_table_from_parquet_and_keeps_an_existing_file(client, run_command, tmp_path):

@@ -59,7 +59,7 @@ final class ExportCommand extends SingleTableCommand {
       try (ProgressBar progress = new ProgressBar()) {
         rowCount =
             new FileExport(scanner, table.describeTable().rowCount(), progress)
-                .runExport(file, format, allocator);
+                .runExport(file, format);
       }
       printer.printResult(
           Map.of("row_count", rowCount, "snapshot_id", scanner.getSnapshotId()),

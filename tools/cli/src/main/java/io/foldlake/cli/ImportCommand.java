@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Stack;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Parameters;
     },
     preprocessor = ImportCommand.DebeziumFormat.class)
 final class ImportCommand extends ClientCommand {
+  /** How long an interrupted import waits for the drop of the empty table that it created. */
+  private static final int DROP_TIMEOUT_SECONDS = 5;
+
   @Parameters(index = "0", paramLabel = "TABLE", description = "The name of the table.")
   String tableName = "";
 
@@ -86,7 +91,8 @@ final class ImportCommand extends ClientCommand {
       names = "--source-table",
       split = ",",
       paramLabel = "TABLE",
-      description = "Apply only the change events of these tables, such as public.parcels.")
+      description =
+          "Apply only the change events of these tables, such as public.parcels or east.dbo.crates.")
   List<String> sourceTables = new ArrayList<>();
 
   @Option(
@@ -142,7 +148,7 @@ final class ImportCommand extends ClientCommand {
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);
     // A hook also reports after an interruption, and after the error of a failed import is printed.
-    Thread outcomeReport = new Thread(() -> System.err.println(fileImport.describeOutcome()));
+    Thread outcomeReport = new Thread(() -> reportOutcome(fileImport));
     Runtime.getRuntime().addShutdownHook(outcomeReport);
     FileImport.Result result;
     try (progress) {
@@ -160,5 +166,13 @@ final class ImportCommand extends ClientCommand {
                 .formatted(result.rowCount(), tableName, columnTypes)
             : "Imported %d rows into table %s".formatted(result.rowCount(), tableName));
     return 0;
+  }
+
+  private static void reportOutcome(FileImport fileImport) {
+    CompletableFuture.runAsync(fileImport::dropUnusedTable)
+        .completeOnTimeout(null, DROP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .handle((_, _) -> true)
+        .join();
+    System.err.println(fileImport.describeOutcome());
   }
 }

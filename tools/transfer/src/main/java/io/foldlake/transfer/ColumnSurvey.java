@@ -1,5 +1,6 @@
 package io.foldlake.transfer;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * decimal marks.
  */
 final class ColumnSurvey {
-  /** A double prints with at most this many digits, so a longer number would be changed. */
-  private static final int MAX_DOUBLE_DIGIT_COUNT = 17;
+  private static final int MAX_DECIMAL_PRECISION = 38;
 
   /** Both a long and a double hold every integer of this many digits. */
   private static final int SAFE_INTEGER_DIGIT_COUNT = 15;
@@ -37,9 +37,14 @@ final class ColumnSurvey {
   private boolean canBeBoolean = true;
   private boolean canBeInteger = true;
   private boolean canBeDouble = true;
+  private boolean canBeDecimal = true;
+  private int integerDigitCount;
+  private int scale;
+  private boolean hasAmbiguousDot;
   private boolean hasOnlyWholeNumbers = true;
   private boolean hasTime;
   private boolean hasNanoseconds;
+  private boolean fitsNanoseconds = true;
   private boolean hasOffset;
   private boolean lacksOffset;
 
@@ -50,6 +55,7 @@ final class ColumnSurvey {
     String text = value.strip();
     hasValues = true;
     canBeBoolean &= text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
+    hasAmbiguousDot = hasAmbiguousDot || NumberText.hasAmbiguousDot(text);
     if (!possibleMarks.isEmpty()) {
       addNumber(text);
     }
@@ -80,7 +86,10 @@ final class ColumnSurvey {
         || (text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1)))) {
       canBeInteger = false;
       canBeDouble = false;
-    } else if (NumberText.isPlainNumber(number, false)) {
+      canBeDecimal = false;
+      return;
+    }
+    if (NumberText.isPlainNumber(number, false)) {
       if (number.length() > SAFE_INTEGER_DIGIT_COUNT) {
         BigInteger integer = new BigInteger(number);
         canBeInteger &= integer.bitLength() < Long.SIZE;
@@ -88,32 +97,53 @@ final class ColumnSurvey {
       }
     } else {
       hasOnlyWholeNumbers = hasOnlyWholeNumbers && WHOLE_NUMBER.matcher(number).matches();
-      canBeDouble &=
-          number.endsWith("NaN")
-              || number.endsWith("Infinity")
-              || (number.length() <= MAX_DOUBLE_DIGIT_COUNT + (number.startsWith("-") ? 2 : 1)
-                  && NumberText.isPlainNumber(number, true))
-              || (new BigDecimal(number).stripTrailingZeros().precision() <= MAX_DOUBLE_DIGIT_COUNT
-                  && Double.isFinite(Double.parseDouble(number)));
+      canBeDouble =
+          canBeDouble && FloatText.isShortestText(number, JavaDoubleParser.parseDouble(number));
     }
+    addDigits(number);
+  }
+
+  private void addDigits(String number) {
+    if (NumberText.isPlainNumber(number, true)) {
+      int dotIndex = number.indexOf('.');
+      int integerEnd = dotIndex < 0 ? number.length() : dotIndex;
+      int integerStart = number.startsWith("-") ? 1 : 0;
+      integerStart += number.charAt(integerStart) == '0' ? 1 : 0;
+      integerDigitCount = Math.max(integerDigitCount, integerEnd - integerStart);
+      scale = Math.max(scale, number.length() - integerEnd - 1);
+    } else if (number.endsWith("NaN") || number.endsWith("Infinity")) {
+      canBeDecimal = false;
+    } else if (canBeDecimal) {
+      BigDecimal decimal = new BigDecimal(number);
+      integerDigitCount = Math.max(integerDigitCount, decimal.precision() - decimal.scale());
+      scale = Math.max(scale, decimal.scale());
+    }
+    canBeDecimal &= integerDigitCount + scale <= MAX_DECIMAL_PRECISION;
   }
 
   private void addTemporal(String text) {
     for (DateOrder order : DateOrder.values()) {
       TemporalText temporal =
           possibleOrders.contains(order) ? TemporalText.parseText(text, order) : null;
-      if (temporal == null) {
+      // Without the sign that ISO 8601 requires, a longer year is rather part of a code.
+      if (temporal == null || (temporal.date().getYear() > 9999 && !text.startsWith("+"))) {
         possibleOrders.remove(order);
         continue;
       }
       hasTime |= temporal.time() != null;
       hasNanoseconds |= temporal.getNanoOfSecond() % 1000 != 0;
+      fitsNanoseconds &= temporal.fitsNanoseconds();
       hasOffset |= temporal.offset() != null;
       lacksOffset |= temporal.offset() == null;
       if (TemporalText.startsWithYear(text)) {
         break;
       }
     }
+  }
+
+  /** Returns whether a value has the form {@code 1.234}. */
+  boolean hasAmbiguousDot() {
+    return hasAmbiguousDot;
   }
 
   /** Returns the mark that fits all values, if only one does. */
@@ -138,8 +168,15 @@ final class ColumnSurvey {
       if (canBeDouble && !possibleMarks.isEmpty() && !isKey) {
         return new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
       }
+      // Whole numbers that exceed int64 are identifiers, and stay strings.
+      if (canBeDecimal && scale > 0 && !integerMarks.containsAll(possibleMarks) && !isKey) {
+        return new ArrowType.Decimal(MAX_DECIMAL_PRECISION, scale, 128);
+      }
     }
-    if (!hasValues || possibleOrders.isEmpty() || (hasOffset && lacksOffset)) {
+    if (!hasValues
+        || possibleOrders.isEmpty()
+        || (hasOffset && lacksOffset)
+        || (hasNanoseconds && !fitsNanoseconds)) {
       return ArrowType.Utf8.INSTANCE;
     }
     return hasTime

@@ -23,6 +23,7 @@ final class CsvSource implements TextSource {
   private final CsvSplitter splitter;
   private List<String> columnNames = List.of();
   private int[] fieldIndexes = {};
+  private int[] keyFieldIndexes = {};
   private int fieldCount;
   private boolean isPadded;
 
@@ -75,6 +76,11 @@ final class CsvSource implements TextSource {
               .toList();
       fieldCount = record.getValueCount();
       if (keyNames.stream().allMatch(name -> ColumnNames.findName(name, columnNames).isPresent())) {
+        keyFieldIndexes =
+            keyNames.stream()
+                .map(name -> ColumnNames.findName(name, columnNames).orElseThrow())
+                .mapToInt(name -> fieldIndexes[columnNames.indexOf(name)])
+                .toArray();
         return true;
       }
     }
@@ -88,15 +94,12 @@ final class CsvSource implements TextSource {
       for (TextRecord record :
           CsvRowParser.parseRows(text, delimiter, line.contains(delimiter + " "))) {
         if (!record.getText().isBlank()) {
-          long paddedCount =
-              IntStream.range(0, line.length())
-                  .filter(index -> line.startsWith(delimiter + " ", index))
-                  .count();
+          long paddedCount = countPaddedDelimiters(line);
           long quotedCount =
               IntStream.range(0, record.getValueCount())
                   .mapToObj(record::getValue)
-                  .filter(value -> value != null && value.contains(delimiter + " "))
-                  .count();
+                  .mapToLong(value -> value == null ? 0 : countPaddedDelimiters(value))
+                  .sum();
           isPadded =
               paddedCount > quotedCount && paddedCount - quotedCount >= record.getValueCount() - 1;
           return record;
@@ -104,6 +107,12 @@ final class CsvSource implements TextSource {
       }
     }
     return null;
+  }
+
+  private long countPaddedDelimiters(String text) {
+    return IntStream.range(0, text.length())
+        .filter(index -> text.startsWith(delimiter + " ", index))
+        .count();
   }
 
   @Override
@@ -142,12 +151,11 @@ final class CsvSource implements TextSource {
     return namedValues.buildRecord(record.getLineNumber());
   }
 
-  /** A lone quoted field is a row of a table with one column, even if it is empty. */
+  /** Blank values can be a row if no key is null, since a string key can be empty or a space. */
   private boolean isBlankRow(TextRecord record) {
     return record.getText().isBlank()
-        && !(fieldCount == 1
-            && IntStream.range(0, record.getValueCount())
-                .anyMatch(index -> "".equals(record.getValue(index))));
+        && (record.getValueCount() <= fieldIndexes[fieldIndexes.length - 1]
+            || Arrays.stream(keyFieldIndexes).anyMatch(index -> record.getValue(index) == null));
   }
 
   private static boolean isBlank(@Nullable String value) {

@@ -1,7 +1,9 @@
 package io.foldlake.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /**
  * One change event of a source table.
@@ -16,10 +18,17 @@ record DebeziumEvent(
     JsonNode after,
     JsonNode source,
     Map<String, JsonNode> fields) {
-  /** Returns the source's table with its schema or database, or "" if the event names none. */
+  private static final List<String> NAME_FIELDS = List.of("name", "db", "schema", "table");
+
+  /** Returns those of the source's server, database, schema and table that the event names. */
   String getSourceTable() {
-    String table = source.path("table").asText("");
-    String namespace = source.path(source.hasNonNull("schema") ? "schema" : "db").asText("");
-    return namespace.isEmpty() ? table : namespace + "." + table;
+    StringJoiner name = new StringJoiner(".");
+    for (String field : NAME_FIELDS) {
+      String part = source.path(field).asText("");
+      if (!part.isEmpty()) {
+        name.add(part);
+      }
+    }
+    return name.toString();
   }
 }

@@ -49,11 +49,8 @@ final class DebeziumImport {
         new TextConverter(
             table,
             Map.of(),
-            options,
-            false,
-            () -> {
-              throw new IllegalArgumentException("it is ambiguous");
-            },
+            FileFormat.JSONL,
+            _ -> ValueParser.createPlainParser(options.dateOrder()),
             allocator);
     List<Field> fields = table.getSchema().getFields();
     columnNames = fields.stream().map(Field::getName).toList();

@@ -17,18 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Parses Debezium's JSON events, one a line, and keeps the changes of the chosen tables. */
 final class DebeziumReader implements Closeable {
   private static final ObjectReader JSON =
-      JsonLinesSource.MAPPER
-          .reader()
-          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .without(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+      JsonLinesSource.MAPPER.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private static final String SCHEMA_PREFIX = "{\"schema\":";
   private static final String PAYLOAD_SEPARATOR = ",\"payload\":";
@@ -37,16 +32,14 @@ final class DebeziumReader implements Closeable {
   private static final Set<String> OPERATIONS = Set.of("r", "c", "u", "d", "t");
 
   private final LineBatcher lines;
-  private final List<String> sourceTables;
+  private final SourceTables sourceTables;
   private final Map<String, Map<String, JsonNode>> fieldsBySchemaText = new ConcurrentHashMap<>();
-  private @Nullable String firstSourceTable;
   private @Nullable List<DebeziumEvent> peekedEvents;
   private @Nullable FoldlakeException failure;
-  private long skippedCount;
 
   DebeziumReader(ImportOptions options, DebeziumOptions debezium) throws IOException {
     lines = new LineBatcher(new TextFile(options));
-    sourceTables = debezium.sourceTables();
+    sourceTables = new SourceTables(debezium.sourceTables());
   }
 
   /** Returns the columns of the first event, which it waits for and does not consume. */
@@ -63,10 +56,7 @@ final class DebeziumReader implements Closeable {
               : "the event at line=" + events.getFirst().lineNumber() + " has no schema");
     }
     peekedEvents = events;
-    return new Schema(
-        events.getFirst().fields().entrySet().stream()
-            .map(field -> Field.nullable(field.getKey(), DebeziumValues.getType(field.getValue())))
-            .toList());
+    return DebeziumTypes.inferSchema(events);
   }
 
   /**
@@ -84,10 +74,7 @@ final class DebeziumReader implements Closeable {
     }
     List<LineBatcher.Line> batch = lines.takeLines();
     if (batch == null) {
-      if (firstSourceTable == null && skippedCount > 0) {
-        throw FoldlakeException.invalidArgument(
-            "none of event_count=%d events is of source_table=%s", skippedCount, sourceTables);
-      }
+      sourceTables.checkAnySelected();
       return null;
     }
     events = new ArrayList<>();
@@ -96,7 +83,7 @@ final class DebeziumReader implements Closeable {
         if (line.failure() != null) {
           throw line.failure();
         }
-        if (line.event() != null && isChosen(line.event())) {
+        if (line.event() != null && sourceTables.selectEvent(line.event())) {
           events.add(line.event());
         }
       }
@@ -154,7 +141,11 @@ final class DebeziumReader implements Closeable {
         new JsonParserDelegate(JSON.createParser(text)) {
           @Override
           public NumberTypeFP getNumberTypeFP() throws IOException {
-            return getTextLength() > MAX_EXACT_DOUBLE_LENGTH
+            String number = getText();
+            int exponentIndex = Math.max(number.indexOf('e'), number.indexOf('E'));
+            // An exponent of three digits can exceed the range of a double.
+            return number.length() > MAX_EXACT_DOUBLE_LENGTH
+                    || (exponentIndex >= 0 && number.length() - exponentIndex > 3)
                 ? NumberTypeFP.BIG_DECIMAL
                 : NumberTypeFP.DOUBLE64;
           }
@@ -207,25 +198,6 @@ final class DebeziumReader implements Closeable {
         "line=%d is not a Debezium change event, which has the field op with one of r, c, u, d and t;"
             + " import flattened rows with --file-format jsonl",
         lineNumber);
-  }
-
-  private boolean isChosen(DebeziumEvent event) {
-    String table = event.getSourceTable();
-    if (!sourceTables.isEmpty()
-        && Stream.of(table, event.source().path("table").asText())
-            .noneMatch(sourceTables::contains)) {
-      skippedCount++;
-      return false;
-    }
-    if (firstSourceTable == null) {
-      firstSourceTable = table;
-    }
-    if (sourceTables.size() <= 1 && !table.equals(firstSourceTable)) {
-      throw FoldlakeException.invalidArgument(
-          "line=%d is an event of source_table=%s, but earlier ones are of %s; choose with --source-table",
-          event.lineNumber(), table, firstSourceTable);
-    }
-    return true;
   }
 
   @Override

@@ -7,12 +7,16 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.TableScanner;
+import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import org.apache.arrow.memory.BufferAllocator;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +38,7 @@ public final class FileExport {
   }
 
   /** Creates or replaces the file, and returns the number of rows. */
-  public long runExport(Path file, FileFormat format, BufferAllocator allocator)
-      throws IOException {
+  public long runExport(Path file, FileFormat format) throws IOException {
     Path partialFile =
         file.resolveSibling(
             "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
@@ -44,8 +47,7 @@ public final class FileExport {
       switch (format) {
         case CSV -> writeCsv(partialFile);
         case JSONL -> writeJsonLines(partialFile);
-        case PARQUET ->
-            ParquetFiles.exportRows(partialFile, scanner.getSchema(), this::readBatch, allocator);
+        case PARQUET -> ParquetExport.writeFile(partialFile, scanner.getSchema(), this::readBatch);
       }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
@@ -62,8 +64,22 @@ public final class FileExport {
     return batch;
   }
 
+  private static @Nullable Object readValue(FieldVector vector, int row) {
+    try {
+      Object value = ArrowValues.readValue(vector, row);
+      // An Instant has one year more at each end than the dates that an import reads.
+      return value instanceof Instant instant
+          ? instant.atOffset(ZoneOffset.UTC).toInstant()
+          : value;
+    } catch (DateTimeException _) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s has value=%d seconds, whose year has more than 9 digits",
+          vector.getName(), ((TimeStampVector) vector).get(row));
+    }
+  }
+
   private void writeCsv(Path file) throws IOException {
-    // Text that has a semicolon or a tab is quoted too, since some spreadsheets split on those.
+    // Readers can split on other separators than the comma, and trim unquoted values.
     de.siegmar.fastcsv.writer.QuoteStrategy quoting =
         new de.siegmar.fastcsv.writer.QuoteStrategy() {
           @Override
@@ -73,7 +89,10 @@ public final class FileExport {
 
           @Override
           public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-            return value.isBlank() || value.indexOf(';') >= 0 || value.indexOf('\t') >= 0;
+            return value.strip().length() < value.length()
+                || value.indexOf(';') >= 0
+                || value.indexOf('\t') >= 0
+                || value.indexOf('|') >= 0;
           }
         };
     try (CsvWriter csv =
@@ -86,7 +105,7 @@ public final class FileExport {
       for (VectorSchemaRoot batch = readBatch(); batch != null; batch = readBatch()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           for (int column = 0; column < values.length; column++) {
-            Object value = ArrowValues.readValue(batch.getVector(column), row);
+            Object value = readValue(batch.getVector(column), row);
             String text = value == null ? null : String.valueOf(ArrowValues.convertToJson(value));
             values[column] =
                 text == null || (value instanceof Number && !text.equals("-Infinity"))
@@ -110,7 +129,7 @@ public final class FileExport {
           json.writeStartObject();
           for (FieldVector vector : batch.getFieldVectors()) {
             json.writeObjectField(
-                vector.getName(), ArrowValues.convertToJson(ArrowValues.readValue(vector, row)));
+                vector.getName(), ArrowValues.convertToJson(readValue(vector, row)));
           }
           json.writeEndObject();
           json.writeRaw('\n');

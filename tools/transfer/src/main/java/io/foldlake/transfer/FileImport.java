@@ -42,7 +42,8 @@ public final class FileImport {
   private final ProgressListener progress;
   private @Nullable FileSurvey survey;
   private volatile @Nullable ImportCommits commits;
-  private volatile boolean isTableCreated;
+  private volatile @Nullable Table createdTable;
+  private volatile boolean isTableDropped;
 
   /**
    * A finished import; {@code snapshotId} holds its last row, and {@code columnTypes} is by name.
@@ -71,6 +72,34 @@ public final class FileImport {
 
   /** Imports the file. After an exception, {@link #describeOutcome} says what was committed. */
   public Result runImport() throws IOException {
+    try {
+      return importFile();
+    } catch (IOException | RuntimeException e) {
+      dropUnusedTable();
+      throw e;
+    }
+  }
+
+  /**
+   * Drops the table if this import created it and no writer has committed to it, so that the next
+   * attempt infers its columns again. Thread-safe.
+   */
+  public void dropUnusedTable() {
+    Table table = createdTable;
+    try {
+      if (table != null && !isTableDropped && table.describeTable().snapshotId() == 0) {
+        table.dropTable();
+        isTableDropped = true;
+      }
+    } catch (FoldlakeException e) {
+      // After any other error the table remains, which describeOutcome reports.
+      if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+        isTableDropped = true;
+      }
+    }
+  }
+
+  private Result importFile() throws IOException {
     DebeziumOptions debezium = options.debezium();
     if (debezium != null) {
       return importEvents(debezium);
@@ -88,8 +117,10 @@ public final class FileImport {
             : "Importing the whole file again gives the same rows as importing it once.",
         target -> {
           if (options.format() == FileFormat.PARQUET) {
-            ParquetFiles.importRows(
-                options.file(), table.getSchema(), client.getAllocator(), target, progress);
+            ParquetSource.readFile(
+                options.file(),
+                source ->
+                    source.importRows(table.getSchema(), client.getAllocator(), target, progress));
           } else {
             importText(table, tableOptions, target);
           }
@@ -133,7 +164,7 @@ public final class FileImport {
     description.columns().forEach(column -> columnTypes.put(column.name(), column.type()));
     return new Result(
         tableName,
-        isTableCreated,
+        createdTable != null,
         started.getRowCount(),
         started.getRowCount() > 0 ? started.getSnapshotId() : description.snapshotId(),
         columnTypes);
@@ -141,8 +172,11 @@ public final class FileImport {
 
   /** Says what has and has not been committed so far. Thread-safe. */
   public String describeOutcome() {
+    if (isTableDropped) {
+      return "No row was committed. Table " + tableName + " does not exist.";
+    }
     ImportCommits current = commits;
-    return (isTableCreated ? "Table " + tableName + " was created. " : "")
+    return (createdTable != null ? "Table " + tableName + " was created. " : "")
         + (current == null ? "No row was committed." : current.describeOutcome());
   }
 
@@ -181,7 +215,7 @@ public final class FileImport {
 
   private Schema readFileSchema() throws IOException {
     return options.format() == FileFormat.PARQUET
-        ? ParquetFiles.readSchema(options.file(), client.getAllocator())
+        ? ParquetSource.readFile(options.file(), ParquetSource::inferSchema)
         : getSurvey(options.primaryKey()).inferSchema(options.primaryKey());
   }
 
@@ -200,7 +234,7 @@ public final class FileImport {
             .toList();
     Table table =
         client.createTable(tableName, new Schema(fields), primaryKey, null, options.tableOptions());
-    isTableCreated = true;
+    createdTable = table;
     return table;
   }
 
@@ -234,9 +268,12 @@ public final class FileImport {
           new TextConverter(
               table,
               tableOptions,
-              options,
-              source.canGroupDigitsByDot(),
-              () -> getSurvey(table.getPrimaryKey()),
+              options.format(),
+              index ->
+                  new ValueParser(
+                      options,
+                      source.canGroupDigitsByDot(),
+                      () -> getSurvey(table.getPrimaryKey()).columns().get(index)),
               client.getAllocator());
       for (TextSource.Block next; (next = source.readBlock()) != null; ) {
         TextSource.Block block = next;
@@ -244,7 +281,7 @@ public final class FileImport {
         double fraction = source.getFraction();
         Supplier<Conversion> task =
             () -> {
-              List<TextRecord> records = block.parseRecords();
+              List<TextRecord> records = converter.removeBlankRows(block.parseRecords());
               VectorSchemaRoot batch = converter.convertRecords(columnNames, records);
               return new Conversion(
                   batch,

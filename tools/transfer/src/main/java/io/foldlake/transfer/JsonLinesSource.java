@@ -1,17 +1,18 @@
 package io.foldlake.transfer;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +31,7 @@ final class JsonLinesSource implements TextSource {
       JsonMapper.builder()
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
   static {
@@ -44,11 +45,12 @@ final class JsonLinesSource implements TextSource {
   private final JsonParser parser;
   private final List<String> columnNames = new ArrayList<>();
   private final Map<String, Integer> indexesByField = new HashMap<>();
-  private final java.nio.charset.CharsetEncoder utf8 = StandardCharsets.UTF_8.newEncoder();
+  private final boolean isCommaDecimal;
   private final TextRecord.Builder builder = new TextRecord.Builder();
   private final BitSet stringColumns = new BitSet();
 
   JsonLinesSource(ImportOptions options) throws IOException {
+    isCommaDecimal = options.decimalMark() == ImportOptions.DecimalMark.COMMA;
     file = new TextFile(options);
     parser = MAPPER.createParser(file.getReader());
   }
@@ -105,20 +107,37 @@ final class JsonLinesSource implements TextSource {
       JsonToken token = parser.nextToken();
       values[index] =
           token.isStructStart()
-              ? parser.readValueAsTree().toString()
+              ? readNestedText()
               : token == JsonToken.VALUE_NULL ? null : parser.getText();
       if (token == JsonToken.VALUE_STRING) {
         stringColumns.set(index);
-        if (!utf8.canEncode(parser.getText())) {
-          throw FoldlakeException.invalidArgument(
-              "line=%d column=%s has an unpaired surrogate", lineNumber, name);
-        }
+      } else if (isCommaDecimal
+          && token == JsonToken.VALUE_NUMBER_FLOAT
+          && NumberText.hasAmbiguousDot(parser.getText())) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d column=%s is the JSON number %s, whose dot contradicts --decimal-mark comma",
+            lineNumber, name, parser.getText());
       }
     }
     for (String value : values) {
       builder.addValue(value);
     }
     return builder.buildRecord(lineNumber, namedColumns);
+  }
+
+  /** Returns the array or object at the current token, with each number as the file spells it. */
+  private String readNestedText() throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = MAPPER.createGenerator(text)) {
+      do {
+        if (parser.currentToken().isNumeric()) {
+          generator.writeNumber(parser.getText());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+      } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
+    }
+    return text.toString();
   }
 
   private int addColumn(String name) {

@@ -42,6 +42,14 @@ final class NumberText {
     return null;
   }
 
+  /** Returns whether the text has the form {@code 1.234}, whose dot can also group digits. */
+  static boolean hasAmbiguousDot(String text) {
+    return text.length() > 4
+        && text.length() <= "-123.456".length()
+        && text.charAt(text.length() - 4) == '.'
+        && normalizeNumber(text, DecimalMark.COMMA) != null;
+  }
+
   /**
    * Returns whether the text is an optional minus and digits, with at most one dot between them.
    */

@@ -1,7 +1,9 @@
 package io.foldlake.transfer;
 
 import io.foldlake.transfer.ImportOptions.DateOrder;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -150,6 +152,28 @@ record TemporalText(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffs
         fraction == null
             ? 0
             : Integer.parseInt(fraction) * Math.powExact(10, 9 - fraction.length()));
+  }
+
+  /** A time of day can be 24:00:00, and in MySQL also longer or negative. */
+  static String formatTime(Duration time) {
+    Duration length = time.abs();
+    StringBuilder text = new StringBuilder(time.isNegative() ? "-" : "");
+    for (long part : new long[] {length.toHours(), length.toMinutesPart()}) {
+      text.append(part < 10 ? "0" : "").append(part).append(':');
+    }
+    BigDecimal seconds =
+        BigDecimal.valueOf(length.toNanosPart(), 9).add(BigDecimal.valueOf(length.toSecondsPart()));
+    return text.append(length.toSecondsPart() < 10 ? "0" : "")
+        .append(seconds.stripTrailingZeros().toPlainString())
+        .toString();
+  }
+
+  boolean fitsNanoseconds() {
+    // The range is from 1677 to 2262.
+    return (date.getYear() > 1677 && date.getYear() < 2262)
+        || (Math.abs(date.getYear()) <= 9999
+            && Timestamps.fitsNanoseconds(
+                getDateTime().minusSeconds(offset == null ? 0 : offset.getTotalSeconds())));
   }
 
   int getNanoOfSecond() {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VarCharVector;
@@ -30,27 +30,36 @@ final class TextConverter {
   private final Table table;
   private final @Nullable String versionColumn;
   private final boolean allowsOmittedColumns;
-  private final ImportOptions options;
-  private final boolean canGroupDigitsByDot;
-  private final Supplier<FileSurvey> survey;
+  private final FileFormat format;
+  private final IntFunction<ValueParser> createParser;
   private final BufferAllocator allocator;
 
+  /** {@code createParser} receives the index of a column of the file. */
   TextConverter(
       Table table,
       Map<String, String> tableOptions,
-      ImportOptions options,
-      boolean canGroupDigitsByDot,
-      Supplier<FileSurvey> survey,
+      FileFormat format,
+      IntFunction<ValueParser> createParser,
       BufferAllocator allocator) {
     this.table = table;
     versionColumn = tableOptions.get("version_column");
     allowsOmittedColumns =
         Set.of("partial_update", "aggregation")
             .contains(tableOptions.getOrDefault("merge_rule", ""));
-    this.options = options;
-    this.canGroupDigitsByDot = canGroupDigitsByDot;
-    this.survey = survey;
+    this.format = format;
+    this.createParser = createParser;
     this.allocator = allocator;
+  }
+
+  /** Removes the CSV rows of only blank values, unless such values are a key of the table. */
+  List<TextRecord> removeBlankRows(List<TextRecord> records) {
+    boolean canKeyBeBlank =
+        table.getKeySchema().getFields().stream()
+            .map(Field::getType)
+            .allMatch(type -> type instanceof ArrowType.Utf8 || type instanceof ArrowType.Binary);
+    return format != FileFormat.CSV || canKeyBeBlank
+        ? records
+        : records.stream().filter(record -> !record.getText().isBlank()).toList();
   }
 
   /** Returns a batch that the caller closes. Throws INVALID_ARGUMENT for the first bad value. */
@@ -64,8 +73,7 @@ final class TextConverter {
     List<Field> fields =
         new ArrayList<>(
             tableFields.stream()
-                .filter(field ->
-                    options.format() == FileFormat.JSONL || names.contains(field.getName()))
+                .filter(field -> format == FileFormat.JSONL || names.contains(field.getName()))
                 .toList());
     int valueCount = fields.size();
     if (operationIndex >= 0) {
@@ -74,11 +82,7 @@ final class TextConverter {
     int[] sourceIndexes =
         fields.stream().mapToInt(field -> names.indexOf(field.getName())).toArray();
     ValueParser[] parsers =
-        Arrays.stream(sourceIndexes)
-            .mapToObj(index ->
-                new ValueParser(
-                    options, canGroupDigitsByDot, () -> survey.get().columns().get(index)))
-            .toArray(ValueParser[]::new);
+        Arrays.stream(sourceIndexes).mapToObj(createParser).toArray(ValueParser[]::new);
     VectorSchemaRoot batch = VectorSchemaRoot.create(new Schema(fields), allocator);
     try {
       FieldVector[] vectors = batch.getFieldVectors().toArray(FieldVector[]::new);

@@ -5,13 +5,8 @@ import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Base64;
-import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -34,20 +29,41 @@ import org.jspecify.annotations.Nullable;
  * readings, is refused.
  */
 final class ValueParser {
+  static final String INEXACT_REASON = "it is out of range, or has more digits than the type";
+
   private static final Set<String> NULL_TEXTS =
       Set.of("", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "None");
   private static final int MAX_NUMBER_LENGTH = 2000;
-  private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  private final ImportOptions options;
+  private final @Nullable DateOrder dateOrder;
+  private final @Nullable DecimalMark decimalMark;
   private final boolean canGroupDigitsByDot;
   private final Supplier<ColumnSurvey> survey;
 
-  /** {@code survey} is called only for an ambiguous value. */
+  /** {@code survey} is called only for a value that casts doubt on a reading. */
   ValueParser(ImportOptions options, boolean canGroupDigitsByDot, Supplier<ColumnSurvey> survey) {
-    this.options = options;
+    this(options.dateOrder(), options.decimalMark(), canGroupDigitsByDot, survey);
+  }
+
+  private ValueParser(
+      @Nullable DateOrder dateOrder,
+      @Nullable DecimalMark decimalMark,
+      boolean canGroupDigitsByDot,
+      Supplier<ColumnSurvey> survey) {
+    this.dateOrder = dateOrder;
+    this.decimalMark = decimalMark;
     this.canGroupDigitsByDot = canGroupDigitsByDot;
     this.survey = survey;
+  }
+
+  /** Returns a parser of the text that a decoder of another format produces. */
+  static ValueParser createPlainParser() {
+    return createPlainParser(null);
+  }
+
+  /** {@code dateOrder} applies to dates that the source holds as strings. */
+  static ValueParser createPlainParser(@Nullable DateOrder dateOrder) {
+    return new ValueParser(dateOrder, DecimalMark.DOT, false, ColumnSurvey::new);
   }
 
   /** Returns whether the text stands for null in a column that is not a string or binary column. */
@@ -65,7 +81,7 @@ final class ValueParser {
       return false;
     }
     if (vector instanceof VarCharVector strings) {
-      strings.setSafe(row, value.getBytes(StandardCharsets.UTF_8));
+      strings.setSafe(row, encodeString(value));
       return true;
     }
     String text = value.strip();
@@ -82,10 +98,8 @@ final class ValueParser {
             integers.setWithPossibleTruncate(
                 row,
                 parseInteger(text, ((ArrowType.Int) vector.getField().getType()).getBitWidth()));
-        case Float8Vector doubles ->
-            doubles.setSafe(row, checkRange(JavaDoubleParser.parseDouble(parseNumber(text)), text));
-        case Float4Vector floats ->
-            floats.setSafe(row, (float) checkRange(Float.parseFloat(parseNumber(text)), text));
+        case Float8Vector doubles -> doubles.setSafe(row, parseDouble(parseNumber(text)));
+        case Float4Vector floats -> floats.setSafe(row, parseFloat(parseNumber(text)));
         case DecimalVector decimals ->
             writeDecimal(
                 decimals, row, new BigDecimal(parseNumber(text)).setScale(decimals.getScale()));
@@ -97,7 +111,7 @@ final class ValueParser {
         default -> throw new IllegalStateException("unsupported field=" + vector.getField());
       }
     } catch (ArithmeticException | NumberFormatException e) {
-      throw new IllegalArgumentException("it is out of range, or has more digits than the type", e);
+      throw new IllegalArgumentException(INEXACT_REASON, e);
     }
     return true;
   }
@@ -119,11 +133,31 @@ final class ValueParser {
     return new BigDecimal(parseNumber(text)).longValueExact();
   }
 
-  private static double checkRange(double value, String text) {
-    if (Double.isInfinite(value) && !text.toLowerCase(Locale.ROOT).contains("inf")) {
+  private static double parseDouble(String number) {
+    double value = JavaDoubleParser.parseDouble(number);
+    if (!FloatText.isDoubleText(number, value)) {
       throw new ArithmeticException();
     }
     return value;
+  }
+
+  private static float parseFloat(String number) {
+    float value = Float.parseFloat(number);
+    if (!FloatText.isFloatText(number, value)) {
+      throw new ArithmeticException();
+    }
+    return value;
+  }
+
+  /** The encoder would replace an unpaired surrogate, which a JSON escape can produce, with '?'. */
+  private static byte[] encodeString(String value) {
+    for (int index = 0; index < value.length(); index++) {
+      if (Character.isSurrogate(value.charAt(index))
+          && !Character.isSupplementaryCodePoint(value.codePointAt(index++))) {
+        throw new IllegalArgumentException("it has an unpaired surrogate");
+      }
+    }
+    return value.getBytes(StandardCharsets.UTF_8);
   }
 
   private static void writeDecimal(DecimalVector decimals, int row, BigDecimal value) {
@@ -137,27 +171,36 @@ final class ValueParser {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw new ArithmeticException();
     }
-    boolean isDotDecimal =
-        options.decimalMark() == DecimalMark.DOT
-            || (options.decimalMark() == null && !canGroupDigitsByDot);
+    boolean isDotDefault = decimalMark == null && !canGroupDigitsByDot;
+    boolean isDotDecimal = decimalMark == DecimalMark.DOT || isDotDefault;
     if (NumberText.isPlainNumber(text, isDotDecimal)) {
       return text;
     }
     DecimalMark mark =
         isDotDecimal && text.indexOf(',') < 0 && text.indexOf('.') == text.lastIndexOf('.')
             ? DecimalMark.DOT
-            : options.decimalMark();
-    return chooseReading(
-        mark,
-        DecimalMark.values(),
-        candidate -> NumberText.normalizeNumber(text, candidate),
-        () -> survey.get().findDecimalMark(),
-        "a number",
-        "--decimal-mark dot or comma");
+            : decimalMark;
+    String number =
+        chooseReading(
+            mark,
+            DecimalMark.values(),
+            candidate -> NumberText.normalizeNumber(text, candidate),
+            () -> survey.get().findDecimalMark(),
+            "a number",
+            "--decimal-mark dot or comma");
+    if (isDotDefault
+        && mark == null
+        && !number.equals(NumberText.normalizeNumber(text, DecimalMark.DOT))
+        && survey.get().hasAmbiguousDot()) {
+      throw new IllegalArgumentException(
+          "its decimal mark is a comma, which makes the column's values of the form 1.234 ambiguous;"
+              + " give --decimal-mark dot or comma");
+    }
+    return number;
   }
 
   private TemporalText parseTemporal(String text) {
-    DateOrder order = TemporalText.startsWithYear(text) ? DateOrder.DMY : options.dateOrder();
+    DateOrder order = TemporalText.startsWithYear(text) ? DateOrder.DMY : dateOrder;
     return chooseReading(
         order,
         DateOrder.values(),
@@ -215,28 +258,6 @@ final class ValueParser {
 
   private long parseTimestamp(String text, ArrowType.Timestamp type) {
     TemporalText temporal = parseTemporal(text);
-    LocalDateTime dateTime = temporal.getDateTime();
-    ZoneOffset offset = temporal.offset();
-    if (type.getTimezone() == null && offset != null && !offset.equals(ZoneOffset.UTC)) {
-      throw new IllegalArgumentException("it has an offset, and the column has no time zone");
-    }
-    if (offset == null) {
-      List<ZoneOffset> offsets =
-          ZoneId.of(Objects.requireNonNullElse(type.getTimezone(), "Z"))
-              .getRules()
-              .getValidOffsets(dateTime);
-      if (offsets.size() != 1) {
-        throw new IllegalArgumentException(
-            "that local time is skipped or repeated by a clock change; add its offset");
-      }
-      offset = offsets.getFirst();
-    }
-    long unitsPerSecond = Math.powExact(1000L, type.getUnit().getFlatbufID());
-    if (temporal.getNanoOfSecond() % (NANOS_PER_SECOND / unitsPerSecond) != 0) {
-      throw new ArithmeticException();
-    }
-    return Math.addExact(
-        Math.multiplyExact(dateTime.toEpochSecond(offset), unitsPerSecond),
-        temporal.getNanoOfSecond() / (NANOS_PER_SECOND / unitsPerSecond));
+    return Timestamps.encodeTimestamp(temporal.getDateTime(), temporal.offset(), type);
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.client.ArrowValues;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +117,14 @@ class TextParsingTest {
               1.234 | 2,5 | [1234.0, 2.5]
               1,234 | 1,234,567 | [1234, 1234567]
               00123 | 7 | [00123, 7]
-              9007199254740993 | 0.5 | [9007199254740993, 0.5]
+              9007199254740993 | 0.5 | [9007199254740993.0, 0.5]
+              999999999999999.99 | 1 | [999999999999999.99, 1.00]
+              9007199254740993.0 | 1 | [9007199254740993.0, 1.0]
+              0.30000000000000004 | 5e-324 | [0.30000000000000004, 4.9E-324]
+              0.10000000000000001 | NaN | [0.10000000000000001, NaN]
+              1e-400 | 1 | [1e-400, 1]
+              12345-01-02 | 2027-02-01 | [12345-01-02, 2027-02-01]
+              9999-12-31 00:00:00 | 2027-02-01 00:00:00.000000001 | [9999-12-31 00:00:00, 2027-02-01 00:00:00.000000001]
               12345678901234567890 | 1 | [12345678901234567890, 1]
               TRUE | false | [true, false]
               2027-02-30 | 2027-02-01 | [2027-02-30, 2027-02-01]
@@ -133,6 +142,7 @@ class TextParsingTest {
           """
           id;day\\n1;01/02/2027 | --date-order
           id;weight\\n1;1.234 | --decimal-mark
+          id,weight\\n1,1.234\\n2,"2,5" | --decimal-mark
           id,name\\n1,"a\\n2,b | line=2 is not valid CSV: a quote is never closed
           id,name\\n\\n1,a,b | line=3 has a value in field=3
           id,name\\n1,a\\n2 | line=3 has 1 fields
@@ -150,6 +160,7 @@ class TextParsingTest {
             readCsvColumn("id, \"full, name\", city\n1, Ann , a\n2, \" B,\nC\", b\n3, , c\n4,D,d"))
         .containsExactly("Ann", " B,\nC", null, "D");
     assertThat(readCsvColumn("id,\"full, name\"\n1, Ann \n")).containsExactly(" Ann ");
+    assertThat(readCsvColumn("id,\"a, b, c\"\n1, Ann \n")).containsExactly(" Ann ");
   }
 
   @ParameterizedTest
@@ -205,6 +216,31 @@ class TextParsingTest {
     assertThat(readCsvColumn("id,value\n" + "1,7\n".repeat(rowCount) + "2,0.5\n"))
         .hasSize(rowCount + 1)
         .endsWith(7.0, 0.5);
+  }
+
+  @Test
+  void keepsTheDigitsOfJsonNumbers() throws IOException {
+    assertThat(readJsonColumn("999999999999999.99")).hasToString("[999999999999999.99]");
+    assertThat(readJsonColumn("[100.0, -0.0, {\"a\": 1.10}]"))
+        .containsExactly("[100.0,-0.0,{\"a\":1.10}]");
+    assertThatThrownBy(() -> readJsonColumn("[\"\\ud800\"]"))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  private List<Object> readJsonColumn(String value) throws IOException {
+    String line = "{\"id\": 1, \"value\": " + value + "}";
+    return readColumn(writeFile(line.getBytes(StandardCharsets.UTF_8), FileFormat.JSONL));
+  }
+
+  @Test
+  void infersATypeThatPrintsEveryRandomNumberUnchanged() throws IOException {
+    Random random = new Random(1);
+    for (int count = 0; count < 300; count++) {
+      BigDecimal number =
+          new BigDecimal(new BigInteger(45 + random.nextInt(20), random), random.nextInt(25));
+      assertThat(new BigDecimal(readJsonColumn(number.toPlainString()).getFirst().toString()))
+          .isEqualByComparingTo(number);
+    }
   }
 
   @Test

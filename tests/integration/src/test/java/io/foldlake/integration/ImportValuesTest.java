@@ -1,0 +1,283 @@
+package io.foldlake.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.TableScanner;
+import io.foldlake.client.TableSummary;
+import io.foldlake.transfer.DebeziumOptions;
+import io.foldlake.transfer.FileFormat;
+import io.foldlake.transfer.FileImport;
+import io.foldlake.transfer.ImportOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Each value of a text file or change event arrives exactly or is refused. The events in {@code
+ * resources/debezium/types} are Debezium 3.7.1's snapshots of {@code setup.sql} there, one for each
+ * {@code time.precision.mode}, without the unused parts of the envelope.
+ */
+class ImportValuesTest extends RunningClusterTest {
+  private static final Path TYPE_EVENTS = Path.of("src/test/resources/debezium/types");
+  private static final ArrowType BERLIN_MICROS =
+      new ArrowType.Timestamp(TimeUnit.MICROSECOND, "Europe/Berlin");
+  private static final DebeziumOptions ALL_EVENTS = new DebeziumOptions(List.of(), null);
+
+  private Path directory;
+
+  @Override
+  int getNodeCount() {
+    return 1;
+  }
+
+  @BeforeAll
+  void setDirectory(@TempDir Path directory) {
+    this.directory = directory;
+  }
+
+  private void createTable(String name, ArrowType valueType) {
+    List<Field> fields =
+        List.of(
+            Field.nullable("id", new ArrowType.Int(64, true)), Field.nullable("value", valueType));
+    client.createTable(name, new Schema(fields), List.of("id"));
+  }
+
+  private FileImport.Result importFile(String table, Path file, @Nullable DebeziumOptions debezium)
+      throws IOException {
+    FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
+    var options =
+        new ImportOptions(file, format, UTF_8, List.of("id"), null, null, Map.of(), debezium);
+    return new FileImport(client, table, options, (_, _) -> {}).runImport();
+  }
+
+  /** Imports CSV, or with {@code debezium} events in which an apostrophe stands for a quote. */
+  private FileImport.Result importLines(
+      String table, @Nullable DebeziumOptions debezium, String... lines) throws IOException {
+    Path file = Files.createTempFile(directory, table, "");
+    Files.writeString(file, String.join("\n", lines).replace('\'', '"'));
+    return importFile(table, file, debezium);
+  }
+
+  /** Returns the text of the column's values, in the order of the text of {@code id}. */
+  private List<String> readColumn(String table, String column) {
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+    try (TableScanner scanner = client.openTable(table).openScanner(ScanRequest.ALL_ROWS)) {
+      for (var batch = scanner.readBatch(); batch != null; batch = scanner.readBatch()) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          rows.add(ArrowValues.readRow(batch, row));
+        }
+      }
+    }
+    return rows.stream()
+        .sorted(Comparator.comparing(row -> String.valueOf(row.get("id"))))
+        .map(row -> String.valueOf(ArrowValues.convertToJson(row.get(column))))
+        .toList();
+  }
+
+  private boolean hasTable(String table) {
+    return client.listTables().stream().map(TableSummary::table).anyMatch(table::equals);
+  }
+
+  private static String buildEvent(int id, String typeName, String value, String connector) {
+    return ("{'schema':{'fields':[{'field':'after','fields':[{'field':'id','type':'int64'},"
+            + "{'field':'value','name':'io.debezium.time.%s'}]}]},"
+            + "'payload':{'op':'c','source':{'connector':'%s'},'after':{'id':%d,'value':%s}}}")
+        .formatted(typeName, connector, id, value);
+  }
+
+  private static String buildTableEvent(char operation, String database, String table, int id) {
+    return "{'op':'%c','source':{'db':'%s','schema':'dbo','table':'%s'},'after':{'id':%d,'value':'%2$s'}}"
+        .formatted(operation, database, table, id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"adaptive", "isostring", "structured", "nanoseconds", "connect"})
+  void decodesEveryTypeInEveryTimePrecisionMode(String mode) throws IOException {
+    FileImport.Result result = importFile(mode, TYPE_EVENTS.resolve(mode + ".jsonl"), ALL_EVENTS);
+
+    assertThat(result.columnTypes())
+        .containsEntry("day", "date32")
+        .containsEntry("zoned", "timestamp[us, tz=UTC]");
+    assertThat(readColumn(mode, "single"))
+        .containsExactly("0.1", "Infinity", "NaN", "-Infinity", "-0.0");
+    assertThat(readColumn(mode, "day"))
+        .containsExactly(
+            "2026-07-01", "+12026-07-01", "-0043-03-15", "+5877611-06-21", "-5877611-06-22");
+    assertThat(readColumn(mode, "zoned"))
+        .containsExactly(
+            "2026-07-01T10:00:00.000001Z",
+            "+12026-07-01T12:00:00Z",
+            "-0043-03-15T12:00:00Z",
+            "+294247-01-10T04:00:25.200Z",
+            "-290308-12-21T19:59:27.600Z");
+    assertThat(readColumn(mode, "local"))
+        .startsWith(mode.equals("connect") ? "2026-07-01T12:00:00" : "2026-07-01T12:00:00.000001");
+    Map.of(
+            "wide", "12345678901234567.89",
+            "price", "12.34",
+            "short", "2026-07-01T12:00:00.001",
+            "clock", "23:59:59.5",
+            "zoned_clock", mode.equals("structured") ? "12:00:00+05:30" : "06:30:00Z",
+            "charges", "[\"1.50\",null]",
+            "rates", "[\"0.001\"]",
+            "days", "[\"2026-07-01\"]",
+            "moments", "[\"2026-07-01T12:00:00\"]",
+            "labels", "[\"a\",null]")
+        .forEach((column, expected) -> assertThat(readColumn(mode, column)).startsWith(expected));
+  }
+
+  @Test
+  void readsATimeWithoutAZoneInTheZoneOfTheColumn() throws IOException {
+    createTable("berlin", BERLIN_MICROS);
+    importLines("berlin", null, "id,value", "1,2026-07-01 12:00");
+    importLines(
+        "berlin",
+        ALL_EVENTS,
+        buildEvent(2, "MicroTimestamp", "1782907200000000", ""),
+        buildEvent(3, "IsoTimestamp", "'2026-07-01T12:00:00Z'", ""),
+        buildEvent(4, "ZonedTimestamp", "'2026-07-01T10:00:00Z'", ""),
+        "{'op':'c','after':{'id':5,'value':1782907200000000}}");
+
+    assertThat(readColumn("berlin", "value")).hasSize(5).containsOnly("2026-07-01T10:00:00Z");
+    assertThatThrownBy(() ->
+            importLines(
+                "berlin", ALL_EVENTS, buildEvent(6, "IsoTimestamp", "'2026-10-25T02:30:00Z'", "")))
+        .hasMessageContaining("repeated by a clock change");
+  }
+
+  @Test
+  void createsNanosecondsForASourceWithSevenDigits() throws IOException {
+    String precise = "'2026-07-01T12:00:00.1234567+02:00'";
+    importLines("by_value", ALL_EVENTS, buildEvent(1, "ZonedTimestamp", precise, ""));
+    importLines("by_connector", ALL_EVENTS, buildEvent(1, "ZonedTimestamp", "null", "sqlserver"));
+    importLines("by_connector", ALL_EVENTS, buildEvent(1, "ZonedTimestamp", precise, "sqlserver"));
+    importLines(
+        "by_range",
+        ALL_EVENTS,
+        buildEvent(1, "ZonedTimestamp", "'9999-12-31T00:00:00Z'", "sqlserver"));
+
+    assertThat(readColumn("by_value", "value"))
+        .isEqualTo(readColumn("by_connector", "value"))
+        .containsExactly("2026-07-01T10:00:00.123456700Z");
+    assertThat(readColumn("by_range", "value")).containsExactly("9999-12-31T00:00:00Z");
+  }
+
+  @Test
+  void refusesAnotherUnitAfterAValueThatFitsBoth() {
+    createTable("units", new ArrowType.Timestamp(TimeUnit.MICROSECOND, null));
+    // The last day of the year 9999 in milliseconds is a day of 1978 in microseconds.
+    assertThatThrownBy(() ->
+            importLines(
+                "units",
+                ALL_EVENTS,
+                "{'op':'c','after':{'id':1,'value':253402214400000}}",
+                "{'op':'c','after':{'id':2,'value':1782907200000}}"))
+        .hasMessageContaining("line=2 column=value")
+        .hasMessageContaining("an unlikely time");
+  }
+
+  @Test
+  void tellsTablesOfTwoDatabasesApart() throws IOException {
+    createTable("crates", ArrowType.Utf8.INSTANCE);
+    String[] events = {
+      buildTableEvent('c', "east", "crates", 1), buildTableEvent('c', "west", "crates", 1)
+    };
+    for (List<String> names :
+        List.of(List.<String>of(), List.of("dbo.crates"), List.of("crates", "other"))) {
+      assertThatThrownBy(() -> importLines("crates", new DebeziumOptions(names, null), events))
+          .hasMessageContaining("west.dbo.crates, but earlier ones are of east.dbo.crates");
+    }
+    importLines("crates", new DebeziumOptions(List.of("west.dbo.crates"), null), events);
+    assertThat(readColumn("crates", "value")).containsExactly("west");
+    importLines("crates", new DebeziumOptions(List.of("east.dbo.crates"), null), events);
+    assertThat(readColumn("crates", "value")).containsExactly("east");
+  }
+
+  @Test
+  void refusesATruncateOfOneOfTheMergedTables() {
+    createTable("merged", ArrowType.Utf8.INSTANCE);
+    assertThatThrownBy(() ->
+            importLines(
+                "merged",
+                new DebeziumOptions(List.of("old", "new"), null),
+                buildTableEvent('c', "east", "old", 1),
+                buildTableEvent('c', "east", "new", 2),
+                buildTableEvent('t', "east", "old", 0)))
+        .hasMessageContaining("line=3 truncates source_table=east.dbo.old");
+    assertThat(readColumn("merged", "id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void refusesANumberThatAFloatingPointColumnWouldChange() throws IOException {
+    createTable("doubles", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE));
+    createTable("floats", new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE));
+    importLines("doubles", null, "id,value", "1,0.10000000000000001", "2,1.000000000000000056e-01");
+    importLines("floats", null, "id,value", "1,0.1", "2,0.10000000149011612");
+
+    assertThat(readColumn("doubles", "value")).containsExactly("0.1", "0.1");
+    assertThat(readColumn("floats", "value")).containsExactly("0.1", "0.1");
+    for (String number : List.of("9007199254740993", "999999999999999.99", "1e-400", "1e400")) {
+      assertThatThrownBy(() -> importLines("doubles", null, "id,value", "3," + number))
+          .hasMessageContaining("more digits than the type");
+      assertThatThrownBy(() ->
+              importLines(
+                  "doubles", ALL_EVENTS, "{'op':'c','after':{'id':3,'value':" + number + "}}"))
+          .hasMessageContaining("more digits than the type");
+    }
+    assertThatThrownBy(() -> importLines("floats", null, "id,value", "3,16777217"))
+        .hasMessageContaining("more digits than the type");
+  }
+
+  @Test
+  void refusesAnUnpairedSurrogateInAnEvent() {
+    createTable("surrogate", ArrowType.Utf8.INSTANCE);
+    assertThatThrownBy(() ->
+            importLines("surrogate", ALL_EVENTS, "{'op':'c','after':{'id':1,'value':'\\ud800'}}"))
+        .hasMessageContaining("unpaired surrogate");
+  }
+
+  @Test
+  void skipsBlankRowsUnlessTheirValuesAreAKey() throws IOException {
+    importLines("string_keys", null, "id,value", "'',", "' ',' '", ",", "  ", "a,b");
+    importLines("number_keys", null, "id,value", "'',''", " , ", "1,b");
+
+    assertThat(readColumn("string_keys", "id")).containsExactly("", " ", "a");
+    assertThat(readColumn("string_keys", "value")).containsExactly("null", " ", "b");
+    assertThat(readColumn("number_keys", "id")).containsExactly("1");
+  }
+
+  @Test
+  void dropsOnlyAnEmptyTableThatTheFailedImportCreated() {
+    createTable("existing", ArrowType.Utf8.INSTANCE);
+    for (String table : List.of("existing", "failed")) {
+      assertThatThrownBy(() -> importLines(table, null, "id,value", "1,a", ",b"))
+          .hasMessageContaining("line=3");
+    }
+    assertThatThrownBy(
+            () -> importLines("partial", ALL_EVENTS, buildEvent(1, "Date", "1", ""), "{"))
+        .hasMessageContaining("line=2");
+
+    assertThat(hasTable("failed")).isFalse();
+    assertThat(hasTable("existing")).isTrue();
+    assertThat(readColumn("partial", "id")).containsExactly("1");
+  }
+}

@@ -1,0 +1,188 @@
+package io.foldlake.transfer;
+
+import dev.hardwood.OutputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import dev.hardwood.writer.ColumnBatch;
+import dev.hardwood.writer.Compression;
+import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.WriterConfig;
+import io.foldlake.common.FoldlakeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Writes Arrow batches of a table's types as a Parquet file. */
+final class ParquetExport {
+  private static final long ROW_GROUP_BYTES = 64 << 20;
+
+  private ParquetExport() {}
+
+  /** {@code batches} returns null at the end. */
+  static void writeFile(Path file, Schema schema, Supplier<@Nullable VectorSchemaRoot> batches)
+      throws IOException {
+    FileSchema.Builder builder = FileSchema.builder("schema");
+    schema.getFields().forEach(field -> addColumn(builder, field));
+    FileSchema fileSchema = builder.build();
+    WriterConfig settings =
+        WriterConfig.builder()
+            .compression(Compression.zstd())
+            .rowGroupBufferTargetBytes(ROW_GROUP_BYTES)
+            .build();
+    // The library writes to this file first, and an interruption would leave it behind.
+    file.resolveSibling(file.getFileName() + ".hardwood-tmp").toFile().deleteOnExit();
+    try (var writer = ParquetFileWriter.create(OutputFile.of(file), fileSchema, settings)) {
+      for (VectorSchemaRoot batch; (batch = batches.get()) != null; ) {
+        VectorSchemaRoot rows = batch;
+        writer
+            .columnWriter()
+            .writeBatch(target -> {
+              for (ColumnSchema column : fileSchema.getColumns()) {
+                copyValues(rows.getVector(column.columnIndex()), column, target);
+              }
+            });
+      }
+    }
+  }
+
+  private static void addColumn(FileSchema.Builder builder, Field field) {
+    RepetitionType optional = RepetitionType.OPTIONAL;
+    switch (field.getType()) {
+      case ArrowType.Bool _ -> builder.primitive(field.getName(), PhysicalType.BOOLEAN, optional);
+      case ArrowType.Binary _ ->
+          builder.primitive(field.getName(), PhysicalType.BYTE_ARRAY, optional);
+      case ArrowType.FloatingPoint type ->
+          builder.primitive(
+              field.getName(),
+              type.getPrecision() == FloatingPointPrecision.SINGLE
+                  ? PhysicalType.FLOAT
+                  : PhysicalType.DOUBLE,
+              optional);
+      default -> builder.primitive(field.getName(), getLogicalType(field.getType()), optional);
+    }
+  }
+
+  private static LogicalType getLogicalType(ArrowType arrowType) {
+    return switch (arrowType) {
+      case ArrowType.Int type -> LogicalType.intType(type.getBitWidth(), true);
+      case ArrowType.Decimal type -> LogicalType.decimal(type.getPrecision(), type.getScale());
+      case ArrowType.Date _ -> LogicalType.date();
+      case ArrowType.Timestamp type ->
+          LogicalType.timestamp(
+              type.getTimezone() != null,
+              switch (type.getUnit()) {
+                case SECOND, MILLISECOND -> LogicalType.TimeUnit.MILLIS;
+                case MICROSECOND -> LogicalType.TimeUnit.MICROS;
+                case NANOSECOND -> LogicalType.TimeUnit.NANOS;
+              });
+      case ArrowType.Utf8 _ -> LogicalType.string();
+      default -> throw new IllegalStateException("unsupported type=" + arrowType);
+    };
+  }
+
+  private static void copyValues(FieldVector vector, ColumnSchema column, ColumnBatch target) {
+    int index = column.columnIndex();
+    boolean[] nulls = new boolean[vector.getValueCount()];
+    for (int row = 0; row < nulls.length; row++) {
+      nulls[row] = vector.isNull(row);
+    }
+    switch (column.type()) {
+      case BOOLEAN -> {
+        boolean[] values = new boolean[nulls.length];
+        for (int row = 0; row < nulls.length; row++) {
+          values[row] = !nulls[row] && ((BitVector) vector).get(row) != 0;
+        }
+        target.booleans(index, values, nulls);
+      }
+      case FLOAT -> {
+        float[] values = new float[nulls.length];
+        for (int row = 0; row < nulls.length; row++) {
+          values[row] = Float4Vector.get(vector.getDataBuffer(), row);
+        }
+        target.floats(index, values, nulls);
+      }
+      case DOUBLE -> {
+        double[] values = new double[nulls.length];
+        Arrays.setAll(values, row -> Float8Vector.get(vector.getDataBuffer(), row));
+        target.doubles(index, values, nulls);
+      }
+      case INT32 -> {
+        IntToLongFunction integers = readIntegers(vector);
+        int[] values = new int[nulls.length];
+        Arrays.setAll(values, row -> nulls[row] ? 0 : (int) integers.applyAsLong(row));
+        target.ints(index, values, nulls);
+      }
+      case INT64 -> {
+        IntToLongFunction integers = readIntegers(vector);
+        long[] values = new long[nulls.length];
+        Arrays.setAll(values, row -> nulls[row] ? 0 : integers.applyAsLong(row));
+        target.longs(index, values, nulls);
+      }
+      case BYTE_ARRAY -> {
+        byte[][] values = new byte[nulls.length][];
+        Arrays.setAll(values, ((BaseVariableWidthVector) vector)::get);
+        target.bytes(index, values, nulls);
+      }
+      case FIXED_LEN_BYTE_ARRAY -> {
+        byte[][] values = new byte[nulls.length][column.typeLength()];
+        for (int row = 0; row < nulls.length; row++) {
+          copyDecimalBytes(vector, row, values[row]);
+        }
+        target.fixed(index, values, nulls);
+      }
+      case INT96 -> throw new IllegalStateException("unsupported column=" + column);
+    }
+  }
+
+  /** Arrow stores a decimal in little-endian order, and Parquet in big-endian order. */
+  private static void copyDecimalBytes(FieldVector decimals, int row, byte[] target) {
+    long lastOffset = (long) row * DecimalVector.TYPE_WIDTH + target.length - 1;
+    for (int index = 0; index < target.length; index++) {
+      target[index] = decimals.getDataBuffer().getByte(lastOffset - index);
+    }
+  }
+
+  private static IntToLongFunction readIntegers(FieldVector vector) {
+    return switch (vector) {
+      case DateDayVector dates -> dates::get;
+      case DecimalVector decimals ->
+          row -> decimals.getDataBuffer().getLong((long) row * DecimalVector.TYPE_WIDTH);
+      case TimeStampVector timestamps ->
+          ((ArrowType.Timestamp) vector.getField().getType()).getUnit() == TimeUnit.SECOND
+              ? row -> convertToMillis(timestamps, row)
+              : timestamps::get;
+      default -> ((BaseIntVector) vector)::getValueAsLong;
+    };
+  }
+
+  private static long convertToMillis(TimeStampVector seconds, int row) {
+    try {
+      return Math.multiplyExact(seconds.get(row), 1000);
+    } catch (ArithmeticException _) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s has value=%d seconds, which exceeds the range of Parquet's milliseconds",
+          seconds.getName(), seconds.get(row));
+    }
+  }
+}
