@@ -1,6 +1,5 @@
 package io.foldlake.transfer;
 
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
@@ -49,12 +48,13 @@ final class ColumnSurvey {
   private boolean lacksOffset;
 
   void addValue(@Nullable String value) {
-    if (value == null || ValueParser.isNullText(value.strip())) {
+    String text = value == null ? "" : value.strip();
+    if (ValueParser.isNullText(text)) {
       return;
     }
-    String text = value.strip();
     hasValues = true;
-    canBeBoolean &= text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false");
+    canBeBoolean =
+        canBeBoolean && (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false"));
     hasAmbiguousDot = hasAmbiguousDot || NumberText.hasAmbiguousDot(text);
     if (!possibleMarks.isEmpty()) {
       addNumber(text);
@@ -65,12 +65,36 @@ final class ColumnSurvey {
   }
 
   private void addNumber(String text) {
+    boolean isShort = text.length() < MAX_NUMBER_LENGTH;
+    boolean isPlainInteger = isShort && NumberText.isPlainNumber(text, false);
+    String number = isPlainInteger ? text : applyMarks(text, isShort);
+    // A leading zero or plus marks a code, such as a postal code or a telephone number.
+    if (number == null
+        || text.startsWith("+")
+        || (text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1)))) {
+      canBeInteger = false;
+      canBeDouble = false;
+      canBeDecimal = false;
+    } else if (isPlainInteger || NumberText.isPlainNumber(number, false)) {
+      if (number.length() > SAFE_INTEGER_DIGIT_COUNT) {
+        BigInteger integer = new BigInteger(number);
+        canBeInteger &= integer.bitLength() < Long.SIZE;
+        canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
+      }
+      addDigits(number, number.length(), 0);
+    } else {
+      hasOnlyWholeNumbers = hasOnlyWholeNumbers && WHOLE_NUMBER.matcher(number).matches();
+      canBeDouble = canBeDouble && FloatText.isShortestText(number);
+      addFraction(number);
+    }
+  }
+
+  /** Excludes the marks that do not fit, and returns a reading, with a fraction if one has it. */
+  private @Nullable String applyMarks(String text, boolean isShort) {
     String number = null;
     for (DecimalMark mark : DecimalMark.values()) {
       String reading =
-          possibleMarks.contains(mark) && text.length() < MAX_NUMBER_LENGTH
-              ? NumberText.normalizeNumber(text, mark)
-              : null;
+          possibleMarks.contains(mark) && isShort ? NumberText.normalizeNumber(text, mark) : null;
       if (reading == null) {
         possibleMarks.remove(mark);
       } else if (!NumberText.isPlainNumber(reading, false)) {
@@ -80,44 +104,28 @@ final class ColumnSurvey {
         number = reading;
       }
     }
-    // A leading zero or plus marks a code, such as a postal code or a telephone number.
-    if (number == null
-        || text.startsWith("+")
-        || (text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1)))) {
-      canBeInteger = false;
-      canBeDouble = false;
+    return number;
+  }
+
+  private void addFraction(String number) {
+    if (!canBeDecimal || number.endsWith("NaN") || number.endsWith("Infinity")) {
       canBeDecimal = false;
       return;
     }
-    if (NumberText.isPlainNumber(number, false)) {
-      if (number.length() > SAFE_INTEGER_DIGIT_COUNT) {
-        BigInteger integer = new BigInteger(number);
-        canBeInteger &= integer.bitLength() < Long.SIZE;
-        canBeDouble &= integer.abs().compareTo(BigInteger.valueOf(MAX_EXACT_DOUBLE_INTEGER)) <= 0;
-      }
-    } else {
-      hasOnlyWholeNumbers = hasOnlyWholeNumbers && WHOLE_NUMBER.matcher(number).matches();
-      canBeDouble =
-          canBeDouble && FloatText.isShortestText(number, JavaDoubleParser.parseDouble(number));
-    }
-    addDigits(number);
+    String plain =
+        number.indexOf('e') < 0 && number.indexOf('E') < 0
+            ? number
+            : new BigDecimal(number).toPlainString();
+    int dotIndex = plain.indexOf('.');
+    int integerEnd = dotIndex < 0 ? plain.length() : dotIndex;
+    addDigits(plain, integerEnd, plain.length() - integerEnd - 1);
   }
 
-  private void addDigits(String number) {
-    if (NumberText.isPlainNumber(number, true)) {
-      int dotIndex = number.indexOf('.');
-      int integerEnd = dotIndex < 0 ? number.length() : dotIndex;
-      int integerStart = number.startsWith("-") ? 1 : 0;
-      integerStart += number.charAt(integerStart) == '0' ? 1 : 0;
-      integerDigitCount = Math.max(integerDigitCount, integerEnd - integerStart);
-      scale = Math.max(scale, number.length() - integerEnd - 1);
-    } else if (number.endsWith("NaN") || number.endsWith("Infinity")) {
-      canBeDecimal = false;
-    } else if (canBeDecimal) {
-      BigDecimal decimal = new BigDecimal(number);
-      integerDigitCount = Math.max(integerDigitCount, decimal.precision() - decimal.scale());
-      scale = Math.max(scale, decimal.scale());
-    }
+  private void addDigits(String number, int integerEnd, int fractionDigitCount) {
+    int integerStart = number.charAt(0) == '-' ? 1 : 0;
+    integerStart += number.charAt(integerStart) == '0' ? 1 : 0;
+    integerDigitCount = Math.max(integerDigitCount, integerEnd - integerStart);
+    scale = Math.max(scale, fractionDigitCount);
     canBeDecimal &= integerDigitCount + scale <= MAX_DECIMAL_PRECISION;
   }
 

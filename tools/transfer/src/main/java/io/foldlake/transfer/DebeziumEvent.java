@@ -17,11 +17,12 @@ record DebeziumEvent(
     JsonNode before,
     JsonNode after,
     JsonNode source,
+    String sourceTable,
     Map<String, JsonNode> fields) {
   private static final List<String> NAME_FIELDS = List.of("name", "db", "schema", "table");
 
-  /** Returns those of the source's server, database, schema and table that the event names. */
-  String getSourceTable() {
+  /** Returns those of the source's server, database, schema and table that {@code source} names. */
+  static String getSourceTable(JsonNode source) {
     StringJoiner name = new StringJoiner(".");
     for (String field : NAME_FIELDS) {
       String part = source.path(field).asText("");

@@ -181,6 +181,7 @@ final class DebeziumReader implements Closeable {
           payload.path("before"),
           payload.path("after"),
           payload.path("source"),
+          DebeziumEvent.getSourceTable(payload.path("source")),
           fields);
     }
     boolean isHeartbeat = payload.size() == 1 && payload.has("ts_ms");

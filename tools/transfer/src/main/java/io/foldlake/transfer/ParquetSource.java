@@ -167,7 +167,7 @@ final class ParquetSource {
 
   /** Limits the decoded size of a batch of the widest row group. */
   private int chooseBatchRowCount() {
-    long rowBytes = 1;
+    long rowBytes = (long) Long.BYTES * file.getFileSchema().getColumnCount();
     for (RowGroup group : file.getFileMetaData().rowGroups()) {
       rowBytes = Math.max(rowBytes, group.totalByteSize() / Math.max(1, group.numRows()));
     }

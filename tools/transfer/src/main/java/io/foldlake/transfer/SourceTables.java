@@ -24,7 +24,7 @@ final class SourceTables {
 
   /** Returns whether the next event is imported. Throws INVALID_ARGUMENT. */
   boolean selectEvent(DebeziumEvent event) {
-    String table = event.getSourceTable();
+    String table = event.sourceTable();
     boolean isSelected = names.isEmpty();
     if (isSelected) {
       bindName("", table, event);

@@ -73,6 +73,9 @@ final class Timestamps {
   }
 
   private static ZoneOffset findOffset(LocalDateTime dateTime, ArrowType.Timestamp type) {
+    if (type.getTimezone() == null) {
+      return ZoneOffset.UTC;
+    }
     List<ZoneOffset> offsets = getZoneRules(type).getValidOffsets(dateTime);
     if (offsets.size() != 1) {
       throw new IllegalArgumentException(
