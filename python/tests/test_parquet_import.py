@@ -203,3 +203,15 @@ def test_leaves_no_table_after_a_refusal(import_file, tmp_path, columns, expecte
     errors, _ = import_file()
 
     assert expected_error in errors and "No row was committed." in errors
+
+
+def test_refuses_a_decimal_whose_physical_type_is_too_narrow(import_file, tmp_path):
+    columns = {"charge": pa.array([Decimal("1.50")], pa.decimal128(9, 2))}
+    write_columns(tmp_path, columns, store_decimal_as_integer=True)
+    file = tmp_path / "rows.parquet"
+    # In Thrift's encoding, the scale 2 is followed by the precision, which changes from 9 to 10.
+    file.write_bytes(file.read_bytes().replace(b"\x15\x04\x15\x12", b"\x15\x04\x15\x14"))
+
+    errors, _ = import_file()
+
+    assert "column=charge has a logical type that is not valid for physical_type=INT32" in errors
