@@ -55,3 +55,15 @@ Three nodes with 3 GiB each on one shared 32-core machine at a load average of 3
 | Rolling restart at 30,000 changes/s | No failed commit, slowest commit 1.7 s; verified |
 
 Writing the stored fixture showed that a forced compaction of a table with a version column never returned, since its tombstones stay.
+
+## Writers and deleted keys in a backup
+
+A backup of rows alone gave wrong results without an error: an exactly-once job found no source position and summed its input again,
+and a late event brought a deleted row back. Both states now travel through the public interface, as the rows do.
+
+| State | Options | Choice |
+|---|---|---|
+| Writers | Only source positions, committed as sequence 1; all 64 commits with their hashes; the last sequence and position | The last. With only positions, a writer that replays by sequence is summed twice. Hashes depend on field ids, which a restore renumbers, so a repetition is refused instead of recognized |
+| Deleted keys | All stored tombstones; only the current one of each key | The current ones, found by the key search of a lookup. Superseded ones would delete nothing wrongly, but no scan of the restored table could be compared with them |
+
+An import is a takeover that carries a sequence and a position, so it needed no new kind of commit and no change of the manifest.

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.ipc.ReadChannel;
@@ -208,7 +209,31 @@ public final class Table {
 
   public TableScanner openScanner(ScanRequest request) {
     checkFilters(request.filters());
-    return new TableScanner(this, request, false);
+    return new TableScanner(this, request, TableScanner.Content.ROWS);
+  }
+
+  /**
+   * Reads the key columns and the version column of the deleted keys of a table with a version
+   * column. {@code request} can select only a snapshot and buckets.
+   */
+  public TableScanner openDeletedKeyScanner(ScanRequest request) {
+    return new TableScanner(this, request, TableScanner.Content.DELETED_KEYS);
+  }
+
+  /** Passes the state of every writer in a snapshot to {@code visitor}, a page at a time. */
+  public void visitWriters(long snapshotId, Consumer<List<WriterState>> visitor) {
+    String afterWriterId = null;
+    do {
+      JsonNode reply =
+          runAction("list_writers", "snapshot_id", snapshotId, "after_writer_id", afterWriterId);
+      visitor.accept(Json.convertList(reply.required("writers"), WriterState.class));
+      afterWriterId = reply.path("next_after_writer_id").textValue();
+    } while (afterWriterId != null);
+  }
+
+  /** Adds one page of {@link #visitWriters} of another table. Known writers stay unchanged. */
+  public void importWriters(List<WriterState> writers) {
+    runAction("import_writers", "writers", writers);
   }
 
   /**
@@ -217,7 +242,7 @@ public final class Table {
    */
   public ScanTotals computeTotals(ScanRequest request) {
     checkFilters(request.filters());
-    try (TableScanner scanner = new TableScanner(this, request, true)) {
+    try (TableScanner scanner = new TableScanner(this, request, TableScanner.Content.TOTALS)) {
       return ScanTotals.readTotals(scanner);
     }
   }

@@ -29,15 +29,21 @@ import org.jspecify.annotations.Nullable;
 public final class TableScanner implements AutoCloseable {
   private static final int MAX_OPEN_ATTEMPT_COUNT = 5;
 
+  enum Content {
+    ROWS,
+    TOTALS,
+    DELETED_KEYS
+  }
+
   private final Table table;
   private final ScanRequest request;
-  private final boolean isTotals;
+  private final Content content;
   private final List<Split> splits = new ArrayList<>();
   private @Nullable Long snapshotId;
   private int nextSplitIndex;
 
-  TableScanner(Table table, ScanRequest request, boolean isTotals) {
-    this.isTotals = isTotals;
+  TableScanner(Table table, ScanRequest request, Content content) {
+    this.content = content;
     this.table = table;
     this.request = request;
     for (int attemptCount = 1; ; attemptCount++) {
@@ -221,7 +227,9 @@ public final class TableScanner implements AutoCloseable {
           "ordered",
           true,
           "totals",
-          isTotals ? true : null,
+          content == Content.TOTALS ? true : null,
+          "deleted_keys",
+          content == Content.DELETED_KEYS ? true : null,
           "snapshot_id",
           snapshotId,
           "schema_snapshot_id",
@@ -229,7 +237,9 @@ public final class TableScanner implements AutoCloseable {
           "columns",
           request.columns(),
           "filter",
-          request.filters().stream().map(Filter::encodeFilter).toList(),
+          request.filters().isEmpty()
+              ? null
+              : request.filters().stream().map(Filter::encodeFilter).toList(),
           "buckets",
           remainingBuckets);
     }

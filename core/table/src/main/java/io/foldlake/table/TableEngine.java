@@ -266,6 +266,11 @@ public final class TableEngine {
     return Tombstones.lookUpVersions(sliceStore, internDefinition(definition), bucket, keyRows);
   }
 
+  /** See {@link Tombstones#scanDeletedKeys}. */
+  public Iterator<RowBatch> scanDeletedKeys(TableDefinition definition, BucketState bucket) {
+    return Tombstones.scanDeletedKeys(sliceStore, internDefinition(definition), bucket);
+  }
+
   /** See {@link Tombstones#visitKeys}. */
   public void visitTombstoneKeys(
       TableDefinition definition, BucketState bucket, Consumer<RowBatch> visitor) {

@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class ScanSource implements MessageSource {
   private final Iterator<Integer> unstartedBuckets;
   private final BitSet matchingBuckets;
   private final boolean isOrdered;
+  private final boolean scansDeletedKeys;
   private final SnapshotReader snapshot;
   private final BatchSender sender;
 
@@ -68,10 +71,15 @@ final class ScanSource implements MessageSource {
         "ordered",
         "compressed",
         "totals",
+        "deleted_keys",
         ColumnBinding.SCHEMA_SNAPSHOT_ID);
     TableHandle table = context.openTable(request);
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
+    this.scansDeletedKeys = request.getFlag("deleted_keys");
+    if (scansDeletedKeys) {
+      request.allowFields("snapshot_id", "buckets", "ordered", "compressed", "deleted_keys");
+    }
     boolean isCompressed = request.getFlag("compressed");
     this.snapshot = table.openSnapshotLazily(request.findSnapshotId("snapshot_id"));
     try {
@@ -81,7 +89,8 @@ final class ScanSource implements MessageSource {
           naming.getSchemaSnapshotId() > stored.getSchemaSnapshotId() ? naming : stored;
       TableSchema schema = definition.schema();
       ColumnBinding binding = new ColumnBinding(naming, request);
-      this.columnIndexes = binding.selectIndexes(schema);
+      this.columnIndexes =
+          scansDeletedKeys ? listDeletedKeyColumns(definition) : binding.selectIndexes(schema);
       this.filters = binding.parseFilters(schema);
       var buckets = request.getBuckets(definition.bucketCount());
       this.unstartedBuckets = buckets.iterator();
@@ -112,6 +121,16 @@ final class ScanSource implements MessageSource {
       snapshot.close();
       throw e;
     }
+  }
+
+  private static List<Integer> listDeletedKeyColumns(TableDefinition definition) {
+    int versionIndex = definition.options().merge().findVersionIndex(definition.schema());
+    if (versionIndex < 0) {
+      throw FoldlakeException.invalidArgument(
+          "deleted_keys needs a table with a version_column; other tables keep no deleted keys");
+    }
+    return Stream.concat(definition.schema().keyIndexes().stream(), Stream.of(versionIndex))
+        .toList();
   }
 
   /** A reader holds at least one row, which can be much larger than its read-ahead. */
@@ -174,6 +193,9 @@ final class ScanSource implements MessageSource {
   }
 
   private Iterator<RowBatch> scanBucket(int bucket) {
+    if (scansDeletedKeys) {
+      return snapshot.scanDeletedKeys(bucket);
+    }
     Iterator<RowBatch> rows = snapshot.scanBucket(definition, bucket, columnIndexes, filters);
     return totalColumns == null ? rows : new BucketTotals(rows, totalColumns);
   }

@@ -5,14 +5,36 @@ import static io.foldlake.gateway.JsonRequest.buildObject;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.WriterCommit;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The actions on writer ids. Each returns a value that serializes to JSON. */
 final class WriterActions {
+  private static final int MAX_PAGE_WRITER_COUNT = 256;
+
+  private record ImportedWriter(String writerId, long sequence, @Nullable String sourcePosition) {
+    static ImportedWriter parseWriter(JsonRequest writer) {
+      String sourcePosition =
+          writer
+              .allowFields("writer_id", "sequence", "source_position")
+              .findString("source_position");
+      if (sourcePosition != null) {
+        CommitBuilder.checkSourcePosition(sourcePosition);
+      }
+      return new ImportedWriter(
+          writer.getName("writer_id"),
+          JsonRequest.requireField("sequence", writer.findLong("sequence", 1, Long.MAX_VALUE / 2)),
+          sourcePosition);
+    }
+  }
+
   private final GatewayContext context;
 
   WriterActions(GatewayContext context) {
@@ -22,6 +44,62 @@ final class WriterActions {
   void registerActions(Map<String, Function<JsonRequest, Object>> actions) {
     actions.put("describe_writer", this::describeWriter);
     actions.put("resume_writer", this::resumeWriter);
+    actions.put("list_writers", this::listWriters);
+    actions.put("import_writers", this::importWriters);
+  }
+
+  private Object listWriters(JsonRequest request) {
+    String afterWriterId =
+        request.allowFields("snapshot_id", "after_writer_id").findName("after_writer_id");
+    try (SnapshotReader reader =
+        context.openTable(request).openSnapshot(request.findSnapshotId("snapshot_id"))) {
+      Snapshot snapshot = reader.getSnapshot();
+      List<String> writerIds =
+          snapshot.listWriterIds(afterWriterId == null ? "" : afterWriterId, MAX_PAGE_WRITER_COUNT);
+      return buildObject(
+          "snapshot_id",
+          snapshot.getSnapshotId(),
+          "writers",
+          writerIds.stream()
+              .flatMap(writerId -> snapshot.getLastWriterCommit(writerId).stream())
+              .map(last ->
+                  buildObject(
+                      "writer_id",
+                      last.writerId(),
+                      "sequence",
+                      last.sequence(),
+                      "source_position",
+                      last.sourcePosition()))
+              .toList(),
+          "next_after_writer_id",
+          writerIds.size() < MAX_PAGE_WRITER_COUNT ? null : writerIds.getLast());
+    }
+  }
+
+  /** Leaves the writers that the table has unchanged, so it can be repeated. */
+  private Object importWriters(JsonRequest request) {
+    List<ImportedWriter> writers =
+        request.allowFields("writers").getObjects("writers").stream()
+            .map(ImportedWriter::parseWriter)
+            .toList();
+    if (writers.size() > MAX_PAGE_WRITER_COUNT) {
+      throw FoldlakeException.invalidArgument(
+          "writers has count=%d; expected at most %d", writers.size(), MAX_PAGE_WRITER_COUNT);
+    }
+    TableHandle table = context.openTable(request);
+    Snapshot head = table.readHead().snapshot();
+    try {
+      writers.stream()
+          .filter(writer -> head.getLastWriterCommit(writer.writerId()).isEmpty())
+          .map(writer ->
+              table.importWriter(writer.writerId(), writer.sequence(), writer.sourcePosition()))
+          .toList()
+          .forEach(Futures::join);
+    } catch (FoldlakeException e) {
+      throw new FoldlakeException(
+          ErrorCode.COMMIT_UNKNOWN, "some writers may be imported: " + e.getMessage(), e);
+    }
+    return Map.of();
   }
 
   private Object describeWriter(JsonRequest request) {

@@ -116,6 +116,7 @@ class AccessControlTest {
                     field,
                     "verify_table",
                     "describe_writer",
+                    "list_writers",
                     "set_consumer",
                     "pin_snapshot",
                     "unpin_snapshot",
@@ -126,6 +127,7 @@ class AccessControlTest {
                     field + ",'unknown_field':0",
                     "delete_tag",
                     "restore_table",
+                    "import_writers",
                     "run_maintenance",
                     "alter_table",
                     "drop_table"));

@@ -50,6 +50,11 @@ final class CounterTable {
     return ArrowValues.createBatch(CHANGE_SCHEMA, changes, allocator);
   }
 
+  /** Each change is an id, a value and an operation. */
+  static VectorSchemaRoot createChanges(List<List<Object>> changes, FoldlakeClient client) {
+    return ArrowValues.createBatch(CHANGE_SCHEMA, changes, client.getAllocator());
+  }
+
   /** Makes commits of 50 random changes, and returns the snapshot of the last. */
   static long commitChanges(
       FoldlakeClient client,

@@ -20,7 +20,9 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {BackupCommand.Create.class, BackupCommand.Restore.class})
 final class BackupCommand {
-  @Command(name = "create", description = "Write the rows and the definition of a tagged snapshot.")
+  @Command(
+      name = "create",
+      description = "Write the rows, writers and definition of a tagged snapshot.")
   static final class Create extends SingleTableCommand {
     @Parameters(index = "1", paramLabel = "TAG", description = "An existing tag of the table.")
     String tag = "";
@@ -70,8 +72,15 @@ final class BackupCommand {
       }
       printer.printResult(
           describeResult(name, snapshotId, manifest),
-          "Restored and verified %d rows as snapshot %d of %s, with the tag %s"
-              .formatted(manifest.countRows(), snapshotId, name, manifest.tag()));
+          "Restored and verified %d rows as snapshot %d of %s, with the tag %s%s"
+              .formatted(
+                  manifest.countRows(),
+                  snapshotId,
+                  name,
+                  manifest.tag(),
+                  manifest.formatVersion() == 1
+                      ? "\nThe backup has format_version=1, without source positions, writer sequences and the versions of deleted keys. Rebuild the jobs that write to this table."
+                      : ""));
       return 0;
     }
   }

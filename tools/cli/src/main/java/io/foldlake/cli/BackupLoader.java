@@ -1,20 +1,30 @@
 package io.foldlake.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.luben.zstd.ZstdInputStream;
+import io.foldlake.cli.BackupManifest.PartKind;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableWriter;
+import io.foldlake.client.WriterState;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -25,6 +35,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
  * so a repeated load continues an interrupted one.
  */
 final class BackupLoader {
+  private static final byte[] DELETE_OPERATION = {'D'};
+
   private interface PartTask {
     void processPart(int partIndex) throws IOException;
   }
@@ -46,36 +58,79 @@ final class BackupLoader {
     this.rowCountListener = rowCountListener;
   }
 
-  /** Returns the snapshot that has the backup's rows and its tag. */
+  /** Returns the snapshot that has the backup's content and its tag. */
   long loadBackup(String tableName) throws IOException {
-    processParts(this::verifyPart);
-    Schema schema;
-    try (ArrowStreamReader reader = openPart(0)) {
-      schema = new Schema(reader.getVectorSchemaRoot().getSchema().getFields());
+    for (PartKind kind : PartKind.values()) {
+      processParts(
+          kind,
+          index -> verifyFile(kind.getPath(directory, index), manifest.getParts(kind).get(index)));
     }
-    Table table = openTarget(tableName, schema);
-    List<String> columns = schema.getFields().stream().map(Field::getName).toList();
-    var expected = new RowDigest(columns);
-    processParts(partIndex -> loadPart(table, partIndex, expected));
-    var actual = new RowDigest(columns);
-    try (TableScanner scanner = table.openScanner(ScanRequest.ALL_ROWS)) {
-      scanner.readBatchesInParallel(actual::addBatch);
-      if (!actual.matchesDigest(expected)) {
-        throw new CommandFailure(
-            "table=%s has %s, but the backup has %s; another writer has changed the table"
-                .formatted(tableName, actual, expected));
+    boolean hasWriters = manifest.writers().rowCount() > 0;
+    if (hasWriters) {
+      verifyFile(BackupManifest.getWritersPath(directory), manifest.writers());
+    }
+    Table table = openTarget(tableName, readSchema(PartKind.ROWS));
+    Map<PartKind, RowDigest> digests = new EnumMap<>(PartKind.class);
+    for (PartKind kind : PartKind.values()) {
+      if (!manifest.getParts(kind).isEmpty()) {
+        RowDigest digest = createDigest(kind);
+        processParts(kind, partIndex -> loadPart(table, kind, partIndex, digest));
+        digests.put(kind, digest);
+      }
+    }
+    if (hasWriters) {
+      loadWriters(table);
+    }
+    try (TableScanner rows = table.openScanner(ScanRequest.ALL_ROWS)) {
+      long snapshotId = rows.getSnapshotId();
+      verifyScan(tableName, PartKind.ROWS, rows, requireNonNull(digests.get(PartKind.ROWS)));
+      RowDigest deletedKeys = digests.get(PartKind.DELETED_KEYS);
+      if (deletedKeys != null) {
+        try (TableScanner keys =
+            table.openDeletedKeyScanner(ScanRequest.ALL_ROWS.withSnapshotId(snapshotId))) {
+          verifyScan(tableName, PartKind.DELETED_KEYS, keys, deletedKeys);
+        }
       }
       if (table.listTags().stream().noneMatch(tag -> tag.tag().equals(manifest.tag()))) {
-        table.createTag(manifest.tag(), scanner.getSnapshotId());
+        table.createTag(manifest.tag(), snapshotId);
       }
-      return scanner.getSnapshotId();
+      return snapshotId;
     }
   }
 
-  private void processParts(PartTask task) {
+  private void verifyScan(String tableName, PartKind kind, TableScanner scanner, RowDigest expected)
+      throws IOException {
+    RowDigest actual = createDigest(kind);
+    scanner.readBatchesInParallel(actual::addBatch);
+    if (!actual.matchesDigest(expected)) {
+      throw new CommandFailure(
+          "table=%s has %s in its %s, but the backup has %s; another writer has changed the table"
+              .formatted(tableName, actual, kind.name().toLowerCase(Locale.ROOT), expected));
+    }
+  }
+
+  private RowDigest createDigest(PartKind kind) throws IOException {
+    return new RowDigest(readSchema(kind).getFields().stream().map(Field::getName).toList());
+  }
+
+  private Schema readSchema(PartKind kind) throws IOException {
+    try (ArrowStreamReader reader = openPart(kind, 0)) {
+      return new Schema(reader.getVectorSchemaRoot().getSchema().getFields());
+    }
+  }
+
+  private void loadWriters(Table table) throws IOException {
+    try (BufferedReader pages = Files.newBufferedReader(BackupManifest.getWritersPath(directory))) {
+      for (String page = pages.readLine(); page != null; page = pages.readLine()) {
+        table.importWriters(List.of(Printer.MAPPER.readValue(page, WriterState[].class)));
+      }
+    }
+  }
+
+  private void processParts(PartKind kind, PartTask task) {
     ConcurrentTasks.runTasks(
         BackupWriter.THREAD_COUNT,
-        IntStream.range(0, manifest.parts().size())
+        IntStream.range(0, manifest.getParts(kind).size())
             .<Callable<Boolean>>mapToObj(partIndex ->
                 () -> {
                   task.processPart(partIndex);
@@ -84,23 +139,23 @@ final class BackupLoader {
             .toList());
   }
 
-  private void verifyPart(int partIndex) throws IOException {
-    Path path = BackupManifest.getPartPath(directory, partIndex);
-    String expected = manifest.parts().get(partIndex).sha256();
-    if (!Files.exists(path) || !BackupWriter.computeChecksum(path).equals(expected)) {
+  private static void verifyFile(Path path, BackupManifest.Part part) throws IOException {
+    if (!Files.exists(path) || !BackupWriter.computeChecksum(path).equals(part.sha256())) {
       throw FoldlakeException.invalidArgument(
-          "file=%s is missing or does not have sha256=%s; nothing was restored", path, expected);
+          "file=%s is missing or does not have sha256=%s; nothing was restored",
+          path, part.sha256());
     }
   }
 
-  private ArrowStreamReader openPart(int partIndex) throws IOException {
+  private ArrowStreamReader openPart(PartKind kind, int partIndex) throws IOException {
     return new ArrowStreamReader(
-        new ZstdInputStream(Files.newInputStream(BackupManifest.getPartPath(directory, partIndex))),
+        new ZstdInputStream(Files.newInputStream(kind.getPath(directory, partIndex))),
         client.getAllocator());
   }
 
-  private String getWriterId(int partIndex) {
-    return "backup-" + manifest.backupId() + "-" + partIndex;
+  private boolean hasCommitOfBackup(Table table, PartKind kind) {
+    return IntStream.range(0, manifest.getParts(kind).size())
+        .anyMatch(index -> table.describeWriter(manifest.getWriterId(kind, index)).sequence() > 0);
   }
 
   private Table openTarget(String tableName, Schema schema) {
@@ -112,8 +167,7 @@ final class BackupLoader {
         throw e;
       }
       Table table = client.openTable(tableName);
-      if (IntStream.range(0, manifest.parts().size())
-          .allMatch(partIndex -> table.describeWriter(getWriterId(partIndex)).sequence() == 0)) {
+      if (Stream.of(PartKind.values()).noneMatch(kind -> hasCommitOfBackup(table, kind))) {
         throw new FoldlakeException(
             ErrorCode.TABLE_EXISTS,
             "table=%s exists and has no rows of this backup; drop it, or choose another --table"
@@ -123,18 +177,32 @@ final class BackupLoader {
     }
   }
 
-  private void loadPart(Table table, int partIndex, RowDigest digest) throws IOException {
-    long committedSequence = table.describeWriter(getWriterId(partIndex)).sequence();
-    try (ArrowStreamReader reader = openPart(partIndex);
-        TableWriter writer = table.openWriter(getWriterId(partIndex), committedSequence + 1)) {
+  private void loadPart(Table table, PartKind kind, int partIndex, RowDigest digest)
+      throws IOException {
+    String writerId = manifest.getWriterId(kind, partIndex);
+    long committedSequence = table.describeWriter(writerId).sequence();
+    try (ArrowStreamReader reader = openPart(kind, partIndex);
+        TableWriter writer = table.openWriter(writerId, committedSequence + 1)) {
       VectorSchemaRoot rows = reader.getVectorSchemaRoot();
       for (long sequence = 1; reader.loadNextBatch(); sequence++) {
         digest.addBatch(rows);
-        if (sequence > committedSequence) {
+        if (sequence > committedSequence && kind == PartKind.ROWS) {
           var _ = writer.commitRowsAsync(rows);
+        } else if (sequence > committedSequence) {
+          commitDeletes(writer, rows);
         }
-        rowCountListener.accept(rows.getRowCount());
+        rowCountListener.accept(kind == PartKind.ROWS ? rows.getRowCount() : 0);
       }
+    }
+  }
+
+  private void commitDeletes(TableWriter writer, VectorSchemaRoot keys) {
+    try (var operations = new VarCharVector("_op", client.getAllocator())) {
+      for (int row = 0; row < keys.getRowCount(); row++) {
+        operations.setSafe(row, DELETE_OPERATION);
+      }
+      operations.setValueCount(keys.getRowCount());
+      var _ = writer.commitRowsAsync(keys.addVector(0, operations));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.foldlake.cli;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -26,15 +27,44 @@ record BackupManifest(
     List<String> primaryKey,
     int bucketCount,
     Map<String, String> options,
-    List<Part> parts) {
-  static final int FORMAT_VERSION = 1;
+    List<Part> parts,
+    List<Part> deletedKeyParts,
+    Part writers) {
+  static final int FORMAT_VERSION = 2;
   private static final String FILE_NAME = "backup.json";
 
-  /** One file of rows. */
+  /** One file of rows, deleted keys or writers. */
   record Part(long rowCount, String sha256) {}
 
-  static Path getPartPath(Path directory, int partIndex) {
-    return directory.resolve("part-" + partIndex + ".arrows.zst");
+  /** The two series of Arrow files. */
+  enum PartKind {
+    ROWS("part-", ""),
+    DELETED_KEYS("deleted-", "deleted-");
+
+    private final String filePrefix;
+    private final String writerPrefix;
+
+    PartKind(String filePrefix, String writerPrefix) {
+      this.filePrefix = filePrefix;
+      this.writerPrefix = writerPrefix;
+    }
+
+    Path getPath(Path directory, int partIndex) {
+      return directory.resolve(filePrefix + partIndex + ".arrows.zst");
+    }
+  }
+
+  static Path getWritersPath(Path directory) {
+    return directory.resolve("writers.jsonl");
+  }
+
+  List<Part> getParts(PartKind kind) {
+    return kind == PartKind.ROWS ? parts : deletedKeyParts;
+  }
+
+  /** Returns the writer id under which a restore commits a part. */
+  String getWriterId(PartKind kind, int partIndex) {
+    return "backup-" + backupId + "-" + kind.writerPrefix + partIndex;
   }
 
   long countRows() {
@@ -50,9 +80,13 @@ record BackupManifest(
     }
     try {
       JsonNode content = Printer.MAPPER.readTree(path.toFile());
-      if (content.path("format_version").asInt() != FORMAT_VERSION) {
+      int version = content.path("format_version").asInt();
+      if (version == 1 && content instanceof ObjectNode fields) {
+        fields.putArray("deleted_key_parts");
+        fields.putObject("writers").put("row_count", 0).put("sha256", "");
+      } else if (version != FORMAT_VERSION) {
         throw FoldlakeException.invalidArgument(
-            "%s has format_version=%s; this release reads format_version=%d",
+            "%s has format_version=%s; this release reads up to format_version=%d",
             path, content.path("format_version"), FORMAT_VERSION);
       }
       return Printer.MAPPER

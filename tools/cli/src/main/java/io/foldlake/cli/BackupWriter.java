@@ -1,17 +1,21 @@
 package io.foldlake.cli;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import io.foldlake.cli.BackupManifest.PartKind;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableScanner;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,12 +56,34 @@ final class BackupWriter {
       }
     }
     TableDescription description = table.describeTable(snapshotId);
+    var manifest =
+        new BackupManifest(
+            BackupManifest.FORMAT_VERSION,
+            UUID.randomUUID().toString(),
+            table.getName(),
+            tag,
+            snapshotId,
+            description.primaryKey(),
+            description.bucketCount(),
+            description.options(),
+            writeParts(PartKind.ROWS, snapshotId, description),
+            description.options().containsKey("version_column")
+                ? writeParts(PartKind.DELETED_KEYS, snapshotId, description)
+                : List.of(),
+            writeWriters(snapshotId));
+    manifest.writeManifest(directory);
+    return manifest;
+  }
+
+  private List<BackupManifest.Part> writeParts(
+      PartKind kind, long snapshotId, TableDescription description) {
     int partCount = Math.min(description.bucketCount(), MAX_PART_COUNT);
     List<Callable<BackupManifest.Part>> tasks =
         IntStream.range(0, partCount)
             .<Callable<BackupManifest.Part>>mapToObj(partIndex ->
                 () ->
                     writePart(
+                        kind,
                         partIndex,
                         ScanRequest.ALL_ROWS
                             .withSnapshotId(snapshotId)
@@ -70,25 +96,37 @@ final class BackupWriter {
                                     .boxed()
                                     .toList())))
             .toList();
-    var manifest =
-        new BackupManifest(
-            BackupManifest.FORMAT_VERSION,
-            UUID.randomUUID().toString(),
-            table.getName(),
-            tag,
-            snapshotId,
-            description.primaryKey(),
-            description.bucketCount(),
-            description.options(),
-            ConcurrentTasks.runTasks(THREAD_COUNT, tasks));
-    manifest.writeManifest(directory);
-    return manifest;
+    return ConcurrentTasks.runTasks(THREAD_COUNT, tasks);
   }
 
-  private BackupManifest.Part writePart(int partIndex, ScanRequest request) throws IOException {
-    Path path = BackupManifest.getPartPath(directory, partIndex);
+  /** Writes each page of writers as one line. */
+  private BackupManifest.Part writeWriters(long snapshotId) throws IOException {
+    Path path = BackupManifest.getWritersPath(directory);
+    var writerCount = new AtomicLong();
+    try (Writer output = Files.newBufferedWriter(path)) {
+      table.visitWriters(
+          snapshotId,
+          page -> {
+            try {
+              output.write(Printer.MAPPER.writeValueAsString(page) + "\n");
+              writerCount.addAndGet(page.size());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    }
+    BackupManifest.syncFile(path);
+    return new BackupManifest.Part(writerCount.get(), computeChecksum(path));
+  }
+
+  private BackupManifest.Part writePart(PartKind kind, int partIndex, ScanRequest request)
+      throws IOException {
+    Path path = kind.getPath(directory, partIndex);
     long rowCount = 0;
-    try (TableScanner scanner = table.openScanner(request);
+    try (TableScanner scanner =
+            kind == PartKind.ROWS
+                ? table.openScanner(request)
+                : table.openDeletedKeyScanner(request);
         VectorSchemaRoot rows = VectorSchemaRoot.create(scanner.getSchema(), allocator);
         var writer =
             new ArrowStreamWriter(
@@ -101,7 +139,7 @@ final class BackupWriter {
         }
         writer.writeBatch();
         rowCount += batch.getRowCount();
-        rowCountListener.accept(batch.getRowCount());
+        rowCountListener.accept(kind == PartKind.ROWS ? batch.getRowCount() : 0);
       }
       writer.end();
     }

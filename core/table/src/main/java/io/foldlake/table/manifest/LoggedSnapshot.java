@@ -133,6 +133,11 @@ final class LoggedSnapshot implements Snapshot {
   }
 
   @Override
+  public List<String> listWriterIds(String afterWriterId, int maxCount) {
+    return writerHistory.listWriterIds(this, afterWriterId, maxCount);
+  }
+
+  @Override
   public Optional<WriterCommit> getLastWriterCommit(String writerId) {
     List<WriterCommit> commits = writerHistory.findCommits(this, writerId, 1);
     return commits.isEmpty() ? Optional.empty() : Optional.of(commits.getFirst());

@@ -16,8 +16,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +83,22 @@ final class WriterHistory {
     return List.copyOf(newestFirst.subList(0, Math.min(maxCount, newestFirst.size())).reversed());
   }
 
+  /** See {@link Snapshot#listWriterIds}. */
+  List<String> listWriterIds(LoggedSnapshot snapshot, String afterWriterId, int maxCount) {
+    NavigableSet<String> writerIds = new TreeSet<>();
+    snapshot.chain.forEach(
+        link -> link.writerCommits.forEach(commit -> writerIds.add(commit.writerId())));
+    for (WriterSegment segment : snapshot.checkpoint.writerSegments()) {
+      segment.blocks().stream()
+          .filter(block -> block.lastWriterId().compareTo(afterWriterId) > 0)
+          .flatMap(block -> getBlock(segment, block).positionsByWriter().keySet().stream().sorted())
+          .filter(writerId -> writerId.compareTo(afterWriterId) > 0)
+          .limit(maxCount)
+          .forEach(writerIds::add);
+    }
+    return writerIds.tailSet(afterWriterId, false).stream().limit(maxCount).toList();
+  }
+
   private static boolean isComplete(List<WriterCommit> newestFirst, int maxCount) {
     return newestFirst.size() >= maxCount
         || (!newestFirst.isEmpty() && newestFirst.getLast().sequence() == 1);
@@ -91,13 +109,16 @@ final class WriterHistory {
     if (block == null) {
       return List.of();
     }
-    IndexedBlock indexed =
-        cache.getValue(
-            new BlockKey(segment.file(), block.offset()), () -> indexBlock(segment, block));
+    IndexedBlock indexed = getBlock(segment, block);
     Integer position = indexed.positionsByWriter().get(writerId);
     return position == null
         ? List.of()
         : TimedCommit.readCommits(indexed.input().forkAt(position), writerId);
+  }
+
+  private IndexedBlock getBlock(WriterSegment segment, Block block) {
+    return cache.getValue(
+        new BlockKey(segment.file(), block.offset()), () -> indexBlock(segment, block));
   }
 
   private IndexedBlock indexBlock(WriterSegment segment, Block block) {

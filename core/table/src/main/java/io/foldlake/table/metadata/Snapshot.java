@@ -42,6 +42,12 @@ public interface Snapshot {
    */
   List<WriterCommit> getWriterCommits(String writerId);
 
+  /**
+   * Returns the first {@code maxCount} writer ids after {@code afterWriterId}, in order. They can
+   * include writers whose commits have all expired. Can block on reads.
+   */
+  List<String> listWriterIds(String afterWriterId, int maxCount);
+
   /** Returns the last element of {@link #getWriterCommits}. */
   default Optional<WriterCommit> getLastWriterCommit(String writerId) {
     return getWriterCommits(writerId).reversed().stream().findFirst();

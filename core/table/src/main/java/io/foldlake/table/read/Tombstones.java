@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+import io.foldlake.format.Column;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -13,8 +14,10 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads the tombstones of a table with a version column, which hold the versions of deletes. */
 public final class Tombstones {
@@ -56,9 +59,19 @@ public final class Tombstones {
   /** Looks up {@code keyRows}, all of {@code bucket}. The result is indexed like them. */
   public static Versions lookUpVersions(
       SliceStore store, TableDefinition definition, BucketState bucket, RowBatch keyRows) {
+    return lookUpVersions(store, definition, bucket, keyRows, _ -> true);
+  }
+
+  private static Versions lookUpVersions(
+      SliceStore store,
+      TableDefinition definition,
+      BucketState bucket,
+      RowBatch keyRows,
+      Predicate<Slice> isIncluded) {
     SortedKeys keys = SortedKeys.sortKeys(definition, keyRows);
     List<SliceMatches> tombstones = new ArrayList<>();
     KeySearch.findRows(store, definition.schema(), keys, _ -> bucket, tombstones);
+    tombstones.removeIf(matches -> !isIncluded.test(matches.slice()));
     Versions sorted = readVersions(store, definition, tombstones, keys.getKeyCount());
     Versions found = new Versions(new BitSet(), new long[keyRows.rowCount()]);
     sorted.keys().stream()
@@ -81,6 +94,44 @@ public final class Tombstones {
         }
       }
     }
+  }
+
+  /**
+   * Returns the key columns and the version column of the keys whose current row is a tombstone,
+   * each once and in a fixed order. It holds those of one slice at a time.
+   */
+  public static Iterator<RowBatch> scanDeletedKeys(
+      SliceStore store, TableDefinition definition, BucketState bucket) {
+    TableSchema schema = definition.schema();
+    List<Slice> slices = bucket.runs().stream().flatMap(run -> run.slices().stream()).toList();
+    return slices.stream()
+        .filter(slice -> slice.tombstoneCount() > 0)
+        .<RowBatch>mapMulti((slice, output) ->
+            visitKeys(
+                new SliceReader(store, schema, slice),
+                schema,
+                keyRows -> output.accept(selectCurrent(store, definition, bucket, slice, keyRows))))
+        .iterator();
+  }
+
+  /** Returns, with their versions, those keys of {@code slice} that no later row supersedes. */
+  private static RowBatch selectCurrent(
+      SliceStore store,
+      TableDefinition definition,
+      BucketState bucket,
+      Slice slice,
+      RowBatch keyRows) {
+    Versions found =
+        lookUpVersions(
+            store,
+            definition,
+            bucket,
+            keyRows,
+            other -> other.file().equals(slice.file()) && other.firstRow() == slice.firstRow());
+    List<Column> columns = new ArrayList<>(keyRows.columns());
+    columns.add(new LongColumn(keyRows.rowCount(), found.versions(), null));
+    int[] rows = found.keys().stream().toArray();
+    return new RowBatch(keyRows.rowCount(), columns).selectRows(rows, 0, rows.length);
   }
 
   private static void visitKeys(

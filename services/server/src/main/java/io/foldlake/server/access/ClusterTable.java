@@ -107,19 +107,33 @@ final class ClusterTable implements TableHandle {
   @Override
   public CompletableFuture<CommitResult> alterTable(
       TableAlteration alteration, @Nullable String writerId) {
-    return beginCommitWithoutRows(writerId).submitAlteration(alteration);
+    return beginCommitWithoutRows(writerId, 1).submitAlteration(alteration);
   }
 
   @Override
   public CompletableFuture<CommitResult> takeOverWriter(
       String writerId, @Nullable Long expectedEpoch) {
-    return beginCommitWithoutRows(writerId).submitTakeover(expectedEpoch);
+    return beginCommitWithoutRows(writerId, 1).submitTakeover(expectedEpoch);
   }
 
-  private StagingCommitBuilder beginCommitWithoutRows(@Nullable String writerId) {
+  @Override
+  public CompletableFuture<CommitResult> importWriter(
+      String writerId, long sequence, @Nullable String sourcePosition) {
+    StagingCommitBuilder commit = beginCommitWithoutRows(writerId, sequence);
+    if (sourcePosition != null) {
+      commit.setSourcePosition(sourcePosition);
+    }
+    return commit.submitTakeover(0L);
+  }
+
+  private StagingCommitBuilder beginCommitWithoutRows(@Nullable String writerId, long sequence) {
     TableDefinition initial = table.initialDefinition();
     return new StagingCommitBuilder(
-        commitTarget, new StagingCommitBuilder.Definitions(initial, initial), writerId, 1, null);
+        commitTarget,
+        new StagingCommitBuilder.Definitions(initial, initial),
+        writerId,
+        sequence,
+        null);
   }
 
   @Override

@@ -78,6 +78,11 @@ final class LazySnapshot implements Snapshot {
   }
 
   @Override
+  public List<String> listWriterIds(String afterWriterId, int maxCount) {
+    return loadSnapshot().listWriterIds(afterWriterId, maxCount);
+  }
+
+  @Override
   public Optional<WriterCommit> getLastWriterCommit(String writerId) {
     return loadSnapshot().getLastWriterCommit(writerId);
   }

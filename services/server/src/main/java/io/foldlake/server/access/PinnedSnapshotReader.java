@@ -45,10 +45,18 @@ final class PinnedSnapshotReader implements SnapshotReader {
       int bucket,
       List<Integer> columnIndexes,
       List<ColumnFilter> filters) {
-    Iterator<RowBatch> batches =
-        readFiles(() ->
-            engine.scanBucket(
-                definition, snapshot.getBuckets().get(bucket), columnIndexes, filters));
+    return openIterator(() ->
+        engine.scanBucket(definition, snapshot.getBuckets().get(bucket), columnIndexes, filters));
+  }
+
+  @Override
+  public Iterator<RowBatch> scanDeletedKeys(int bucket) {
+    return openIterator(
+        () -> engine.scanDeletedKeys(snapshot.getDefinition(), snapshot.getBuckets().get(bucket)));
+  }
+
+  private Iterator<RowBatch> openIterator(Supplier<Iterator<RowBatch>> opener) {
+    Iterator<RowBatch> batches = readFiles(opener);
     return new Iterator<>() {
       @Override
       public boolean hasNext() {

@@ -14,7 +14,6 @@ import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +88,7 @@ final class StagingCommitBuilder implements CommitBuilder {
     if (writerId == null) {
       throw FoldlakeException.invalidArgument("source_position needs writer_id and sequence");
     }
-    int sizeBytes = sourcePosition.getBytes(StandardCharsets.UTF_8).length;
-    if (sizeBytes == 0 || sizeBytes > MAX_SOURCE_POSITION_BYTES) {
-      throw FoldlakeException.invalidArgument(
-          "source_position has size=%d bytes; expected 1 to %d",
-          sizeBytes, MAX_SOURCE_POSITION_BYTES);
-    }
+    CommitBuilder.checkSourcePosition(sourcePosition);
     this.sourcePosition = sourcePosition;
   }
 
@@ -131,7 +125,7 @@ final class StagingCommitBuilder implements CommitBuilder {
   /** Submits this commit, which has no rows, as a takeover of its writer. */
   CompletableFuture<CommitResult> submitTakeover(@Nullable Long expectedEpoch) {
     return submitDescriptor(
-        staged.sealCommit(writerId, sequence, expectedEpoch, null, null).withTakeover());
+        staged.sealCommit(writerId, sequence, expectedEpoch, null, sourcePosition).withTakeover());
   }
 
   private CompletableFuture<CommitResult> submitDescriptor(

@@ -1,7 +1,9 @@
 package io.foldlake.server.api;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.table.metadata.WriteMode;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,6 +13,16 @@ import java.util.concurrent.CompletableFuture;
 public interface CommitBuilder extends AutoCloseable {
   long MAX_COMMIT_BYTES = 2L << 30;
   int MAX_SOURCE_POSITION_BYTES = 1024;
+
+  /** Throws INVALID_ARGUMENT. */
+  static void checkSourcePosition(String sourcePosition) {
+    int sizeBytes = sourcePosition.getBytes(StandardCharsets.UTF_8).length;
+    if (sizeBytes == 0 || sizeBytes > MAX_SOURCE_POSITION_BYTES) {
+      throw FoldlakeException.invalidArgument(
+          "source_position has size=%d bytes; expected 1 to %d",
+          sizeBytes, MAX_SOURCE_POSITION_BYTES);
+    }
+  }
 
   /** Sets the mode of all rows of this commit, before the first is added. */
   void setWriteMode(WriteMode mode);

@@ -33,6 +33,9 @@ public interface SnapshotReader extends AutoCloseable {
       List<Integer> columnIndexes,
       List<ColumnFilter> filters);
 
+  /** See {@link TableEngine#scanDeletedKeys}. */
+  Iterator<RowBatch> scanDeletedKeys(int bucket);
+
   /** See {@link TableEngine#lookUpTombstones}. */
   Tombstones.Versions lookUpTombstones(int bucket, RowBatch keyRows);
 

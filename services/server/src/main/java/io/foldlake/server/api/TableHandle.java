@@ -75,6 +75,13 @@ public interface TableHandle {
    */
   CompletableFuture<CommitResult> takeOverWriter(String writerId, @Nullable Long expectedEpoch);
 
+  /**
+   * Gives a writer without commits a sequence and a source position, by a takeover. Fails with
+   * SEQUENCE_REUSED after an earlier takeover.
+   */
+  CompletableFuture<CommitResult> importWriter(
+      String writerId, long sequence, @Nullable String sourcePosition);
+
   /** Opens a retained snapshot, or the latest for null. */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
 

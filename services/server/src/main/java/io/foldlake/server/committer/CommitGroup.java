@@ -93,16 +93,16 @@ final class CommitGroup {
       if (writerId != null) {
         Optional<WriterCommit> last = findBaseCommit(writerId);
         boolean isTakeover = commit.isTakeover();
+        // The takeover of an unknown writer has its own sequence and position, as in an import.
+        boolean continuesHistory = isTakeover && last.isPresent();
         writerCommits.add(
             new WriterCommit(
                 writerId,
-                isTakeover ? last.map(WriterCommit::sequence).orElse(0L) + 1 : commit.sequence(),
+                continuesHistory ? last.orElseThrow().sequence() + 1 : commit.sequence(),
                 commit.contentHash(),
                 snapshotId,
                 index,
-                isTakeover
-                    ? last.map(WriterCommit::sourcePosition).orElse(null)
-                    : commit.sourcePosition(),
+                continuesHistory ? last.orElseThrow().sourcePosition() : commit.sourcePosition(),
                 isTakeover ? snapshotId : getBaseEpoch(writerId),
                 commit.columnChecksums()));
       }
