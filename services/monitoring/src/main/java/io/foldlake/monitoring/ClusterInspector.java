@@ -134,6 +134,7 @@ public final class ClusterInspector {
         status.leaderNodeId(),
         List.of(),
         status.catalogProblem(),
+        hasLostCluster(),
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
@@ -172,6 +173,7 @@ public final class ClusterInspector {
         null,
         unreachable,
         null,
+        false,
         getReplicaCount(view),
         false,
         0,
@@ -185,6 +187,15 @@ public final class ClusterInspector {
     return view.nodes().isEmpty()
         ? scheduler.getCurrentTimeMillis()
         : view.clockSteps().getOffsetMillis();
+  }
+
+  private boolean hasLostCluster() {
+    try {
+      return tables.hasLostCluster();
+    } catch (FoldlakeException _) {
+      // An unreachable object store is reported for each table.
+      return false;
+    }
   }
 
   private int getReplicaCount(ClusterView view) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     view, and there are no tables
  * @param unreachableCoordinators without a leader, the coordinators that do not answer the gateway
  * @param catalogProblem why the leader serves no table, or null
+ * @param hasLostCluster whether the object store has tables of coordinators that were lost
  * @param replicaCount 0 if an external object store holds the objects
  */
 record ClusterReport(
@@ -27,6 +28,7 @@ record ClusterReport(
     @Nullable String leader,
     List<String> unreachableCoordinators,
     @Nullable String catalogProblem,
+    boolean hasLostCluster,
     int replicaCount,
     boolean isRebalancing,
     long underReplicatedCount,
@@ -79,6 +81,7 @@ record ClusterReport(
         leader,
         unreachableCoordinators,
         catalogProblem,
+        hasLostCluster,
         replicaCount,
         isRebalancing,
         underReplicatedCount,

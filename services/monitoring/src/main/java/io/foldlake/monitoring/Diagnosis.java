@@ -73,6 +73,13 @@ final class Diagnosis {
           "Start the storage nodes with their disks. If they are lost, accept the loss of what only they held:",
           "foldlake cluster recover --allow-missing-nodes");
     }
+    if (report.hasLostCluster()) {
+      addProblem(
+          Code.CLUSTER_UNRECOVERED,
+          "The stored files hold the catalog of another cluster, whose tables this one does not serve.",
+          "If that cluster's coordinators are lost and none of its nodes still runs, stop the clients and run:",
+          "foldlake cluster recover");
+    }
   }
 
   private void checkNodes() {

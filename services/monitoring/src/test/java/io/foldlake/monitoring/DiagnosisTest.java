@@ -60,6 +60,7 @@ class DiagnosisTest {
         "n0",
         List.of(),
         catalogProblem,
+        false,
         replicaCount,
         false,
         underReplicatedCount,

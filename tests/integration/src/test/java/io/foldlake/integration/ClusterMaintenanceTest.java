@@ -105,7 +105,9 @@ class ClusterMaintenanceTest {
         assertThat(cluster.runCommand("cluster", "recover", "--dry-run", "--retry-timeout=120"))
             .contains("Can recover counters");
         assertThat(client.listTables()).isEmpty();
+        assertThat(client.diagnoseCluster().toString()).contains("cluster_unrecovered");
         checkRecovery(cluster, lastSnapshotId);
+        assertThat(client.diagnoseCluster().toString()).doesNotContain("cluster_unrecovered");
 
         Table table = client.openTable("counters");
         assertThat(table.listConsumers())

@@ -13,6 +13,7 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.recovery.CatalogRecovery;
+import io.foldlake.server.recovery.LostClusterProbe;
 import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
@@ -31,6 +32,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   private final TableRegistry registry;
   private final StagingArea stagingArea;
   private final ServerCounters counters;
+  private final LostClusterProbe lostClusterProbe;
   private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
 
   public ClusterTableService(
@@ -42,6 +44,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     this.registry = registry;
     this.stagingArea = stagingArea;
     this.counters = counters;
+    lostClusterProbe = new LostClusterProbe(context);
     context
         .membership()
         .addViewListener(
@@ -87,6 +90,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
             CommitterProtocol.AUDIT,
             new CommitterProtocol.AuditRequest(table.tableId(), isRefreshed),
             AUDIT_TIMEOUT);
+  }
+
+  @Override
+  public boolean hasLostCluster() {
+    return lostClusterProbe.hasLostCluster();
   }
 
   @Override

@@ -36,6 +36,9 @@ public interface TableService {
    */
   CompletableFuture<MissingObjects> findMissingObjects(TableState table, boolean isRefreshed);
 
+  /** Returns whether the object store has a catalog that {@link #recoverTables} would add. */
+  boolean hasLostCluster();
+
   /** Adds the tables that lost coordinators left in the object store. */
   List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes);
 
