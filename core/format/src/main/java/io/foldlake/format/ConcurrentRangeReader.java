@@ -47,7 +47,7 @@ public record ConcurrentRangeReader(RangeReader reader, Scheduler scheduler)
                   buffers[index] = reader.readRange(offsets[index], lengths[index]);
                 }
               },
-              scheduler::execute));
+              scheduler.getExecutor(scheduler.getWorkClass())));
     }
     tasks.forEach(Futures::join);
     return List.of(buffers);

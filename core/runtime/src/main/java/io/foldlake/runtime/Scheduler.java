@@ -2,6 +2,7 @@ package io.foldlake.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -24,20 +25,28 @@ public interface Scheduler {
   /** Returns a random value, suitable as a unique id. */
   long generateRandomLong();
 
-  /** Starts a task that may block. A failure of the task is logged. */
+  /** Starts a task of the class {@code COMMIT} that may block. A failure of the task is logged. */
   void execute(Runnable task);
+
+  /** As {@link #execute(Runnable)}, in a class. The caller bounds the number of elastic tasks. */
+  default void execute(WorkClass workClass, Runnable task) {
+    execute(task);
+  }
+
+  /** Returns the class of the calling task, which the tasks and calls that it waits for inherit. */
+  default WorkClass getWorkClass() {
+    return WorkClass.COMMIT;
+  }
+
+  default Executor getExecutor(WorkClass workClass) {
+    return task -> execute(workClass, task);
+  }
 
   /**
    * Starts a task that may block, after {@code delay}. Running the returned action cancels the
    * start.
    */
   Runnable schedule(Duration delay, Runnable task);
-
-  /**
-   * Starts a task that may block, at a lower CPU priority than {@link #execute}. The caller bounds
-   * their number.
-   */
-  void executeInBackground(Runnable task);
 
   /**
    * Blocks the calling task for {@code duration}. Throws CancellationException when the node stops.
@@ -52,6 +61,11 @@ public interface Scheduler {
 
   /** Starts a task that may block and returns its result. */
   default <T> CompletableFuture<T> submit(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, this::execute);
+    return submit(WorkClass.COMMIT, task);
+  }
+
+  /** As {@link #submit(Supplier)}, in a class. */
+  default <T> CompletableFuture<T> submit(WorkClass workClass, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, getExecutor(workClass));
   }
 }

@@ -1,22 +1,25 @@
 package io.foldlake.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,14 +27,13 @@ import org.slf4j.LoggerFactory;
 /** The system clock and cached platform threads. All threads are daemon threads. */
 public final class SystemScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SystemScheduler.class);
-  private static final Duration THREAD_KEEP_ALIVE = Duration.ofSeconds(20);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
   private final SplittableRandom random =
       new SplittableRandom(new SecureRandom().nextLong()).split();
   private final ScheduledThreadPoolExecutor timer;
-  private final ThreadPoolExecutor foregroundPool;
-  private final ThreadPoolExecutor backgroundPool;
+  private final Map<WorkClass, WorkerPool> pools = new EnumMap<>(WorkClass.class);
   private volatile boolean isClosed;
 
   public SystemScheduler() {
@@ -46,26 +48,17 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
     timer.setRemoveOnCancelPolicy(true);
     timer.prestartCoreThread();
-    foregroundPool = createPool(threadNamePrefix + "-task-", Thread::new);
-    backgroundPool = createPool(threadNamePrefix + "-background-", BackgroundThread::new);
+    for (WorkClass workClass : WorkClass.values()) {
+      pools.put(workClass, new WorkerPool(threadNamePrefix, workClass));
+    }
   }
 
-  private static ThreadPoolExecutor createPool(
-      String namePrefix, Function<Runnable, Thread> constructor) {
-    var threadCount = new AtomicInteger();
-    return new ThreadPoolExecutor(
-        0,
-        Integer.MAX_VALUE,
-        THREAD_KEEP_ALIVE.toMillis(),
-        TimeUnit.MILLISECONDS,
-        new SynchronousQueue<>(),
-        task -> {
-          Thread thread = constructor.apply(task);
-          thread.setName(namePrefix + threadCount.getAndIncrement());
-          thread.setDaemon(true);
-          return thread;
-        },
-        new ThreadPoolExecutor.DiscardPolicy());
+  /** Returns the CPU time of the tasks of each class, by counter name. */
+  public SortedMap<String, Long> getCounters() {
+    SortedMap<String, Long> counters = new TreeMap<>();
+    pools.forEach((workClass, pool) ->
+        counters.put(workClass.getLabel() + "_cpu_ms", pool.getCpuNanos() / 1_000_000));
+    return counters;
   }
 
   @Override
@@ -87,30 +80,33 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    startTask(foregroundPool, task);
+    execute(WorkClass.COMMIT, task);
   }
 
   @Override
-  public void executeInBackground(Runnable task) {
-    startTask(backgroundPool, task);
+  public void execute(WorkClass workClass, Runnable task) {
+    // A new thread inherits its creator's nice value and cannot lower it again.
+    if (getWorkClass().isElastic()) {
+      timer.execute(() -> execute(workClass, task));
+    } else {
+      requireNonNull(pools.get(workClass)).executor.execute(() -> runTask(task));
+    }
   }
 
   @Override
-  public <T> CompletableFuture<T> submit(Supplier<T> task) {
-    CompletableFuture<T> result = Scheduler.super.submit(task);
+  public WorkClass getWorkClass() {
+    return Thread.currentThread() instanceof WorkerThread worker
+        ? worker.workClass
+        : WorkClass.COMMIT;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submit(WorkClass workClass, Supplier<T> task) {
+    CompletableFuture<T> result = Scheduler.super.submit(workClass, task);
     if (isClosed) {
       result.completeExceptionally(createClosedException());
     }
     return result;
-  }
-
-  private void startTask(Executor pool, Runnable task) {
-    // A new thread inherits its creator's nice value and cannot lower it again.
-    if (Thread.currentThread() instanceof BackgroundThread) {
-      timer.execute(() -> startTask(pool, task));
-    } else {
-      pool.execute(() -> runTask(task));
-    }
   }
 
   private void runTask(Runnable task) {
@@ -175,10 +171,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    List<ExecutorService> pools = List.of(timer, foregroundPool, backgroundPool);
-    pools.forEach(ExecutorService::shutdownNow);
+    List<ExecutorService> executors = new ArrayList<>(List.of(timer));
+    pools.values().forEach(pool -> executors.add(pool.executor));
+    executors.forEach(ExecutorService::shutdownNow);
     try {
-      for (ExecutorService pool : pools) {
+      for (ExecutorService pool : executors) {
         if (!pool.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
           LOG.debug("Tasks are still running after timeout={}", CLOSE_TIMEOUT);
         }

@@ -42,11 +42,11 @@ class SystemSchedulerTest {
                     List.of(
                         readNiceValue(),
                         scheduler.submit(SystemSchedulerTest::readNiceValue).join()),
-                scheduler::executeInBackground)
+                scheduler.getExecutor(WorkClass.BACKGROUND))
             .join();
     assertThat(niceValues)
         .containsExactly(
-            Math.min(19, readNiceValue() + BackgroundThread.NICE_INCREMENT), readNiceValue());
+            Math.min(19, readNiceValue() + WorkerThread.NICE_INCREMENT), readNiceValue());
   }
 
   @Test

@@ -42,11 +42,6 @@ final class SeededScheduler implements Scheduler {
   }
 
   @Override
-  public void executeInBackground(Runnable task) {
-    task.run();
-  }
-
-  @Override
   public void sleep(Duration duration) {}
 
   @Override

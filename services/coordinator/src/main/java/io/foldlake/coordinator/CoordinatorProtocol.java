@@ -7,7 +7,7 @@ import io.foldlake.coordinator.state.RequestId;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
-import io.foldlake.rpc.TrafficClass;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +23,13 @@ final class CoordinatorProtocol {
    */
   static final RpcMethod<Empty, ProbeResponse> FIND_LEADER =
       new RpcMethod<>(
-          "coordinator.findLeader", Empty.class, ProbeResponse.class, TrafficClass.URGENT);
+          "coordinator.findLeader", Empty.class, ProbeResponse.class, WorkClass.CONTROL);
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE =
       new RpcMethod<>(
-          "coordinator.getTable", ReadRequest.class, TableResponse.class, TrafficClass.INTERACTIVE);
+          "coordinator.getTable", ReadRequest.class, TableResponse.class, WorkClass.INTERACTIVE);
   static final RpcMethod<ReadRequest, TableResponse> GET_TABLE_BY_NAME =
       createReadMethod("getTableByName", TableResponse.class);
   static final RpcMethod<ReadRequest, TableList> LIST_TABLES =
@@ -55,7 +55,7 @@ final class CoordinatorProtocol {
   /** A long poll: answered when the view changes, and otherwise after the heartbeat interval. */
   static final RpcMethod<Heartbeat, ViewUpdate> HEARTBEAT =
       new RpcMethod<>(
-          "coordinator.heartbeat", Heartbeat.class, ViewUpdate.class, TrafficClass.URGENT);
+          "coordinator.heartbeat", Heartbeat.class, ViewUpdate.class, WorkClass.CONTROL);
 
   static final Duration PROBE_HOLD_TIME = Duration.ofMillis(300);
 

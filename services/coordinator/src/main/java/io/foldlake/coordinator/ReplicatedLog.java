@@ -7,7 +7,7 @@ import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
-import io.foldlake.rpc.TrafficClass;
+import io.foldlake.runtime.WorkClass;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public interface ReplicatedLog {
    * read.
    */
   RpcMethod<Empty, TermReport> REPORT_TERM =
-      new RpcMethod<>("raft.reportTerm", Empty.class, TermReport.class, TrafficClass.INTERACTIVE);
+      new RpcMethod<>("raft.reportTerm", Empty.class, TermReport.class, WorkClass.INTERACTIVE);
 
   /**
    * States that the member at {@code address} has supported no leader of a term after {@code term}.

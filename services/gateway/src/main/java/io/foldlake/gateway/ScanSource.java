@@ -7,6 +7,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.HeapGuard;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Slice;
@@ -222,7 +223,7 @@ final class ScanSource implements MessageSource {
                 context.scanPermits().release();
               }
             },
-            context.scheduler()::executeInBackground);
+            context.scheduler().getExecutor(WorkClass.BULK));
     var _ = result.whenComplete((_, _) -> chunkSignal.complete(null));
     return new PendingChunk(bucket, result);
   }

@@ -120,6 +120,7 @@ public final class Node implements AutoCloseable {
                 coordinator, localNode, Objects.toString(config.objectStore(), null)));
     var statistics = new NodeStatistics(transport, startedMembership);
     statistics.addCounters(transport::getCounters);
+    statistics.addCounters(scheduler::getCounters);
     HttpEndpoint http =
         addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), scheduler, security));
     NodeMonitoring monitoring =

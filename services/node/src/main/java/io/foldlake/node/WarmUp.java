@@ -17,6 +17,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
@@ -192,17 +193,12 @@ final class WarmUp {
 
     @Override
     public void execute(Runnable task) {
-      delegate.executeInBackground(task);
+      delegate.execute(WorkClass.BACKGROUND, task);
     }
 
     @Override
     public Runnable schedule(Duration delay, Runnable task) {
       return delegate.schedule(delay, () -> execute(task));
-    }
-
-    @Override
-    public void executeInBackground(Runnable task) {
-      delegate.executeInBackground(task);
     }
 
     @Override

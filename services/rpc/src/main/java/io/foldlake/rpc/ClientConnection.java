@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import io.foldlake.runtime.WorkClass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
@@ -44,8 +45,10 @@ final class ClientConnection extends Connection {
 
   private @Nullable Throwable closeCause;
 
-  ClientConnection(Channel channel, SendQuota quota, TransportCounters counters) {
+  ClientConnection(
+      Channel channel, WorkClass workClass, SendQuota quota, TransportCounters counters) {
     super(channel, quota, new ReceiveQuota(Long.MAX_VALUE), counters);
+    this.workClass = workClass;
     channel.closeFuture().addListener(_ -> failPendingCalls());
   }
 
@@ -129,6 +132,7 @@ final class ClientConnection extends Connection {
   void handleMessage(FrameHeader header, byte[] message) {
     PendingCall<?> call = callsById.remove(header.callId());
     if (call != null) {
+      counters.getCalls(call.method().name()).bytes().add(message.length);
       call.completeWithAnswer(header.kind(), message);
     }
   }

@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import io.foldlake.runtime.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -36,7 +37,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
 
   final Channel channel;
   final SendQuota quota;
-  private final TransportCounters counters;
+  final TransportCounters counters;
+
+  /** The class of all calls on this socket. The answering end takes it from the first message. */
+  WorkClass workClass = WorkClass.COMMIT;
+
   private final FrameReader reader;
   private final List<SequencedSet<OutboundMessage>> lanes = new ArrayList<>();
   private boolean isWriteScheduled;
@@ -142,12 +147,13 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       }
       message.writeFrame(
           output,
+          workClass,
           Math.min(message.getRemainingBytes(), output.writableBytes() - FrameHeader.SIZE_BYTES));
       if (message.getRemainingBytes() == 0) {
         quota.release(lane.removeFirst());
       }
     }
-    counters.sentBytes.add(output.readableBytes());
+    counters.getTraffic(workClass).sentBytes().add(output.readableBytes());
     channel.write(output, channel.voidPromise());
   }
 
@@ -167,10 +173,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object data) {
     ByteBuf input = (ByteBuf) data;
     try {
-      counters.receivedBytes.add(input.readableBytes());
+      int sizeBytes = input.readableBytes();
       if (channel.isOpen()) {
         reader.readFrames(input);
       }
+      counters.getTraffic(workClass).receivedBytes().add(sizeBytes);
     } finally {
       input.release();
     }

@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import io.foldlake.runtime.WorkClass;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.zip.CRC32C;
 /** The header of a frame, which carries a part of a message. See docs/formats/transport.md. */
 record FrameHeader(
     OutboundMessage.Kind kind,
+    WorkClass workClass,
     int lane,
     long callId,
     int messageBytes,
@@ -18,12 +20,15 @@ record FrameHeader(
 
   private static final int CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
   private static final byte MAGIC = (byte) 0xF1;
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
+  private static final int CLASS_SHIFT = 4;
+  private static final List<WorkClass> CLASSES = List.of(WorkClass.values());
   private static final List<OutboundMessage.Kind> KINDS = List.of(OutboundMessage.Kind.values());
 
   /** Writes the header at index 0 of {@code output}, whose position is 0. */
   void encodeTo(ByteBuffer output) {
-    output.put(MAGIC).put(VERSION).put((byte) KINDS.indexOf(kind)).put((byte) lane).putLong(callId);
+    output.put(MAGIC).put(VERSION).put((byte) KINDS.indexOf(kind));
+    output.put((byte) (CLASSES.indexOf(workClass) << CLASS_SHIFT | lane)).putLong(callId);
     output.putInt(messageBytes).putInt(payloadBytes).putInt(payloadChecksum);
     output.putInt(computeChecksum(output.slice(0, CHECKSUM_OFFSET)));
   }
@@ -40,10 +45,13 @@ record FrameHeader(
     if (input.getInt(CHECKSUM_OFFSET) != computeChecksum(input.slice(0, CHECKSUM_OFFSET))) {
       throw new CorruptedFrameException("frame header checksum mismatch");
     }
+    OutboundMessage.Kind kind = KINDS.get(input.get());
+    int classAndLane = input.get();
     var header =
         new FrameHeader(
-            KINDS.get(input.get()),
-            Objects.checkIndex(input.get(), OutboundMessage.LANE_COUNT),
+            kind,
+            CLASSES.get(classAndLane >> CLASS_SHIFT),
+            Objects.checkIndex(classAndLane & ((1 << CLASS_SHIFT) - 1), OutboundMessage.LANE_COUNT),
             input.getLong(),
             input.getInt(),
             input.getInt(),

@@ -3,6 +3,7 @@ package io.foldlake.rpc;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -21,11 +22,12 @@ final class HandlerRegistry {
 
   /** Takes the function that returns the request, given its type. */
   private interface Handler {
-    CompletableFuture<?> handleRequest(Function<Class<?>, Object> requestDecoder);
+    CompletableFuture<?> handleRequest(
+        WorkClass workClass, Function<Class<?>, Object> requestDecoder);
   }
 
   private final Map<String, Handler> handlersByName = new ConcurrentHashMap<>();
-  private final Map<String, TrafficClass> trafficClassesByName = new ConcurrentHashMap<>();
+
   private final Scheduler scheduler;
 
   HandlerRegistry(Scheduler scheduler) {
@@ -34,36 +36,29 @@ final class HandlerRegistry {
 
   <Q, R> void registerBlockingHandler(RpcMethod<Q, R> method, Function<Q, R> handler) {
     var permits = new Semaphore(MAX_RUNNING_CALLS_PER_METHOD);
-    addHandler(
-        method,
-        requestDecoder -> {
+    handlersByName.put(
+        method.name(),
+        (workClass, requestDecoder) -> {
           if (!permits.tryAcquire()) {
             throw new RpcException(
                 "too many running calls: limit=" + MAX_RUNNING_CALLS_PER_METHOD, null);
           }
-          return scheduler.submit(() -> {
-            try {
-              return handler.apply(decodeRequest(method, requestDecoder));
-            } finally {
-              permits.release();
-            }
-          });
+          return scheduler.submit(
+              workClass,
+              () -> {
+                try {
+                  return handler.apply(decodeRequest(method, requestDecoder));
+                } finally {
+                  permits.release();
+                }
+              });
         });
   }
 
   <Q, R> void registerAsyncHandler(
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-    addHandler(method, requestDecoder -> handler.apply(decodeRequest(method, requestDecoder)));
-  }
-
-  private void addHandler(RpcMethod<?, ?> method, Handler handler) {
-    trafficClassesByName.put(method.name(), method.trafficClass());
-    handlersByName.put(method.name(), handler);
-  }
-
-  /** Returns {@code BULK} for a method without a handler. */
-  TrafficClass getTrafficClass(String methodName) {
-    return trafficClassesByName.getOrDefault(methodName, TrafficClass.BULK);
+    handlersByName.put(
+        method.name(), (_, requestDecoder) -> handler.apply(decodeRequest(method, requestDecoder)));
   }
 
   private static <Q> Q decodeRequest(
@@ -72,14 +67,15 @@ final class HandlerRegistry {
   }
 
   /** Runs a handler without blocking. Every failure is reported through the result. */
-  CompletableFuture<?> invokeHandler(String methodName, Function<Class<?>, Object> requestDecoder) {
+  CompletableFuture<?> invokeHandler(
+      String methodName, WorkClass workClass, Function<Class<?>, Object> requestDecoder) {
     Handler handler = handlersByName.get(methodName);
     CompletableFuture<?> result;
     try {
       if (handler == null) {
         throw new RpcException("no handler is registered", null);
       }
-      result = handler.handleRequest(requestDecoder);
+      result = handler.handleRequest(workClass, requestDecoder);
     } catch (RuntimeException e) {
       result = CompletableFuture.failedFuture(e);
     }

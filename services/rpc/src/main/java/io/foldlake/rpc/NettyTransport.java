@@ -3,6 +3,7 @@ package io.foldlake.rpc;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -39,7 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The transport over TCP, with a lazily opened connection for each peer and traffic class. */
+/** The transport over TCP, with a lazily opened connection for each peer and work class. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -67,7 +68,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final long maxQueuedBytes;
   private final HandlerRegistry handlers;
   private final EventLoopGroup eventLoops;
-  private final Map<TrafficClass, EventLoop> dedicatedLoops;
+  private final Map<WorkClass, EventLoop> dedicatedLoops;
   private final String localAddress;
   private final Map<PeerKey, Peer> peers = new ConcurrentHashMap<>();
   private final TransportCounters counters = new TransportCounters();
@@ -95,12 +96,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.maxQueuedBytes = maxQueuedBytes;
     handlers = new HandlerRegistry(scheduler);
     eventLoops = startEventLoops("transport", IO_THREAD_COUNT);
+    EventLoop elasticLoop = startEventLoops("transport-elastic", 1).next();
     dedicatedLoops =
         Map.of(
-            TrafficClass.INTERACTIVE,
+            WorkClass.CONTROL,
+            startEventLoops("transport-control", 1).next(),
+            WorkClass.INTERACTIVE,
             startEventLoops("transport-interactive", 1).next(),
-            TrafficClass.URGENT,
-            startEventLoops("transport-urgent", 1).next());
+            WorkClass.BULK,
+            elasticLoop,
+            WorkClass.BACKGROUND,
+            elasticLoop);
     var connections = new ConnectionLimiter(MAX_PENDING_CONNECTION_COUNT, MAX_CONNECTION_COUNT);
     var receiveQuota = new ReceiveQuota(Runtime.getRuntime().maxMemory() / 2);
     ChannelFuture binding =
@@ -220,7 +226,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   private <R> void startLocalCall(PendingCall<R> call, Object request) {
     handlers
-        .invokeHandler(call.method().name(), _ -> request)
+        .invokeHandler(call.method().name(), call.method().workClass(), _ -> request)
         .whenComplete((response, failure) -> {
           if (failure == null) {
             call.result().complete(call.method().responseType().cast(response));
@@ -231,20 +237,21 @@ public final class NettyTransport implements Transport, AutoCloseable {
   }
 
   private void startRemoteCall(PendingCall<?> call, Object request) {
-    counters.remoteCallCount.increment();
+
     var message =
         new OutboundMessage(
             OutboundMessage.Kind.REQUEST,
             lastCallId.incrementAndGet(),
             MessageCodec.encodeMessage(call.method().name(), request));
+    counters.recordCall(call.method().name(), message.sizeBytes);
     Peer peer =
         peers.computeIfAbsent(
-            new PeerKey(call.address(), call.method().trafficClass()),
+            new PeerKey(call.address(), call.method().workClass()),
             key ->
                 new Peer(
-                    key.address(),
+                    key,
                     Objects.requireNonNullElseGet(
-                        dedicatedLoops.get(key.trafficClass()), eventLoops::next)));
+                        dedicatedLoops.get(key.workClass()), eventLoops::next)));
     peer.eventLoop.execute(() -> {
       try {
         peer.getConnection().startCall(call, message);
@@ -280,17 +287,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
   }
 
-  private record PeerKey(String address, TrafficClass trafficClass) {}
+  private record PeerKey(String address, WorkClass workClass) {}
 
   /** The current connection of one class to one address. Confined to {@link #eventLoop}. */
   private final class Peer {
     final EventLoop eventLoop;
+    private final WorkClass workClass;
     private final String host;
     private final int port;
     private final SendQuota quota = new SendQuota(maxQueuedBytes);
     private @Nullable ClientConnection connection;
 
-    Peer(String address, EventLoop eventLoop) {
+    Peer(PeerKey key, EventLoop eventLoop) {
+      String address = key.address();
+      workClass = key.workClass();
       this.eventLoop = eventLoop;
       int separatorIndex = address.lastIndexOf(':');
       host = address.substring(0, separatorIndex);
@@ -318,7 +328,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
             .pipeline()
             .addLast(tls.clientContext().newHandler(channel.alloc(), certifiedName, port));
       }
-      var opened = new ClientConnection(channel, quota, counters);
+      var opened = new ClientConnection(channel, workClass, quota, counters);
       opened.installHandlers(CLIENT_IDLE_TIMEOUT);
       // Name resolution blocks, and is repeated because a replaced node can have a new address.
       scheduler

@@ -1,5 +1,6 @@
 package io.foldlake.rpc;
 
+import io.foldlake.runtime.WorkClass;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -45,7 +46,7 @@ final class OutboundMessage {
   }
 
   /** Appends a frame with the next {@code payloadBytes} of the message to {@code output}. */
-  void writeFrame(ByteBuf output, int payloadBytes) {
+  void writeFrame(ByteBuf output, WorkClass workClass, int payloadBytes) {
     ByteBuffer frame =
         output.nioBuffer(output.writerIndex(), FrameHeader.SIZE_BYTES + payloadBytes);
     ByteBuffer payload = frame.slice(FrameHeader.SIZE_BYTES, payloadBytes);
@@ -60,7 +61,8 @@ final class OutboundMessage {
       }
     }
     int checksum = FrameHeader.computeChecksum(payload.flip());
-    new FrameHeader(kind, lane, callId, sizeBytes, payloadBytes, checksum).encodeTo(frame);
+    new FrameHeader(kind, workClass, lane, callId, sizeBytes, payloadBytes, checksum)
+        .encodeTo(frame);
     output.writerIndex(output.writerIndex() + FrameHeader.SIZE_BYTES + payloadBytes);
     remainingBytes -= payloadBytes;
   }

@@ -2,6 +2,7 @@ package io.foldlake.rpc;
 
 import io.foldlake.rpc.OutboundMessage.Kind;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class ServerConnection extends Connection {
   private final HandlerRegistry handlers;
   private final ConnectionLimiter connections;
-  private final Map<TrafficClass, EventLoop> dedicatedLoops;
+  private final Map<WorkClass, EventLoop> dedicatedLoops;
   private boolean isAdmitted;
-  private boolean hasReceivedRequest;
+  private boolean hasReceivedMessage;
 
   /** The messages that wait until the channel has moved to another event loop, or null. */
   private @Nullable List<Runnable> deferredMessages;
@@ -30,7 +31,7 @@ final class ServerConnection extends Connection {
       TransportCounters counters,
       HandlerRegistry handlers,
       ConnectionLimiter connections,
-      Map<TrafficClass, EventLoop> dedicatedLoops) {
+      Map<WorkClass, EventLoop> dedicatedLoops) {
     super(channel, quota, receiveQuota, counters);
     this.handlers = handlers;
     this.connections = connections;
@@ -53,13 +54,10 @@ final class ServerConnection extends Connection {
 
   @Override
   void handleMessage(FrameHeader header, byte[] message) {
-    if (!hasReceivedRequest) {
-      hasReceivedRequest = true;
-      // A caller uses one connection for each class, so the first request shows it.
-      EventLoop target =
-          header.kind() == Kind.REQUEST
-              ? dedicatedLoops.get(handlers.getTrafficClass(MessageCodec.decodeMethodName(message)))
-              : null;
+    if (!hasReceivedMessage) {
+      hasReceivedMessage = true;
+      workClass = header.workClass();
+      EventLoop target = dedicatedLoops.get(workClass);
       if (target != null) {
         moveChannel(target);
       }
@@ -100,6 +98,7 @@ final class ServerConnection extends Connection {
     handlers
         .invokeHandler(
             MessageCodec.decodeMethodName(message),
+            workClass,
             type -> MessageCodec.decodeMessage(message, type))
         .thenApply(response ->
             new OutboundMessage(Kind.RESPONSE, callId, MessageCodec.encodeMessage("", response)))

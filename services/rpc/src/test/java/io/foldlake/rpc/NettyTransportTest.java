@@ -9,6 +9,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.WorkClass;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -229,7 +230,8 @@ class NettyTransportTest {
   void releasesTheQuotaOfTruncatedMessages() {
     var quota = new ReceiveQuota(100_000);
     ByteBuffer header = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);
-    new FrameHeader(OutboundMessage.Kind.REQUEST, 1, 1, 60_000, 60_000, 0).encodeTo(header);
+    new FrameHeader(OutboundMessage.Kind.REQUEST, WorkClass.COMMIT, 1, 1, 60_000, 60_000, 0)
+        .encodeTo(header);
     var first = new FrameReader(quota, (_, _) -> {});
     first.readFrames(Unpooled.wrappedBuffer(header.array()));
     assertThatThrownBy(() ->

@@ -144,7 +144,13 @@ final class ReplicaReader {
       if (nextId != null) {
         Duration timeout = cluster.isAlive(nextId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT;
         attempts.add(
-            new Attempt(nextId, cluster.callNode(nextId, StorageProtocol.READ, request, timeout)));
+            new Attempt(
+                nextId,
+                cluster.callNode(
+                    nextId,
+                    StorageProtocol.READ.withWorkClass(scheduler.getWorkClass()),
+                    request,
+                    timeout)));
       }
       CompletableFuture<?> anyResponse =
           CompletableFuture.anyOf(

@@ -6,6 +6,7 @@ import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.RpcException;
+import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.NodeHealth.Condition;
 import io.foldlake.storage.StorageProtocol.WriteRequest;
@@ -43,6 +44,7 @@ final class ReplicatedPut {
   private final EncodedObject object;
   private final Placement placement;
   private final PlacementGroup group;
+  private final RpcMethod<WriteRequest, WriteResponse> writeMethod;
   private final int replicaCount;
   private final int quorumCount;
   private final long hedgeDelayNanos;
@@ -81,6 +83,7 @@ final class ReplicatedPut {
     this.object = object;
     this.placement = placement;
     group = placement.getGroup(groupIndex);
+    writeMethod = StorageProtocol.WRITE.withWorkClass(scheduler.getWorkClass());
     replicaCount = placement.getMap().replicaCount();
     quorumCount = replicaCount / 2 + 1;
     hedgeDelayNanos = HEDGE_DELAY_NANOS + HEDGE_NANOS_PER_BYTE * object.getSizeBytes();
@@ -237,7 +240,7 @@ final class ReplicatedPut {
   private void sendNextChunk(Upload upload, Iterator<WriteRequest> requests) {
     var _ =
         cluster
-            .callNode(upload.member.nodeId(), StorageProtocol.WRITE, requests.next(), CHUNK_TIMEOUT)
+            .callNode(upload.member.nodeId(), writeMethod, requests.next(), CHUNK_TIMEOUT)
             .thenAccept(response -> {
               if (response.isFenced() || !requests.hasNext()) {
                 upload.result.complete(response);

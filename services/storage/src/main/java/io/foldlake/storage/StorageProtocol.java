@@ -2,6 +2,7 @@ package io.foldlake.storage;
 
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.WorkClass;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -21,7 +22,7 @@ final class StorageProtocol {
   static final RpcMethod<ReadRequest, ReadResponse> READ =
       new RpcMethod<>("storage.read", ReadRequest.class, ReadResponse.class);
   static final RpcMethod<Names, Empty> DELETE =
-      new RpcMethod<>("storage.delete", Names.class, Empty.class);
+      new RpcMethod<>("storage.delete", Names.class, Empty.class, WorkClass.BACKGROUND);
   static final RpcMethod<ListRequest, ListResponse> LIST =
       new RpcMethod<>("storage.list", ListRequest.class, ListResponse.class);
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =

@@ -52,11 +52,6 @@ final class ManualScheduler implements Scheduler {
   }
 
   @Override
-  public void executeInBackground(Runnable task) {
-    execute(task);
-  }
-
-  @Override
   public void sleep(Duration duration) {
     advanceTime(duration);
   }

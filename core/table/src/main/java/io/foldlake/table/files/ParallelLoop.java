@@ -3,6 +3,7 @@ package io.foldlake.table.files;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,7 @@ public final class ParallelLoop {
   private static final Duration TASK_START_DELAY = Duration.ofMillis(2);
   private static final int MAX_TASK_COUNT = 8;
 
+  private final WorkClass workClass;
   private final int iterationCount;
   private final IntConsumer body;
   private final AtomicInteger nextIndex = new AtomicInteger();
@@ -26,7 +28,8 @@ public final class ParallelLoop {
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-  private ParallelLoop(int iterationCount, IntConsumer body) {
+  private ParallelLoop(WorkClass workClass, int iterationCount, IntConsumer body) {
+    this.workClass = workClass;
     this.iterationCount = iterationCount;
     this.body = body;
   }
@@ -39,7 +42,7 @@ public final class ParallelLoop {
       }
       return;
     }
-    ParallelLoop loop = new ParallelLoop(iterationCount, body);
+    ParallelLoop loop = new ParallelLoop(scheduler.getWorkClass(), iterationCount, body);
     Runnable cancelStart =
         scheduler.schedule(TASK_START_DELAY, () -> loop.startTasks(scheduler, 1));
     loop.runRemainingIterations();
@@ -56,10 +59,9 @@ public final class ParallelLoop {
       scheduler.schedule(TASK_START_DELAY, () -> startTasks(scheduler, 2 * runningCount));
     }
     int taskCount = Math.min(runningCount, remainingCount);
-    for (int task = 1; task < taskCount; task++) {
-      scheduler.execute(this::runRemainingIterations);
+    for (int task = 0; task < taskCount; task++) {
+      scheduler.execute(workClass, this::runRemainingIterations);
     }
-    runRemainingIterations();
   }
 
   private void runRemainingIterations() {

@@ -45,14 +45,16 @@ public record TableObjects(String tableId, ObjectStore store, Scheduler schedule
             kind, placementKey, epoch, scheduler.generateRandomLong(), Math.toIntExact(sizeBytes));
     return new Upload(
         file,
-        scheduler.submit(() -> {
-          if (isBackground) {
-            store.putInBackground(file.getName(tableId), content);
-          } else {
-            store.put(file.getName(tableId), content);
-          }
-          return true;
-        }));
+        scheduler.submit(
+            scheduler.getWorkClass(),
+            () -> {
+              if (isBackground) {
+                store.putInBackground(file.getName(tableId), content);
+              } else {
+                store.put(file.getName(tableId), content);
+              }
+              return true;
+            }));
   }
 
   public ByteBuffer readRange(ObjectRef file, long offset, int length) {

@@ -40,11 +40,6 @@ final class InlineScheduler implements Scheduler {
   }
 
   @Override
-  public void executeInBackground(Runnable task) {
-    execute(task);
-  }
-
-  @Override
   public long getNanoTime() {
     throw new AssertionError("manifests depend on no clock");
   }

@@ -382,7 +382,7 @@ final class Committer {
         .forEach(nodeId ->
             buckets.or(assignment.getBucketsByOwner().getOrDefault(nodeId, new BitSet())));
     if (buckets.isEmpty()) {
-      return new PrepareRound.Result(List.of(), List.of(), List.of());
+      return PrepareRound.Result.EMPTY;
     }
     long startNanos = scheduler.getNanoTime();
     PrepareRound.Result result =
@@ -399,9 +399,13 @@ final class Committer {
       long closeNanos,
       Supplier<PrepareRound.Result> preparation) {
     List<PendingCommit> commits = group.getCommits();
+    RoundTimer timer = new RoundTimer(scheduler, closeNanos);
     SnapshotLog.WrittenSnapshot written;
     try {
-      written = writeSnapshot(head, group, preparation.get());
+      PrepareRound.Result prepared = preparation.get();
+      timer.finishPrepare(prepared);
+      written = writeSnapshot(head, group, prepared);
+      timer.finishStage(RoundTimer.Stage.MANIFEST);
     } catch (CommitRefusedException e) {
       isolateOrRefuseCommit(commits, e);
       return;
@@ -426,9 +430,10 @@ final class Committer {
       admission.recordCommits(group.getBuckets(), closeNanos);
       restoreGate.recordPublication(commits, head.getSnapshotId() + 1, closeNanos);
       fullCompactions.forEach(request -> request.recordCommits(group.getBuckets()));
-      counters.addCount("snapshots", 1);
+
       counters.addCount("commits", commits.size());
-      counters.addCount("snapshot_us", (scheduler.getNanoTime() - closeNanos) / 1000);
+      timer.finishStage(RoundTimer.Stage.HEAD_UPDATE);
+      timer.reportRound(counters, table.tableName(), written.snapshot().getSnapshotId());
     }
   }
 

@@ -70,7 +70,14 @@ final class PrepareRound {
 
   /** The combined results of the owners, or the commits whose rows are lost. */
   record Result(
-      List<BucketDelta> buckets, List<ChangelogFile> changelogFiles, List<Long> lostStageIds) {}
+      List<BucketDelta> buckets,
+      List<ChangelogFile> changelogFiles,
+      List<Long> lostStageIds,
+      @Nullable OwnerTimes slowestOwner) {
+    static final Result EMPTY = new Result(List.of(), List.of(), List.of(), null);
+  }
+
+  record OwnerTimes(String nodeId, OwnerProtocol.StageTimes times) {}
 
   private static final class OwnerCall {
     final String nodeId;
@@ -153,7 +160,7 @@ final class PrepareRound {
           assignment.recordOwnerTime(
               call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
           if (!response.lostStageIds().isEmpty()) {
-            return new Result(List.of(), List.of(), response.lostStageIds());
+            return new Result(List.of(), List.of(), response.lostStageIds(), null);
           }
 
           OwnerProtocol.Refusal refusal = response.refusal();
@@ -179,7 +186,12 @@ final class PrepareRound {
     }
     deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
     changelogFiles.sort(Comparator.comparingInt(ChangelogFile::firstBucket));
-    return new Result(deltas, changelogFiles, List.of());
+    OwnerCall last = finishedCalls.isEmpty() ? null : finishedCalls.getLast();
+    return new Result(
+        deltas,
+        changelogFiles,
+        List.of(),
+        last == null ? null : new OwnerTimes(last.nodeId, last.response.resultNow().times()));
   }
 
   /** Reinstates each replaced call that has its answer, and drops its replacements. */

@@ -2,6 +2,7 @@ package io.foldlake.server.owner;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.table.TableEngine;
@@ -34,7 +35,7 @@ final class CompactionRunner {
             scheduler::execute, (int) Math.min(settings.coreCount() + 1, 2 * memoryLimit));
     largeTasks =
         new TaskQueue(
-            scheduler::executeInBackground,
+            scheduler.getExecutor(WorkClass.BACKGROUND),
             Math.clamp(memoryLimit, 1, Math.max(1, settings.coreCount() / 2)));
   }
 

@@ -7,6 +7,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.NonBlocking;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
@@ -47,7 +48,9 @@ public final class OwnerService {
     this.context = context;
     this.registry = registry;
     this.counters = counters;
-    lookupTasks = new TaskQueue(context.scheduler()::execute, 2 * settings.coreCount());
+    lookupTasks =
+        new TaskQueue(
+            context.scheduler().getExecutor(WorkClass.INTERACTIVE), 2 * settings.coreCount());
     preparer = new Preparer(context, settings, counters);
     compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
     Transport transport = context.transport();
@@ -60,9 +63,7 @@ public final class OwnerService {
     transport.register(OwnerProtocol.ASSIGN, this::assignBuckets);
     transport.registerAsync(
         OwnerProtocol.PRELOAD,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> preloadBuckets(request), context.scheduler()::executeInBackground));
+        request -> context.scheduler().submit(WorkClass.BACKGROUND, () -> preloadBuckets(request)));
     transport.registerAsync(OwnerProtocol.LOOK_UP, this::lookUpRowsInTurn);
     transport.registerAsync(OwnerProtocol.LOOK_UP_INLINE, this::lookUpInline);
   }

@@ -75,7 +75,12 @@ final class Preparer {
     StageLostException(List<Long> stageIds, boolean isGatewayUnreachable) {
       response =
           new OwnerProtocol.PrepareResponse(
-              List.of(), List.of(), stageIds, isGatewayUnreachable, null);
+              List.of(),
+              List.of(),
+              stageIds,
+              isGatewayUnreachable,
+              null,
+              OwnerProtocol.StageTimes.NONE);
     }
   }
 
@@ -98,6 +103,7 @@ final class Preparer {
               + context.getLocalNodeId()
               + " writes to are at the reserve for compaction");
     }
+    PrepareTimer timer = new PrepareTimer(context.scheduler());
     BucketStateCache.OwnedBuckets owned = table.bucketStates().resolveOwnedBuckets(request.base());
     SortedMap<Integer, BucketState> states = owned.states();
     TableEngine.PrepareBase base =
@@ -107,8 +113,8 @@ final class Preparer {
     try {
       result =
           request.largeCommit() == null
-              ? prepareGroup(table, request, base)
-              : prepareLargeCommit(table, request, request.largeCommit(), base);
+              ? prepareGroup(table, request, base, timer)
+              : prepareLargeCommit(table, request, request.largeCommit(), base, timer);
     } catch (StageLostException e) {
       return e.response;
     } catch (CommitRefusedException e) {
@@ -117,7 +123,8 @@ final class Preparer {
           List.of(),
           List.of(),
           false,
-          new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()));
+          new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()),
+          OwnerProtocol.StageTimes.NONE);
     }
     result.buckets().forEach(table.bucketStates()::addState);
     List<BucketDelta> deltas =
@@ -126,11 +133,14 @@ final class Preparer {
                 BucketDelta.computeDelta(requireNonNull(states.get(state.bucket())), state))
             .toList();
     return new OwnerProtocol.PrepareResponse(
-        deltas, result.changelogFiles(), List.of(), false, null);
+        deltas, result.changelogFiles(), List.of(), false, null, timer.finishStages());
   }
 
   private TableEngine.PrepareResult prepareGroup(
-      LocalTable table, OwnerProtocol.PrepareRequest request, TableEngine.PrepareBase base) {
+      LocalTable table,
+      OwnerProtocol.PrepareRequest request,
+      TableEngine.PrepareBase base,
+      PrepareTimer timer) {
     BitSet buckets = collectBuckets(request);
     List<TableEngine.PreparedChunk> chunks =
         runTasks(
@@ -143,7 +153,8 @@ final class Preparer {
                     () ->
                         table
                             .engine()
-                            .prepareChunk(base, fetchRows(request, base, buckets, chunk))));
+                            .prepareChunk(base, fetchRows(request, base, buckets, chunk, timer))));
+    timer.startStoring();
     return table.engine().finishPrepare(base, chunks);
   }
 
@@ -154,7 +165,8 @@ final class Preparer {
       LocalTable table,
       OwnerProtocol.PrepareRequest request,
       OwnerProtocol.LargeCommitRound round,
-      TableEngine.PrepareBase base) {
+      TableEngine.PrepareBase base,
+      PrepareTimer timer) {
     long snapshotId = request.base().snapshotId();
     BitSet buckets = collectBuckets(request);
     BitSet missingBuckets = (BitSet) buckets.clone();
@@ -186,12 +198,13 @@ final class Preparer {
                     chunk.sizeBytes(),
                     () -> {
                       List<TableEngine.CommitRows> rows =
-                          fetchRows(request, base, missingBuckets, chunk);
+                          fetchRows(request, base, missingBuckets, chunk, timer);
                       return rows.isEmpty()
                           ? List.<EarlyChunk>of()
                           : List.of(table.engine().prepareEarlyChunk(base, rows));
                     }))
         .forEach(chunks::addAll);
+    timer.startStoring();
     if (round.isLast()) {
       return table.engine().finishEarlyPrepare(base, chunks);
     }
@@ -292,7 +305,8 @@ final class Preparer {
       OwnerProtocol.PrepareRequest request,
       TableEngine.PrepareBase base,
       BitSet buckets,
-      Chunk chunk) {
+      Chunk chunk,
+      PrepareTimer timer) {
     long startNanos = context.scheduler().getNanoTime();
     Duration timeout =
         FETCH_TIMEOUT.plusNanos(
@@ -341,6 +355,7 @@ final class Preparer {
                 writeModes));
       }
     }
+    timer.recordFetch(startNanos);
     counters.addCount("prepare_chunks", 1);
     counters.addCount("prepare_fetch_us", (context.scheduler().getNanoTime() - startNanos) / 1000);
     return rows;

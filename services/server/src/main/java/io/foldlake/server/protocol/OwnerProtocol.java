@@ -4,7 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
-import io.foldlake.rpc.TrafficClass;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
@@ -33,7 +33,7 @@ public final class OwnerProtocol {
           "owner.lookUpInline",
           LookupRequest.class,
           TableEngine.LookupResult.class,
-          TrafficClass.INTERACTIVE);
+          WorkClass.INTERACTIVE);
 
   public static final int MAX_INLINE_KEY_COUNT = 64;
 
@@ -84,7 +84,19 @@ public final class OwnerProtocol {
       List<ChangelogFile> changelogFiles,
       List<Long> lostStageIds,
       boolean isGatewayUnreachable,
-      @Nullable Refusal refusal) {}
+      @Nullable Refusal refusal,
+      StageTimes times) {}
+
+  /**
+   * Where the time of a prepare went, on the clock of its owner.
+   *
+   * @param fetchMicros the wait for the rows from their gateways, of the slowest chunk
+   * @param applyMicros finding the old rows and encoding the files, and any wait for memory
+   * @param storeMicros the rest of the wait until the files are durable
+   */
+  public record StageTimes(long fetchMicros, long applyMicros, long storeMicros) {
+    public static final StageTimes NONE = new StageTimes(0, 0, 0);
+  }
 
   /** A commit that the merge rule cannot apply; see {@code CommitRefusedException}. */
   public record Refusal(int commitIndex, ErrorCode code, String detail) {}

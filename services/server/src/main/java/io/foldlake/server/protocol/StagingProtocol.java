@@ -4,7 +4,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
-import io.foldlake.rpc.TrafficClass;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.table.metadata.WriteMode;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ public final class StagingProtocol {
 
   /** Tells a slow fetch from a broken link. */
   public static final RpcMethod<Empty, Empty> PING =
-      new RpcMethod<>("staging.ping", Empty.class, Empty.class, TrafficClass.URGENT);
+      new RpcMethod<>("staging.ping", Empty.class, Empty.class, WorkClass.CONTROL);
 
   private StagingProtocol() {}
 

@@ -1,6 +1,7 @@
 package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,8 +134,12 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public void executeInBackground(Runnable task) {
-    runLater(loop.getRandom().nextLong(maxBackgroundDelayNanos), () -> execute(task));
+  public void execute(WorkClass workClass, Runnable task) {
+    if (workClass.isElastic()) {
+      runLater(loop.getRandom().nextLong(maxBackgroundDelayNanos), () -> execute(task));
+    } else {
+      execute(task);
+    }
   }
 
   @Override

@@ -7,18 +7,24 @@ import java.lang.invoke.MethodHandle;
 import org.slf4j.LoggerFactory;
 
 /**
- * A thread with a lower CPU priority. HotSpot ignores {@link Thread#setPriority} on Linux, where
- * {@code nice(2)} applies to the calling thread alone.
+ * A thread that runs the tasks of one class. That of an elastic class has a lower CPU priority.
+ * HotSpot ignores {@link Thread#setPriority} on Linux, where {@code nice(2)} applies to the calling
+ * thread alone.
  */
-final class BackgroundThread extends Thread {
-  /** Gives about a tenth of a contended core, so that background work yields but never starves. */
+final class WorkerThread extends Thread {
+  /** Gives about a tenth of a contended core, so that elastic work yields but never starves. */
   static final int NICE_INCREMENT = 10;
 
-  BackgroundThread(Runnable task) {
+  final WorkClass workClass;
+
+  WorkerThread(WorkClass workClass, Runnable task) {
     super(() -> {
-      lowerPriority();
+      if (workClass.isElastic()) {
+        lowerPriority();
+      }
       task.run();
     });
+    this.workClass = workClass;
   }
 
   @SuppressWarnings({"restricted", "ThreadPriorityCheck"})
@@ -35,8 +41,8 @@ final class BackgroundThread extends Thread {
               FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
       nice.invokeExact(NICE_INCREMENT);
     } catch (Throwable e) {
-      LoggerFactory.getLogger(BackgroundThread.class)
-          .warn("Cannot lower the priority of a background thread", e);
+      LoggerFactory.getLogger(WorkerThread.class)
+          .warn("Cannot lower the priority of a thread of an elastic class", e);
     }
   }
 }
