@@ -1,9 +1,15 @@
 package io.foldlake.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +17,25 @@ import org.jspecify.annotations.Nullable;
  * Reads the changes of a table in snapshot order, without gaps or duplicates. When its gateway
  * fails, it continues through another one at the next undelivered row, also inside a snapshot. Not
  * thread-safe; an interrupt ends a wait.
+ *
+ * <p>The changes of a busy table come from the nodes that wrote them, on a stream each. They are
+ * merged into the order of a single stream.
  */
 public final class ChangelogReader implements AutoCloseable {
   private final Table table;
   private final ChangelogRequest request;
-  private final ResumableStream stream;
+  private final BucketLocator locator;
+  private final BatchLoader loader;
+  private final List<ChangelogPartition> partitions = new ArrayList<>();
+
+  /** The partitions that have not finished the snapshot after {@link #position}. */
+  private final PriorityQueue<ChangelogPartition> unfinished =
+      new PriorityQueue<>(Comparator.comparingInt(ChangelogPartition::getNextFirstBucket));
+
   private final long schemaSnapshotId;
   private long position;
+  private Schema schema;
+  private boolean isClosed;
 
   ChangelogReader(Table table, ChangelogRequest request) {
     this.table = table;
@@ -29,22 +47,47 @@ public final class ChangelogReader implements AutoCloseable {
             Math.min(
                 table.getSchemaSnapshotId(),
                 Objects.requireNonNullElse(request.endSnapshotId(), Long.MAX_VALUE)));
-    this.stream = new ResumableStream(table, unused -> encodeTicket());
+    this.locator = new BucketLocator(table);
+    this.loader = new BatchLoader(table.getAllocator());
     try {
-      stream.startAttempt();
-      var unused = stream.awaitSchema();
+      locator.awaitLocations(position);
+      startSnapshot();
+      schema = partitions.get(0).awaitSchema();
     } catch (RuntimeException e) {
-      stream.close();
+      partitions.forEach(ChangelogPartition::close);
       throw e;
     }
   }
 
-  private byte[] encodeTicket() {
+  /** Follows the owners of the buckets, which is possible only between two snapshots. */
+  private void startSnapshot() {
+    GatewayPool pool = table.getPool();
+    Set<ChangelogPartition.Assignment> assignments =
+        new LinkedHashSet<>(
+            PartitionPlanner.planPartitions(
+                locator.getLocations(position), request.buckets(), pool::findNodeGateway));
+    int partitionCount = assignments.size();
+    for (ChangelogPartition partition : List.copyOf(partitions)) {
+      if (partition.hasMoved() || !assignments.remove(partition.getAssignment())) {
+        partitions.remove(partition);
+        partition.close();
+      }
+    }
+    for (ChangelogPartition.Assignment assignment : assignments) {
+      partitions.add(
+          new ChangelogPartition(pool, assignment, partitionCount, position, this::encodeTicket));
+    }
+    unfinished.addAll(partitions);
+  }
+
+  private byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets) {
     return table.encodeRequest(
         "op",
         "changes",
         "after_snapshot_id",
-        position,
+        afterSnapshotId,
+        "first_buckets",
+        firstBuckets,
         "end_snapshot_id",
         request.endSnapshotId(),
         "columns",
@@ -61,7 +104,7 @@ public final class ChangelogReader implements AutoCloseable {
 
   /** Returns the schema of the last batch, or at first that of the next. */
   public Schema getSchema() {
-    return stream.getRows().getSchema();
+    return schema;
   }
 
   /** Waits for the next batch. Returns null after the end snapshot. */
@@ -74,26 +117,49 @@ public final class ChangelogReader implements AutoCloseable {
     if (isFinished()) {
       return null;
     }
-    JsonNode metadata = stream.loadBatch(TimeUnit.NANOSECONDS.convert(timeout));
-    if (metadata == null) {
-      if (stream.isFinished()) {
-        throw new IllegalStateException(
-            "The changelog stream ended at snapshot_id=" + position + ", before its end");
+    if (isClosed) {
+      throw new IllegalStateException("The reader is closed");
+    }
+    if (unfinished.isEmpty()) {
+      startSnapshot();
+    }
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    long startNanos = System.nanoTime();
+    while (true) {
+      ChangelogPartition partition = unfinished.element();
+      if (partition.hasNextBatch()) {
+        ChangelogBatch batch = takeBatch(partition);
+        if (batch != null) {
+          return batch;
+        }
+      } else if (partition.receiveBatch(timeoutNanos - (System.nanoTime() - startNanos))) {
+        // Its rank has changed.
+        unfinished.add(unfinished.remove());
+      } else {
+        return null;
       }
+    }
+  }
+
+  /** Returns null for a batch that has no rows and leaves the snapshot unfinished. */
+  private @Nullable ChangelogBatch takeBatch(ChangelogPartition partition) {
+    long snapshotId = position + 1;
+    ReceivedBatch batch = partition.takeBatch();
+    if (partition.getPosition() == snapshotId) {
+      unfinished.remove();
+    }
+    if (unfinished.isEmpty()) {
+      position = snapshotId;
+    } else if (!batch.hasRows()) {
       return null;
     }
-    long snapshotId = position + 1;
-    JsonNode marker = metadata.get("end_of_snapshot");
-    if (marker != null) {
-      if (marker.asLong() != snapshotId) {
-        throw new IllegalStateException(
-            "Expected end_of_snapshot=" + snapshotId + ", got end_of_snapshot=" + marker);
-      }
-      stream.completeSection();
-      position = snapshotId;
-    }
+    VectorSchemaRoot rows = loader.loadBatch(batch);
+    schema = rows.getSchema();
     return new ChangelogBatch(
-        stream.getRows(), snapshotId, marker != null, metadata.path("schema_changed").asBoolean());
+        rows,
+        snapshotId,
+        unfinished.isEmpty(),
+        batch.message().metadata().path("schema_changed").asBoolean());
   }
 
   /**
@@ -118,6 +184,8 @@ public final class ChangelogReader implements AutoCloseable {
 
   @Override
   public void close() {
-    stream.close();
+    isClosed = true;
+    partitions.forEach(ChangelogPartition::close);
+    loader.close();
   }
 }

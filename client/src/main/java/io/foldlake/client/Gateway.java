@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +37,11 @@ final class Gateway {
   private static final long LAST_GATEWAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
 
   private final String endpoint;
   private final Endpoint address;
   private final ClientCredentials credentials;
+  private final IntSupplier windowBytes;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
   private @Nullable ManagedChannel channel;
   private @Nullable GatewayCall healthCheck;
@@ -50,7 +51,8 @@ final class Gateway {
   private volatile boolean isUnresponsive;
   private volatile boolean isIsolated;
 
-  Gateway(String endpoint, ClientCredentials credentials) {
+  Gateway(String endpoint, ClientCredentials credentials, IntSupplier windowBytes) {
+    this.windowBytes = windowBytes;
     this.address = Endpoint.parseEndpoint(endpoint);
     this.endpoint = address.toString();
     this.credentials = credentials;
@@ -93,7 +95,7 @@ final class Gateway {
           credentials
               .createChannelBuilder(address)
               .disableRetry()
-              .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+              .flowControlWindow(windowBytes.getAsInt())
               .build();
     } else if (isUnresponsive) {
       channel.resetConnectBackoff();

@@ -3,10 +3,10 @@ package io.foldlake.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,13 +28,16 @@ final class GatewayPool implements AutoCloseable {
   /** Bounds the connections of one client, and so of a large cluster. */
   private static final int MAX_DISCOVERED_COUNT = 16;
 
-  /** The same bound for a client that scans, which also connects to the owners of buckets. */
+  /** The same bound for a client that reads, which also connects to the owners of buckets. */
   private static final int MAX_OWNER_COUNT = 64;
 
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
+  private static final int TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ClientOptions options;
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
+  private final Map<String, Gateway> gatewaysByEndpoint = new HashMap<>();
   private final int configuredCount;
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
@@ -46,7 +49,7 @@ final class GatewayPool implements AutoCloseable {
     this.options = options;
     options
         .endpoints()
-        .forEach(endpoint -> addGateway(new Gateway(endpoint, options.credentials())));
+        .forEach(endpoint -> addGateway(Endpoint.parseEndpoint(endpoint).toString()));
     configuredCount = gateways.size();
     timer =
         Executors.newSingleThreadScheduledExecutor(task -> {
@@ -104,27 +107,26 @@ final class GatewayPool implements AutoCloseable {
     if (endpoint == null || timer.isShutdown()) {
       return null;
     }
-    Gateway candidate = new Gateway(endpoint, options.credentials());
     if (gateways.size() < configuredCount + MAX_OWNER_COUNT) {
-      addGateway(candidate);
+      addGateway(endpoint);
     }
-    return gateways.stream()
-        .filter(gateway ->
-            gateway.getEndpoint().equals(candidate.getEndpoint())
-                && gateway.getHealth() == Gateway.Health.HEALTHY)
-        .findFirst()
-        .orElse(null);
+    Gateway gateway = gatewaysByEndpoint.get(endpoint);
+    return gateway != null && gateway.getHealth() == Gateway.Health.HEALTHY ? gateway : null;
   }
 
   private void checkGateways() {
 
+    // Of the two healthiest gateways, one is the best alternative to any gateway.
+    List<Map.Entry<Gateway, Gateway.Health>> best =
+        gateways.stream()
+            .map(gateway -> Map.entry(gateway, gateway.getHealth()))
+            .sorted(Map.Entry.comparingByValue())
+            .limit(2)
+            .toList();
     for (Gateway gateway : gateways) {
+      int index = best.get(0).getKey().equals(gateway) ? 1 : 0;
       gateway.checkHealth(
-          gateways.stream()
-              .filter(other -> !other.equals(gateway))
-              .map(Gateway::getHealth)
-              .min(Comparator.naturalOrder())
-              .orElse(Gateway.Health.UNRESPONSIVE));
+          index < best.size() ? best.get(index).getValue() : Gateway.Health.UNRESPONSIVE);
     }
     if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
       var unused = discoverGateways();
@@ -134,29 +136,18 @@ final class GatewayPool implements AutoCloseable {
   /** Asks one gateway for the others. The future completes when it has answered or failed. */
   synchronized CompletableFuture<Void> discoverGateways() {
     nextDiscoveryNanos = System.nanoTime() + DISCOVERY_INTERVAL_NANOS;
-    CompletableFuture<Void> completion = new CompletableFuture<>();
-    GatewayCall call =
-        selectGateway(null)
-            .startCall(
-                FlightMethod.DO_ACTION,
-                new GatewayCall.Listener() {
-                  @Override
-                  public void handleMessage(GatewayCall call, byte[] message) {
-                    updateGateways(Gateway.parseActionResult(message).path("nodes"));
-                  }
+    return tryAction("describe_cluster", Json.encodeObject())
+        .thenAccept(reply ->
+            reply.ifPresentOrElse(
+                cluster -> updateGateways(cluster.path("nodes")),
+                () -> nextDiscoveryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500)));
+  }
 
-                  @Override
-                  public void handleClose(GatewayCall call, @Nullable CallFailure failure) {
-                    if (failure != null && failure.isRetryable()) {
-                      nextDiscoveryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(500);
-                    }
-                    completion.complete(null);
-                  }
-                });
-    call.requestMessages(1);
-    call.sendMessage(Gateway.encodeAction("describe_cluster", Json.encodeObject()));
-    call.finishSending();
-    return completion;
+  /** Sends an action to one gateway, once. The result is empty after any failure. */
+  CompletableFuture<Optional<JsonNode>> tryAction(String type, byte[] body) {
+    return UnaryCall.startAttempt(
+            selectGateway(null), FlightMethod.DO_ACTION, Gateway.encodeAction(type, body))
+        .thenApply(reply -> reply.map(Gateway::parseActionResult));
   }
 
   private synchronized void updateGateways(JsonNode nodes) {
@@ -168,9 +159,10 @@ final class GatewayPool implements AutoCloseable {
         isGateway |= role.asText().equalsIgnoreCase("gateway");
       }
       if (isGateway && node.path("alive").asBoolean()) {
-        aliveEndpoints.add(node.path("endpoint").asText());
+        String endpoint = Endpoint.parseEndpoint(node.path("endpoint").asText()).toString();
+        aliveEndpoints.add(endpoint);
         if (node.has("id")) {
-          endpoints.put(node.get("id").asText(), node.path("endpoint").asText());
+          endpoints.put(node.get("id").asText(), endpoint);
         }
       }
     }
@@ -179,21 +171,31 @@ final class GatewayPool implements AutoCloseable {
       if (gateway.getHealth() == Gateway.Health.UNRESPONSIVE
           && !aliveEndpoints.contains(gateway.getEndpoint())) {
         gateways.remove(gateway);
+        gatewaysByEndpoint.remove(gateway.getEndpoint());
         gateway.retireGateway();
       }
     }
     Collections.shuffle(aliveEndpoints);
     for (String endpoint : aliveEndpoints) {
       if (!timer.isShutdown() && gateways.size() < configuredCount + MAX_DISCOVERED_COUNT) {
-        addGateway(new Gateway(endpoint, options.credentials()));
+        addGateway(endpoint);
       }
     }
   }
 
-  private void addGateway(Gateway added) {
-    if (gateways.stream().noneMatch(gateway -> gateway.getEndpoint().equals(added.getEndpoint()))) {
+  /** {@code endpoint} is in the form of {@link Endpoint#toString}. */
+  private void addGateway(String endpoint) {
+    if (!gatewaysByEndpoint.containsKey(endpoint)) {
+      Gateway added = new Gateway(endpoint, options.credentials(), this::getWindowBytes);
+      gatewaysByEndpoint.put(endpoint, added);
       gateways.add(added);
     }
+  }
+
+  /** A reader has a stream on each node, so the window of a new connection bounds their sum. */
+  private int getWindowBytes() {
+    int nodeCount = Math.max(1, Math.min(endpointsByNodeId.size(), MAX_OWNER_COUNT));
+    return Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / nodeCount);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.foldlake.client;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,8 +16,9 @@ import org.apache.arrow.vector.util.VectorSchemaRootAppender;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up rows by primary key on one long-lived exchange, with up to 64 requests in flight. Unless
- * the session reads a fixed snapshot, a lookup sees every commit acknowledged before it began.
+ * Looks up rows by primary key on long-lived exchanges, each with up to 64 requests in flight. A
+ * single key goes to the node that owns it. Unless the session reads a fixed snapshot, a lookup
+ * sees every commit acknowledged before it began.
  *
  * <p>Thread-safe. Callbacks of the futures must not wait for the session.
  */
@@ -24,16 +26,18 @@ public final class LookupSession implements AutoCloseable {
   private final Table table;
   private final @Nullable Long snapshotId;
   private final @Nullable List<String> columns;
-  private final BatchDecoder decoder;
-  private final RequestPipeline<LookupResult> pipeline;
+  private final BucketLocator locator;
+
+  /** By the gateway of an owner; the empty key stands for any gateway. */
+  private final Map<Optional<Gateway>, Exchange> exchanges = new HashMap<>();
+
+  private boolean isClosed;
 
   LookupSession(Table table, @Nullable Long snapshotId, @Nullable List<String> columns) {
     this.table = table.copyHandle();
     this.snapshotId = snapshotId;
     this.columns = columns;
-    this.decoder = new BatchDecoder(table.getAllocator());
-    this.pipeline =
-        new RequestPipeline<>(table.getPool(), FlightMethod.DO_EXCHANGE, new LookupProtocol(), 0);
+    this.locator = new BucketLocator(this.table);
   }
 
   /**
@@ -66,25 +70,53 @@ public final class LookupSession implements AutoCloseable {
   }
 
   /**
-   * Starts a lookup. The keys are copied before the method returns. Blocks while 64 lookups are in
-   * flight.
+   * Starts a lookup. The keys are copied before the method returns. Blocks while its exchange has
+   * 64 lookups in flight.
    */
   public CompletableFuture<LookupResult> lookUpRowsAsync(VectorSchemaRoot keys) {
     TableWriter.checkRows(keys);
-    return pipeline.submitRequest(
-        keys.getSchema(), List.of(MessageEncoder.encodeBatch(keys)), false);
+    return selectExchange(keys)
+        .pipeline
+        .submitRequest(keys.getSchema(), List.of(MessageEncoder.encodeBatch(keys)), false);
   }
 
-  /** Waits for the lookups in flight and ends the exchange. */
+  private synchronized Exchange selectExchange(VectorSchemaRoot keys) {
+    if (isClosed) {
+      throw new IllegalStateException("The lookup session is closed");
+    }
+    return exchanges.computeIfAbsent(
+        Optional.ofNullable(findOwnerGateway(keys)), gateway -> new Exchange(gateway.orElse(null)));
+  }
+
+  /** Several keys need one snapshot of several owners, which a gateway provides. */
+  private @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
+    List<String> owners = keys.getRowCount() == 1 ? locator.getLocations(null).owners() : List.of();
+    int bucket =
+        owners.isEmpty() ? -1 : KeyBuckets.findBucket(keys, table.getPrimaryKey(), owners.size());
+    return bucket < 0 ? null : table.getPool().findNodeGateway(owners.get(bucket));
+  }
+
+  /** Waits for the lookups in flight and ends the exchanges. */
   @Override
   public void close() {
-    pipeline.closePipeline();
-    decoder.close();
+    synchronized (this) {
+      isClosed = true;
+    }
+    for (Exchange exchange : exchanges.values()) {
+      exchange.pipeline.closePipeline();
+      exchange.decoder.close();
+    }
   }
 
-  private final class LookupProtocol implements RequestPipeline.Protocol<LookupResult> {
+  private final class Exchange implements RequestPipeline.Protocol<LookupResult> {
+    private final RequestPipeline<LookupResult> pipeline;
+    private final BatchDecoder decoder = new BatchDecoder(table.getAllocator());
     private final List<FlightMessage> replyBatches = new ArrayList<>();
     private Schema replySchema = new Schema(List.of());
+
+    Exchange(@Nullable Gateway gateway) {
+      pipeline = new RequestPipeline<>(table.getPool(), gateway, FlightMethod.DO_EXCHANGE, this, 0);
+    }
 
     @Override
     public byte[] encodeCommand(long sequence) {

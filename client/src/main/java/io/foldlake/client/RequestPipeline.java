@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -60,6 +61,10 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   }
 
   private final GatewayPool pool;
+
+  /** Used whenever it is healthy; null to take any gateway. */
+  private final @Nullable Gateway preferredGateway;
+
   private final FlightMethod method;
   private final Protocol<R> protocol;
   private final RetryPolicy retryPolicy;
@@ -81,7 +86,17 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   private boolean isClosed;
 
   RequestPipeline(GatewayPool pool, FlightMethod method, Protocol<R> protocol, long firstSequence) {
+    this(pool, null, method, protocol, firstSequence);
+  }
+
+  RequestPipeline(
+      GatewayPool pool,
+      @Nullable Gateway preferredGateway,
+      FlightMethod method,
+      Protocol<R> protocol,
+      long firstSequence) {
     this.pool = pool;
+    this.preferredGateway = preferredGateway;
     this.method = method;
     this.protocol = protocol;
     this.retryPolicy = pool.createRetryPolicy();
@@ -113,7 +128,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
                   + finalError.getMessage(),
               finalError));
     }
-    if (!schema.equals(requestSchema)) {
+    if (!schema.equals(requestSchema) || (unanswered.isEmpty() && canReturnToPreferredGateway())) {
       endCall();
       schema = requestSchema;
     }
@@ -169,8 +184,25 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     }
   }
 
+  private boolean canReturnToPreferredGateway() {
+    return call != null
+        && findPreferredGateway() != null
+        && !call.getGateway().equals(preferredGateway);
+  }
+
+  private @Nullable Gateway findPreferredGateway() {
+    return preferredGateway != null
+            && !preferredGateway.equals(previousGateway)
+            && preferredGateway.getHealth() == Gateway.Health.HEALTHY
+        ? preferredGateway
+        : null;
+  }
+
   private void openCall() {
-    call = pool.selectGateway(previousGateway).startCall(method, this);
+    call =
+        Objects.requireNonNullElseGet(
+                findPreferredGateway(), () -> pool.selectGateway(previousGateway))
+            .startCall(method, this);
     previousGateway = null;
     call.requestMessages(Integer.MAX_VALUE);
     call.sendMessage(MessageEncoder.encodeSchema(protocol.encodeCommand(firstSequence), schema));

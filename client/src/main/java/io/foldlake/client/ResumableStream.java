@@ -2,7 +2,6 @@ package io.foldlake.client;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -11,10 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.arrow.flight.impl.Flight;
-import org.apache.arrow.memory.BufferAllocator;
-import org.apache.arrow.vector.VectorLoader;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -39,19 +34,19 @@ final class ResumableStream implements AutoCloseable {
   private record Event(byte @Nullable [] message, @Nullable CallFailure failure) {}
 
   private final GatewayPool pool;
-  private final BufferAllocator allocator;
+  private final int prefetchBytes;
   private final Function<Gateway, byte[]> ticketSupplier;
-  private final BatchDecoder decoder;
+
   private final RetryPolicy retryPolicy;
 
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  /** Bounded by {@link #PREFETCH_BYTES} and one message. */
+  /** Bounded by {@link #prefetchBytes} and one message. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private volatile @Nullable GatewayCall call;
   private volatile boolean isCancelled;
-  private @Nullable VectorSchemaRoot rows;
+  private @Nullable Schema schema;
   private @Nullable CallFailure finalFailure;
 
   /** When the server accepted the current attempt. */
@@ -61,12 +56,14 @@ final class ResumableStream implements AutoCloseable {
   private long skipRowCount;
   private boolean isFinished;
 
-  /** The {@code ticketSupplier} returns the ticket that begins at the incomplete section. */
-  ResumableStream(Table table, Function<Gateway, byte[]> ticketSupplier) {
-    this.pool = table.getPool();
-    this.allocator = table.getAllocator();
+  /**
+   * The {@code ticketSupplier} returns the ticket that begins at the incomplete section. The {@code
+   * streamCount} streams of a reader share {@link #PREFETCH_BYTES}.
+   */
+  ResumableStream(GatewayPool pool, int streamCount, Function<Gateway, byte[]> ticketSupplier) {
+    this.pool = pool;
+    this.prefetchBytes = PREFETCH_BYTES / streamCount;
     this.ticketSupplier = ticketSupplier;
-    this.decoder = new BatchDecoder(allocator);
     this.retryPolicy = pool.createRetryPolicy();
   }
 
@@ -87,7 +84,7 @@ final class ResumableStream implements AutoCloseable {
                 long sizeBytes =
                     queuedBytes.addAndGet((long) message.length + MESSAGE_OVERHEAD_BYTES);
                 events.add(new Event(message, null));
-                if (sizeBytes < PREFETCH_BYTES) {
+                if (sizeBytes < prefetchBytes) {
                   source.requestMessages(1);
                 }
               }
@@ -112,20 +109,20 @@ final class ResumableStream implements AutoCloseable {
 
   /** Waits until the server has accepted the request. */
   Schema awaitSchema() {
-    while (rows == null) {
+    while (schema == null) {
       if (isFinished) {
         throw new IllegalStateException("The stream ended without a schema");
       }
       var unused = receiveMessage(Long.MAX_VALUE);
     }
-    return rows.getSchema();
+    return schema;
   }
 
   /**
-   * Loads the next batch into {@link #getRows} and returns its metadata. Returns null at the
-   * timeout, and at the end of the stream.
+   * Returns the next batch that has new rows or metadata. Returns null at the timeout, and at the
+   * end of the stream.
    */
-  @Nullable JsonNode loadBatch(long timeoutNanos) {
+  @Nullable ReceivedBatch receiveBatch(long timeoutNanos) {
     long startNanos = System.nanoTime();
     long remainingNanos = timeoutNanos;
     do {
@@ -137,11 +134,7 @@ final class ResumableStream implements AutoCloseable {
         if (skippedCount < rowCount || !message.metadata().isEmpty()) {
           retryPolicy.recordProgress();
           deliveredRowCount += rowCount - skippedCount;
-          decoder.loadBatch(message, getRows());
-          if (skippedCount > 0) {
-            dropLeadingRows(skippedCount);
-          }
-          return message.metadata();
+          return new ReceivedBatch(requireNonNull(schema), message, skippedCount);
         }
       }
       remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
@@ -149,7 +142,7 @@ final class ResumableStream implements AutoCloseable {
     return null;
   }
 
-  /** Records that the current section ended with the last loaded batch. */
+  /** Records that the current section ended with the last received batch. */
   void completeSection() {
     if (skipRowCount > 0) {
       throw new IllegalStateException(
@@ -158,28 +151,13 @@ final class ResumableStream implements AutoCloseable {
     deliveredRowCount = 0;
   }
 
-  VectorSchemaRoot getRows() {
-    return requireNonNull(rows);
+  /** Returns the gateway of the current attempt. */
+  Gateway getGateway() {
+    return requireNonNull(call).getGateway();
   }
 
   boolean isFinished() {
     return isFinished;
-  }
-
-  private void dropLeadingRows(int droppedCount) {
-    VectorSchemaRoot all = getRows();
-    VectorSchemaRoot remainder = VectorSchemaRoot.create(all.getSchema(), allocator);
-    int remainingCount = all.getRowCount() - droppedCount;
-    for (int column = 0; column < all.getFieldVectors().size(); column++) {
-      for (int row = 0; row < remainingCount; row++) {
-        remainder.getVector(column).copyFromSafe(droppedCount + row, row, all.getVector(column));
-      }
-    }
-    remainder.setRowCount(remainingCount);
-    try (remainder;
-        var batch = new VectorUnloader(remainder).getRecordBatch()) {
-      new VectorLoader(all).load(batch);
-    }
   }
 
   /** Handles one event, and returns it if it carries rows or metadata. */
@@ -209,20 +187,15 @@ final class ResumableStream implements AutoCloseable {
     if (event.message() != null) {
       long sizeBytes = (long) event.message().length + MESSAGE_OVERHEAD_BYTES;
       long remainingBytes = queuedBytes.addAndGet(-sizeBytes);
-      if (remainingBytes < PREFETCH_BYTES && remainingBytes + sizeBytes >= PREFETCH_BYTES) {
+      if (remainingBytes < prefetchBytes && remainingBytes + sizeBytes >= prefetchBytes) {
         attempt.requestMessages(1);
       }
       FlightMessage message = FlightMessage.parseMessage(event.message());
-      Schema schema = message.getSchema();
-      if (schema == null) {
+      Schema received = message.getSchema();
+      if (received == null) {
         return message;
       }
-      if (rows == null || !rows.getSchema().getFields().equals(schema.getFields())) {
-        if (rows != null) {
-          rows.close();
-        }
-        rows = VectorSchemaRoot.create(schema, allocator);
-      }
+      schema = received;
       acceptedNanos = System.nanoTime();
     } else if (event.failure() == null) {
       completeSection();
@@ -268,9 +241,5 @@ final class ResumableStream implements AutoCloseable {
   public void close() {
     cancelStream();
     isFinished = true;
-    decoder.close();
-    if (rows != null) {
-      rows.close();
-    }
   }
 }

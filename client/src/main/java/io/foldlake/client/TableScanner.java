@@ -204,16 +204,20 @@ public final class TableScanner implements AutoCloseable {
 
   @Override
   public void close() {
-    splits.forEach(split -> split.stream.close());
+    splits.forEach(split -> {
+      split.stream.close();
+      split.loader.close();
+    });
   }
 
   private final class Split {
     final List<Integer> remainingBuckets;
     final ResumableStream stream;
+    final BatchLoader loader = new BatchLoader(table.getAllocator());
 
     Split(List<Integer> buckets) {
       remainingBuckets = new ArrayList<>(buckets);
-      stream = new ResumableStream(table, this::encodeTicket);
+      stream = new ResumableStream(table.getPool(), 1, this::encodeTicket);
     }
 
     private byte[] encodeTicket(Gateway gateway) {
@@ -246,16 +250,17 @@ public final class TableScanner implements AutoCloseable {
 
     @Nullable VectorSchemaRoot readBatch() {
       while (!remainingBuckets.isEmpty()) {
-        JsonNode metadata = stream.loadBatch(Long.MAX_VALUE);
-        if (metadata == null) {
+        ReceivedBatch batch = stream.receiveBatch(Long.MAX_VALUE);
+        if (batch == null) {
           return null;
         }
+        JsonNode metadata = batch.message().metadata();
         if (metadata.has("end_of_bucket")) {
           stream.completeSection();
           remainingBuckets.remove(Integer.valueOf(metadata.get("end_of_bucket").asInt()));
         }
-        if (stream.getRows().getRowCount() > 0) {
-          return stream.getRows();
+        if (batch.hasRows()) {
+          return loader.loadBatch(batch);
         }
       }
       return null;

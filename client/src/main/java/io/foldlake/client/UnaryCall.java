@@ -33,10 +33,7 @@ final class UnaryCall implements GatewayCall.Listener {
     while (true) {
       gateway = pool.selectGateway(gateway);
       UnaryCall attempt = new UnaryCall();
-      GatewayCall call = gateway.startCall(method, attempt);
-      call.requestMessages(2);
-      call.sendMessage(request);
-      call.finishSending();
+      GatewayCall call = attempt.sendRequest(gateway, method, request);
       CallFailure failure;
       try {
         failure = awaitResult(attempt.completion).orElse(null);
@@ -74,6 +71,23 @@ final class UnaryCall implements GatewayCall.Listener {
           requestName + " took effect, but reading the table afterwards failed: " + e.getMessage(),
           e);
     }
+  }
+
+  /** Sends a request without waiting or retrying. The result is empty after a failure. */
+  static CompletableFuture<Optional<byte[]>> startAttempt(
+      Gateway gateway, FlightMethod method, byte[] request) {
+    UnaryCall attempt = new UnaryCall();
+    var unused = attempt.sendRequest(gateway, method, request);
+    return attempt.completion.thenApply(
+        failure -> failure.isPresent() ? Optional.empty() : Optional.of(attempt.reply));
+  }
+
+  private GatewayCall sendRequest(Gateway gateway, FlightMethod method, byte[] request) {
+    GatewayCall call = gateway.startCall(method, this);
+    call.requestMessages(2);
+    call.sendMessage(request);
+    call.finishSending();
+    return call;
   }
 
   /** Waits for a future, and rethrows its typed error with the caller's stack trace. */

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,17 +61,6 @@ public final class Connections implements AutoCloseable {
   /** Opens a client of the given endpoints alone. */
   FoldlakeClient openEndpointClient() {
     return openClient(ClientOptions.forEndpoints(endpoints).withDiscovery(false));
-  }
-
-  /** Opens a client for one stream, which knows only three gateways, from {@code firstIndex}. */
-  FoldlakeClient openSmallClient(List<String> clusterGateways, int firstIndex) {
-    List<String> gateways = pinnedEndpoints.getOrDefault(Traffic.LOOKUPS, clusterGateways);
-    List<String> selected =
-        IntStream.range(firstIndex, firstIndex + 3)
-            .mapToObj(index -> gateways.get(index % gateways.size()))
-            .distinct()
-            .toList();
-    return openClient(ClientOptions.forEndpoints(selected).withDiscovery(false));
   }
 
   /** Returns a client of one of {@code gateways} alone, which the caller closes. */

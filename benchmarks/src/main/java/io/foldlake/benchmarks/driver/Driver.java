@@ -182,8 +182,7 @@ public final class Driver {
             new TrafficContext(workload, baseSnapshotId, base, violations),
             driverId,
             table,
-            connections,
-            listGateways(cluster));
+            connections);
     try (SideTables sideTables =
         new SideTables(
             client, workload, driverId.selectIndexes(setup.sideTableCount()), violations)) {

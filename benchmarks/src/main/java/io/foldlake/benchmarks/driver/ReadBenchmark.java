@@ -208,10 +208,9 @@ public final class ReadBenchmark {
   private ReadMeter.Usage measureSingleLookups(Table table, TrafficContext context)
       throws InterruptedException {
     Analysts analysts = new Analysts(context);
-    List<String> gateways = Driver.listGateways(client.describeCluster());
     List<FoldlakeClient> clients =
         IntStream.range(0, requireNonNull(workload.analysts()).connectionCount())
-            .mapToObj(index -> connections.openSmallClient(gateways, index))
+            .mapToObj(_ -> connections.openTrafficClient(Connections.Traffic.LOOKUPS))
             .toList();
     List<Table> tables = clients.stream().map(each -> each.openTable(table.getName())).toList();
     Schedule schedule = workload.schedule();

@@ -60,16 +60,8 @@ final class TrafficRun implements AutoCloseable {
   private final SampleSeries cpuSeconds = new SampleSeries();
   private volatile double catchUpSecond = Double.NaN;
 
-  /**
-   * Opens the clients and registers the consumers. {@code gateways} are the endpoints that analysts
-   * connect to.
-   */
-  TrafficRun(
-      TrafficContext context,
-      DriverId driverId,
-      Table table,
-      Connections connections,
-      List<String> gateways) {
+  /** Opens the clients and registers the consumers. */
+  TrafficRun(TrafficContext context, DriverId driverId, Table table, Connections connections) {
     this.context = context;
     this.driverId = driverId;
     this.table = table;
@@ -114,7 +106,7 @@ final class TrafficRun implements AutoCloseable {
     scanClient = connections.openClient();
     for (int index :
         selectStreams(workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
-      analystClients.put(index, connections.openSmallClient(gateways, index));
+      analystClients.put(index, connections.openTrafficClient(Connections.Traffic.LOOKUPS));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.benchmarks.workload;
 
+import io.foldlake.common.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -27,7 +28,7 @@ public record PreloadPart(long fromKey, long toKey, int bucket, int bucketCount)
   /** Returns the first key from {@code key} on, or {@code toKey} if there is none. */
   public long findNextKey(long key) {
     long nextKey = key;
-    while (nextKey < toKey && computeBucket(nextKey) != bucket) {
+    while (nextKey < toKey && KeyHash.getBucket(KeyHash.hashLong(nextKey), bucketCount) != bucket) {
       nextKey++;
     }
     return nextKey;
@@ -36,15 +37,5 @@ public record PreloadPart(long fromKey, long toKey, int bucket, int bucketCount)
   public long[] listKeys() {
     return LongStream.iterate(findNextKey(fromKey), key -> key < toKey, key -> findNextKey(key + 1))
         .toArray();
-  }
-
-  /** The table's bucket function (docs/formats/data-file.md): XXH64 of eight bytes. */
-  private int computeBucket(long key) {
-    long hash = 0x27D4EB2F165667C5L + Long.BYTES;
-    hash ^= Long.rotateLeft(key * 0xC2B2AE3D27D4EB4FL, 31) * 0x9E3779B185EBCA87L;
-    hash = Long.rotateLeft(hash, 27) * 0x9E3779B185EBCA87L + 0x85EBCA77C2B2AE63L;
-    hash = (hash ^ (hash >>> 33)) * 0xC2B2AE3D27D4EB4FL;
-    hash = (hash ^ (hash >>> 29)) * 0x165667B19E3779F9L;
-    return (int) ((((hash ^ (hash >>> 32)) & 0xFFFFFFFFL) * bucketCount) >>> 32);
   }
 }

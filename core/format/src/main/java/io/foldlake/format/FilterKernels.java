@@ -1,5 +1,6 @@
 package io.foldlake.format;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ColumnFilter.Operator;
 import io.foldlake.format.ColumnType.Kind;
 

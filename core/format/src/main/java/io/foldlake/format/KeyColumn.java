@@ -1,5 +1,6 @@
 package io.foldlake.format;
 
+import io.foldlake.common.KeyHash;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,6 @@ public record KeyColumn(int rowCount, long[] prefixes, @Nullable BytesColumn enc
       }
     }
     return hashes;
-  }
-
-  /** Returns the bucket of a key hash, from its low half: bloom filters index by the high half. */
-  public static int getBucket(long hash, int bucketCount) {
-    return (int) (((hash & 0xFFFFFFFFL) * bucketCount) >>> 32);
   }
 
   public int compareKey(int row, KeyColumn other, int otherRow) {

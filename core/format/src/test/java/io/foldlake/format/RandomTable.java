@@ -1,5 +1,6 @@
 package io.foldlake.format;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ColumnType.Kind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -67,7 +68,7 @@ public final class RandomTable {
     int bucketCount = random.nextBoolean() ? 1 : random.nextInt(2, 60);
     int[] allBuckets =
         Arrays.stream(keys.computeHashes())
-            .mapToInt(hash -> KeyColumn.getBucket(hash, bucketCount))
+            .mapToInt(hash -> KeyHash.getBucket(hash, bucketCount))
             .toArray();
     int[] order = keys.sortRows(allBuckets);
     int[] unique =

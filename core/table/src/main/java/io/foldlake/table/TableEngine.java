@@ -1,7 +1,5 @@
 package io.foldlake.table;
 
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
@@ -10,6 +8,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
+import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
@@ -307,24 +306,8 @@ public final class TableEngine {
     return sliceStore.openFile(file);
   }
 
-  /**
-   * Loads the files that belong to {@code bucket} alone, so that its first prepare here is fast.
-   */
-  public void preloadBucket(BucketState bucket) {
-    for (SortedRun run : bucket.runs().reversed()) {
-      for (Slice slice : run.slices()) {
-        if (slice.rowCount() == slice.fileRowCount()) {
-          try {
-            sliceStore.openFile(slice.file()).preloadContent();
-          } catch (FoldlakeException e) {
-            // A file that was merged meanwhile can have expired.
-            if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
-              throw e;
-            }
-          }
-        }
-      }
-    }
+  public BucketPreloader createPreloader() {
+    return new BucketPreloader(sliceStore);
   }
 
   /** Reads stored bytes, bypassing caches. */

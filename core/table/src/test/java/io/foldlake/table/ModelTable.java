@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.changelog.ChangelogReader;
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
@@ -131,7 +132,7 @@ final class ModelTable {
             definition.schema(), buildKeyRows(IntStream.range(0, keyCount).toArray()));
     keyBuckets =
         Arrays.stream(keys.computeHashes())
-            .mapToInt(hash -> KeyColumn.getBucket(hash, bucketCount))
+            .mapToInt(hash -> KeyHash.getBucket(hash, bucketCount))
             .toArray();
     keyRanks = new int[keyCount];
     int[] keyOrder = keys.sortRows(keyBuckets);

@@ -1,12 +1,12 @@
 package io.foldlake.table;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
-import io.foldlake.format.KeyHash;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;

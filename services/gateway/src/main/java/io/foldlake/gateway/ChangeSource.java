@@ -41,7 +41,7 @@ final class ChangeSource implements MessageSource {
   /** What a listing and a parsed segment are assumed to hold on the heap. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
 
-  private record ListingKey(String tableId, long snapshotId) {}
+  private record ListingKey(String tableId, long snapshotId, FileSelection files) {}
 
   private record Listing(long snapshotId, Entry<SnapshotChanges> changes) {}
 
@@ -53,6 +53,7 @@ final class ChangeSource implements MessageSource {
   private record Delivery(
       long snapshotId,
       boolean endsSnapshot,
+      int fileFirstBucket,
       @Nullable TableSchema newSchema,
       @Nullable Entry<ChangelogSegment.Content> content) {}
 
@@ -67,6 +68,7 @@ final class ChangeSource implements MessageSource {
   private final ChangeFilter filter;
   private final List<ColumnDefinition> columns;
   private final BitSet buckets = new BitSet();
+  private final FileSelection files;
   private final boolean allowsCompression;
   private final long endSnapshotId;
   private final BatchSender sender;
@@ -90,6 +92,7 @@ final class ChangeSource implements MessageSource {
         "end_snapshot_id",
         "columns",
         "buckets",
+        "first_buckets",
         "uncompressed",
         "filter",
         "skip_unchanged_updates",
@@ -110,6 +113,7 @@ final class ChangeSource implements MessageSource {
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, requestedEnd);
     TableDefinition latest = table.getDefinition();
     request.getBuckets(latest.bucketCount()).forEach(buckets::set);
+    this.files = FileSelection.parseSelection(request, latest.bucketCount(), buckets);
     this.binding = new ColumnBinding(naming, request);
     this.schemaSnapshotId = Math.max(afterSnapshotId, naming.getSchemaSnapshotId());
     this.filter = createFilter(latest.revertColumnsTo(schemaSnapshotId).schema());
@@ -124,7 +128,7 @@ final class ChangeSource implements MessageSource {
                 table.getTableId(),
                 ColumnBinding.SCHEMA_SNAPSHOT_ID,
                 Long.toString(naming.getSchemaSnapshotId())));
-    if (allowsCompression && !filter.isEmpty()) {
+    if (allowsCompression) {
       sender.enableCompression();
     }
     context.changelogCache().addReaders(1);
@@ -186,7 +190,7 @@ final class ChangeSource implements MessageSource {
           context
               .changelogCache()
               .acquireEntry(
-                  new ListingKey(table.getTableId(), snapshotId),
+                  new ListingKey(table.getTableId(), snapshotId, files),
                   ENTRY_OVERHEAD_BYTES,
                   isLive(snapshotId),
                   () -> listChanges(snapshotId),
@@ -196,7 +200,7 @@ final class ChangeSource implements MessageSource {
   }
 
   private SnapshotChanges listChanges(long snapshotId) {
-    List<ChangelogSegment> segments = ChangelogSegment.listSegments(table, snapshotId);
+    List<ChangelogSegment> segments = ChangelogSegment.listSegments(table, snapshotId, files);
     if (!segments.isEmpty()) {
       return new SnapshotChanges(segments, null);
     }
@@ -219,16 +223,19 @@ final class ChangeSource implements MessageSource {
         }
         Listing listing = listings.removeFirst();
         newSchema = listing.changes().getValue().resultNow().newSchema();
-        listing.changes().getValue().resultNow().segments().stream()
-            .filter(segment -> segment.intersectsBuckets(buckets))
-            .forEach(unrequestedSegments::addLast);
+        unrequestedSegments.addAll(listing.changes().getValue().resultNow().segments());
         listing.changes().releaseEntry();
         requestedSnapshotId = listing.snapshotId();
       }
       ChangelogSegment segment = unrequestedSegments.pollFirst();
       Entry<ChangelogSegment.Content> content = segment == null ? null : acquireContent(segment);
       deliveries.addLast(
-          new Delivery(requestedSnapshotId, unrequestedSegments.isEmpty(), newSchema, content));
+          new Delivery(
+              requestedSnapshotId,
+              unrequestedSegments.isEmpty(),
+              segment == null ? 0 : segment.fileFirstBucket(),
+              newSchema,
+              content));
     }
   }
 
@@ -267,19 +274,16 @@ final class ChangeSource implements MessageSource {
     ChangelogSegment.Content content = entry == null ? null : Futures.join(entry.getValue());
     int batchCount = content == null ? 0 : content.batches().size();
     boolean isLastBatch = nextBatchIndex >= batchCount - 1;
-    byte[] marker =
-        isLastBatch && delivery.endsSnapshot()
-            ? BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId())
-            : null;
+    boolean endsSnapshot = isLastBatch && delivery.endsSnapshot();
     boolean isSent =
         content != null
             && batchCount > 0
-            && sendChanges(content, content.batches().get(nextBatchIndex), marker);
+            && sendChanges(content, content.batches().get(nextBatchIndex), delivery, endsSnapshot);
     if (unsentChanges != null) {
       return READY;
     }
-    if (!isSent && marker != null) {
-      sender.sendMetadata(marker);
+    if (!isSent && endsSnapshot) {
+      sender.sendMetadata(BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId()));
     }
     nextBatchIndex = isLastBatch ? 0 : nextBatchIndex + 1;
     if (isLastBatch) {
@@ -309,10 +313,13 @@ final class ChangeSource implements MessageSource {
    * task.
    */
   private boolean sendChanges(
-      ChangelogSegment.Content content, ChangelogBatch batch, byte @Nullable [] marker) {
+      ChangelogSegment.Content content,
+      ChangelogBatch batch,
+      Delivery delivery,
+      boolean endsSnapshot) {
     if (unsentChanges != null) {
       NonBlocking.checkBlockingAllowed();
-      sendNextRows(unsentChanges, marker);
+      sendNextRows(unsentChanges, delivery, endsSnapshot);
       return true;
     }
     int rowCount = batch.getBucketRanges().countRows(buckets);
@@ -328,19 +335,36 @@ final class ChangeSource implements MessageSource {
     boolean isWhole = rowCount == batch.getRowCount();
     EncodedBatch stored = isWhole && allowsCompression ? batch.selectStoredColumns(columns) : null;
     if (stored != null) {
-      sender.sendBatch(stored, content.memory(), marker);
+      sender.sendBatch(stored, content.memory(), encodeMetadata(delivery, endsSnapshot));
     } else {
       NonBlocking.checkBlockingAllowed();
-      sendNextRows(selection == null ? selectChanges(batch) : selection, marker);
+      sendNextRows(selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
     }
     context.counters().sentChanges.add(rowCount);
     return true;
   }
 
-  private void sendNextRows(ChangeFilter.Selection selection, byte @Nullable [] marker) {
+  private void sendNextRows(
+      ChangeFilter.Selection selection, Delivery delivery, boolean endsSnapshot) {
     RowBatch rows = selection.decodeNextRows(columns);
     unsentChanges = selection.hasRemainingRows() ? selection : null;
-    sender.sendUnsplitRows(rows, unsentChanges == null ? marker : null);
+    sender.sendUnsplitRows(rows, encodeMetadata(delivery, endsSnapshot && unsentChanges == null));
+  }
+
+  private byte @Nullable [] encodeMetadata(Delivery delivery, boolean endsSnapshot) {
+    if (!files.isPartition()) {
+      return endsSnapshot
+          ? BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId())
+          : null;
+    }
+    return endsSnapshot
+        ? JsonRequest.encodeJson(
+            buildObject(
+                "first_bucket",
+                delivery.fileFirstBucket(),
+                "end_of_snapshot",
+                delivery.snapshotId()))
+        : BatchSender.encodeMetadata("first_bucket", delivery.fileFirstBucket());
   }
 
   private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {

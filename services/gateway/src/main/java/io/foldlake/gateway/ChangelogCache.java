@@ -1,6 +1,7 @@
 package io.foldlake.gateway;
 
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -47,7 +48,12 @@ final class ChangelogCache {
       entry.referenceCount.incrementAndGet();
       return entry;
     }
-    entry = new Entry<>(key, sizeBytes, scheduler.submit(loader), disposer);
+    entry =
+        new Entry<>(
+            key,
+            sizeBytes,
+            scheduler.submit(isLive ? WorkClass.INTERACTIVE : WorkClass.BULK, loader),
+            disposer);
     entries.put(key, entry);
     (isLive ? liveQueue : laggingQueue).addEntry(entry);
     return entry;

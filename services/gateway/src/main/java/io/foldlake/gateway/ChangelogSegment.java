@@ -9,7 +9,6 @@ import io.foldlake.table.metadata.ChangelogFile;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -17,15 +16,14 @@ import java.util.stream.IntStream;
 
 /**
  * The unit in which changelog files are fetched and cached: a small file, or one batch of a large
- * one. Its rows are in the buckets from {@code firstBucket} to {@code lastBucket} inclusive.
+ * one.
  *
  * @param parser returns the batches in a copy of the segment's bytes
  */
 record ChangelogSegment(
     Key key,
     int sizeBytes,
-    int firstBucket,
-    int lastBucket,
+    int fileFirstBucket,
     Supplier<ByteBuffer> fetcher,
     Function<ByteBuffer, List<ChangelogBatch>> parser) {
   private static final int MAX_WHOLE_FILE_BYTES = 4 << 20;
@@ -36,10 +34,17 @@ record ChangelogSegment(
   /** The batches of a segment, which are views of {@code memory}. */
   record Content(ByteBuf memory, List<ChangelogBatch> batches) {}
 
-  /** Returns the segments of a snapshot, in the order in which its changes are sent. Blocks. */
-  static List<ChangelogSegment> listSegments(TableHandle table, long snapshotId) {
+  /**
+   * Returns the selected segments of a snapshot, in the order in which its changes are sent.
+   * Blocks.
+   */
+  static List<ChangelogSegment> listSegments(
+      TableHandle table, long snapshotId, FileSelection selection) {
     List<ChangelogSegment> segments = new ArrayList<>();
     for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
+      if (!selection.includesFile(file)) {
+        continue;
+      }
       int fileBytes = file.file().sizeBytes();
       RangeReader bytes = table.openChangelogFile(snapshotId, file);
       boolean isEarly = file.skippedRows() != null;
@@ -49,7 +54,6 @@ record ChangelogSegment(
                 new Key(table.getTableId(), file.file().id(), 0),
                 fileBytes,
                 file.firstBucket(),
-                file.lastBucket(),
                 () -> bytes.readRange(0, fileBytes),
                 ChangelogSegment::parseFile));
         continue;
@@ -58,12 +62,14 @@ record ChangelogSegment(
       for (int index = 0; index < reader.getBatchCount(); index++) {
         int batchIndex = index;
         int[] buckets = reader.getBucketRanges(index).buckets();
+        if (!selection.intersectsRange(buckets[0], buckets[buckets.length - 1])) {
+          continue;
+        }
         segments.add(
             new ChangelogSegment(
                 new Key(table.getTableId(), file.file().id(), index),
                 reader.getBatchBytes(index),
-                buckets[0],
-                buckets[buckets.length - 1],
+                file.firstBucket(),
                 isEarly
                     ? () ->
                         EarlyChangelog.rewriteBatch(
@@ -79,11 +85,6 @@ record ChangelogSegment(
       }
     }
     return segments;
-  }
-
-  boolean intersectsBuckets(BitSet buckets) {
-    int bucket = buckets.nextSetBit(firstBucket);
-    return bucket >= 0 && bucket <= lastBucket;
   }
 
   /** Fetches the segment into direct memory, from which sockets send it. Blocks. */

@@ -56,7 +56,7 @@ final class FlightSqlService {
   /** Implements {@link ChangelogAccess}, without the cache that live readers depend on. */
   static Iterator<RowBatch> readChanges(
       TableHandle table, long snapshotId, List<ColumnDefinition> columns) {
-    return ChangelogSegment.listSegments(table, snapshotId).stream()
+    return ChangelogSegment.listSegments(table, snapshotId, FileSelection.selectAllFiles()).stream()
         .flatMap(segment -> segment.parser().apply(segment.fetcher().get()).stream())
         .map(batch -> batch.decodeRows(columns))
         .iterator();

@@ -213,9 +213,11 @@ final class JsonRequest {
   /** Returns the field {@code buckets}; all by default. */
   List<Integer> getBuckets(int bucketCount) {
     return Objects.requireNonNullElseGet(
-        findDistinctElements(
-            "buckets", element -> (int) readLong("buckets", element, 0, bucketCount - 1)),
-        () -> listIndexes(bucketCount));
+        findBuckets("buckets", bucketCount), () -> listIndexes(bucketCount));
+  }
+
+  @Nullable List<Integer> findBuckets(String name, int bucketCount) {
+    return findDistinctElements(name, element -> (int) readLong(name, element, 0, bucketCount - 1));
   }
 
   static <T> T requireField(String name, @Nullable T value) {

@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
@@ -40,7 +41,7 @@ final class KeyFilters {
     }
     RowBatch keyRows = new RowBatch(keyValues.getFirst().rowCount(), keyValues);
     for (long hash : KeyColumn.encodeKeys(definition.schema(), keyRows).computeHashes()) {
-      buckets.set(KeyColumn.getBucket(hash, definition.bucketCount()));
+      buckets.set(KeyHash.getBucket(hash, definition.bucketCount()));
     }
     return buckets;
   }

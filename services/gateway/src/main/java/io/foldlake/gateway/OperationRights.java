@@ -38,6 +38,7 @@ final class OperationRights {
           entry("list_tables", VALID_TOKEN),
           entry("get_schema", TABLE_MONITOR),
           entry("describe_table", TABLE_MONITOR),
+          entry("locate_buckets", TABLE_MONITOR),
           entry("list_consumers", TABLE_MONITOR),
           entry("list_tags", TABLE_MONITOR),
           entry("scan", TABLE_READ),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
@@ -61,7 +62,7 @@ class KeyFiltersTest {
 
   private static int computeBucket(TableSchema schema, Object... key) {
     RowBatch keyRows = new RowBatchBuilder(schema.getKeyColumns()).addRow(key).buildBatch();
-    return KeyColumn.getBucket(
+    return KeyHash.getBucket(
         KeyColumn.encodeKeys(schema, keyRows).computeHashes()[0], BUCKET_COUNT);
   }
 }

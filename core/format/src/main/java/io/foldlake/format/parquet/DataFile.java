@@ -175,9 +175,12 @@ public final class DataFile {
     return ranges;
   }
 
-  /** Does now what reads by key would do over time: caches the file, or builds its row file. */
-  public void preloadContent() {
-    positionReader.preloadContent();
+  /**
+   * Does now what reads by key would do over time: caches the file, or builds its row file if it
+   * {@code isRarelyRead} or the cache has no room.
+   */
+  public void preloadContent(boolean isRarelyRead) {
+    positionReader.preloadContent(isRarelyRead);
   }
 
   /** Removes this file's content from the cache. The file stays readable. */

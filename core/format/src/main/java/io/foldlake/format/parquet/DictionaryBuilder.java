@@ -1,9 +1,9 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Columns;
-import io.foldlake.format.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /**

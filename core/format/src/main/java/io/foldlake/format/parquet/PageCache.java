@@ -27,6 +27,9 @@ public final class PageCache {
 
   private static final int REPLACING_RATE_FACTOR = 4;
 
+  /** A section that takes a read or two to load is always admitted. */
+  private static final int MAX_SMALL_SECTION_BYTES = 512 << 10;
+
   /** The rows between two searches for the least used section. */
   private static final int RANKING_INTERVAL_ROW_COUNT = 1 << 16;
 
@@ -35,6 +38,10 @@ public final class PageCache {
     private final long expectedBytes;
     private final Runnable clearAction;
     private volatile boolean isAdmitted;
+
+    /** Set while a row file makes misses cheap, so that only frequent use justifies the heap. */
+    volatile boolean hasRowFile;
+
     private long loadedBytes;
     private long startRowCount = readRowCount;
     private double rank;
@@ -193,8 +200,9 @@ public final class PageCache {
 
   /** The last quarter of the capacity is left to written files, which would evict a loaded one. */
   private boolean isWorthLoading(Section section) {
-    if (section.expectedBytes <= capacityBytes / 256
-        || usedBytes + section.expectedBytes <= capacityBytes - capacityBytes / 4) {
+    if (!section.hasRowFile
+        && (section.expectedBytes <= Math.min(capacityBytes / 256, MAX_SMALL_SECTION_BYTES)
+            || usedBytes + section.expectedBytes <= capacityBytes - capacityBytes / 4)) {
       return true;
     }
     if (section.useCount < MIN_REPLACING_USE_COUNT) {

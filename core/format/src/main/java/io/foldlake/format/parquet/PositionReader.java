@@ -31,6 +31,8 @@ final class PositionReader {
    */
   private int filterCredit;
 
+  private volatile boolean hasSoughtRowFile;
+
   PositionReader(BlockStore store) {
     this.store = store;
     keyIndex = store.keyIndex;
@@ -48,6 +50,7 @@ final class PositionReader {
       RowRange range,
       int[] foundKeyIndexes,
       int[] foundRows) {
+    claimRowFile();
     int passedCount = filterKeys(hashes, keyIndexes, from, to, foundKeyIndexes);
     store.filterSection.recordUses(to - from - passedCount);
     int foundCount =
@@ -84,7 +87,8 @@ final class PositionReader {
 
   /** A file that holds nearly every key that reaches it, like the oldest run, needs no filter. */
   private int filterKeys(long[] hashes, int[] keyIndexes, int from, int to, int[] passed) {
-    if (filterCredit <= 0 || store.filterSection.isAdmitted()) {
+    // With a row file, a wrong guess costs less than loading the filter.
+    if (filterCredit < (store.pageSection.hasRowFile ? 0 : 1) || store.filterSection.isAdmitted()) {
       return keyIndex.filterKeys(hashes, keyIndexes, from, to, passed);
     }
     System.arraycopy(keyIndexes, from, passed, 0, to - from);
@@ -124,11 +128,12 @@ final class PositionReader {
   /** Records a read of {@code rowCount} rows, and returns the row file if it should serve them. */
   private @Nullable RowFile selectRowFile(int rowCount) {
     store.recordRows(rowCount);
+    claimRowFile();
     if (store.pageSection.requestAdmission() || rowFileEntry == null || isDense(rowCount)) {
       return null;
     }
     NonBlocking.checkBlockingAllowed();
-    RowFile rowFile = rowFileEntry.openFile();
+    RowFile rowFile = rowFileEntry.getFile();
     if (rowFile == null) {
       rowFileEntry.recordMisses(rowCount);
     } else {
@@ -142,11 +147,24 @@ final class PositionReader {
         > Math.max(MIN_DENSE_ROW_COUNT, store.directory.rowCount() / ROWS_PER_SPARSE_ROW);
   }
 
-  void preloadContent() {
-    if (!store.pageSection.requestAdmission() && rowFileEntry != null) {
+  /** Opens the row file that the previous process left, before the page cache admits the file. */
+  private void claimRowFile() {
+    if (rowFileEntry != null && !hasSoughtRowFile && !store.pageSection.isAdmitted()) {
+      NonBlocking.checkBlockingAllowed();
+      rowFileEntry.claimFile();
+      hasSoughtRowFile = true;
+    }
+  }
+
+  /** As {@link DataFile#preloadContent}. */
+  void preloadContent(boolean isRarelyRead) {
+    claimRowFile();
+    if (rowFileEntry != null && (isRarelyRead || !store.pageSection.requestAdmission())) {
       rowFileEntry.preloadFile();
     }
-    store.loadAdmittedBlocks();
+    if (!isRarelyRead) {
+      store.loadAdmittedBlocks();
+    }
   }
 
   void releaseRowFile() {

@@ -6,7 +6,6 @@ import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds a {@link RowFile} for each data file that is often read by position and is not in the page
- * cache, and deletes it when it is idle or the disk needs the space. A failure only leaves the data
- * file to be read by column. Thread-safe. See journal/cold-reads.md.
+ * cache, and deletes it when the disk needs the space. A failure only leaves the data file to be
+ * read by column. Thread-safe. See journal/cold-reads.md.
  */
 final class RowFileCache {
   private static final Logger LOG = LoggerFactory.getLogger(RowFileCache.class);
@@ -36,7 +35,7 @@ final class RowFileCache {
    */
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration UNCLAIMED_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
   private static final int HELD_SWEEP_COUNT = 3;
@@ -82,22 +81,18 @@ final class RowFileCache {
       return file;
     }
 
-    /** As {@link #getFile}, but also opens a copy that the previous process left. Can block. */
-    @Nullable RowFile openFile() {
-      RowFileDirectory.Location claimed = file == null ? files.claimFile(store.fileName) : null;
+    /** Opens the copy that the previous process left, if there is one. Can block. */
+    void claimFile() {
+      RowFileDirectory.Location claimed = files.claimFile(store.fileName);
       if (claimed != null) {
         installFile(this, claimed, loadFile(this, claimed));
       }
-      return file;
     }
 
     /** Builds the copy on the calling thread, unless it exists or is requested. */
     void preloadFile() {
-      if (openFile() != null) {
-        return;
-      }
       synchronized (RowFileCache.this) {
-        if (!canRequest()) {
+        if (file != null || !canRequest()) {
           return;
         }
         isRequested = true;
@@ -167,6 +162,7 @@ final class RowFileCache {
       RowFile removed = file;
       if (removed != null) {
         file = null;
+        store.pageSection.hasRowFile = false;
         builtEntries.remove(this);
         fileBytes -= removed.index.getFileBytes();
         pages.unpinBytes(removed.index.getSizeBytes());
@@ -293,6 +289,7 @@ final class RowFileCache {
     }
     entry.lastUseNanos = scheduler.getNanoTime();
     entry.file = file;
+    entry.store.pageSection.hasRowFile = true;
     entry.location = location;
     builtEntries.add(entry);
     fileBytes += file.index.getFileBytes();
@@ -304,31 +301,33 @@ final class RowFileCache {
     return true;
   }
 
-  /** Deletes idle copies, and the least recently used ones while the disk is below its reserve. */
+  /**
+   * Deletes the least recently used copies while the disk is below its reserve, or they are too
+   * many.
+   */
   private void sweepFiles() {
     long spareBytes = readSpareBytes(1);
     if (files.hasUnclaimedFiles()
-        && (spareBytes < 0 || scheduler.getNanoTime() - startNanos > IDLE_TIMEOUT.toNanos())) {
+        && (spareBytes < 0 || scheduler.getNanoTime() - startNanos > UNCLAIMED_TIMEOUT.toNanos())) {
       files.deleteUnclaimedFiles();
       spareBytes = readSpareBytes(1);
     }
     long cacheableBytes = disk.getCacheableBytes();
     synchronized (this) {
       heldBlocks.shouldBypassCache = fileBytes / 2 > cacheableBytes;
-      record Use(Entry entry, long idleNanos) {}
-      long nowNanos = scheduler.getNanoTime();
-      List<Use> uses = new ArrayList<>();
-      for (Entry entry : builtEntries) {
-        long idleNanos = nowNanos - entry.lastUseNanos;
-        if (spareBytes < 0 || idleNanos > IDLE_TIMEOUT.toNanos()) {
-          uses.add(new Use(entry, idleNanos));
-        }
-      }
-      uses.sort(Comparator.comparingLong(Use::idleNanos).reversed());
-      for (Use use : uses) {
-        if (spareBytes < 0 || use.idleNanos > IDLE_TIMEOUT.toNanos()) {
-          spareBytes += requireNonNull(use.entry.file).index.getFileBytes();
-          use.entry.removeFile();
+      if (spareBytes < 0 || isNearFileLimit()) {
+        record Use(Entry entry, long idleNanos) {}
+        long nowNanos = scheduler.getNanoTime();
+        List<Use> uses =
+            builtEntries.stream()
+                .map(entry -> new Use(entry, nowNanos - entry.lastUseNanos))
+                .sorted(Comparator.comparingLong(Use::idleNanos).reversed())
+                .toList();
+        for (Use use : uses) {
+          if (spareBytes < 0 || isNearFileLimit()) {
+            spareBytes += requireNonNull(use.entry.file).index.getFileBytes();
+            use.entry.removeFile();
+          }
         }
       }
       isSweepScheduled = !builtEntries.isEmpty() || files.hasUnclaimedFiles();
@@ -337,6 +336,10 @@ final class RowFileCache {
         scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
       }
     }
+  }
+
+  private boolean isNearFileLimit() {
+    return builtEntries.size() > MAX_FILE_COUNT - MAX_FILE_COUNT / 32;
   }
 
   /** Returns the free bytes above {@code reserveFactor} times the reserve. */

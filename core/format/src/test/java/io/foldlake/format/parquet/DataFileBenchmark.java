@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType.Kind;
@@ -173,7 +174,7 @@ public final class DataFileBenchmark {
     KeyColumn unsorted = allKeys.selectRows(shuffled, 0, shuffled.length);
     int[] buckets =
         Arrays.stream(unsorted.computeHashes())
-            .mapToInt(hash -> KeyColumn.getBucket(hash, 16))
+            .mapToInt(hash -> KeyHash.getBucket(hash, 16))
             .toArray();
     measureOperation("sort 40,000 keys", shuffled.length, _ -> unsorted.sortRows(buckets));
   }

@@ -224,7 +224,7 @@ class RowFileTest {
             fitsCache
                 ? new PageCache(64 << 20, new LocalDisk(directory), scheduler)
                 : createCache());
-    file.preloadContent();
+    file.preloadContent(false);
     int readCount = stored.readCount;
     var rows = readRows(file);
     assertThat(stored.readCount).isEqualTo(readCount);

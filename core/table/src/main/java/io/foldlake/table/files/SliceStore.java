@@ -64,6 +64,10 @@ public final class SliceStore {
     return caches.openFiles().getValue(file);
   }
 
+  long getPageCapacityBytes() {
+    return caches.pages().getCapacityBytes();
+  }
+
   public boolean hasRowFiles() {
     return caches.pages().hasRowFiles();
   }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
-import io.foldlake.format.KeyHash;
 import io.foldlake.format.SchemaConversion;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.RecordCodec;

@@ -2,6 +2,7 @@ package io.foldlake.table.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.table.files.KeyBounds;
 import io.foldlake.table.files.SliceId;
@@ -200,8 +201,7 @@ public final class BucketVerifier {
       tombstoneCount += rows.tombstones().cardinality();
       long misplacedCount =
           Arrays.stream(hashes)
-              .filter(
-                  hash -> KeyColumn.getBucket(hash, definition.bucketCount()) != bucket.bucket())
+              .filter(hash -> KeyHash.getBucket(hash, definition.bucketCount()) != bucket.bucket())
               .count();
       if (misplacedCount > 0) {
         reportSlice(this, "key_count=%d keys belong to another bucket".formatted(misplacedCount));

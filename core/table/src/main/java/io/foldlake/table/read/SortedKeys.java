@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.table.metadata.TableDefinition;
@@ -28,7 +29,7 @@ public record SortedKeys(
     long[] rowHashes = rowKeys.computeHashes();
     int[] rowBuckets = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      rowBuckets[row] = KeyColumn.getBucket(rowHashes[row], definition.bucketCount());
+      rowBuckets[row] = KeyHash.getBucket(rowHashes[row], definition.bucketCount());
     }
     int[] rowOrder = rowKeys.sortRows(rowBuckets);
     int[] groupStarts = new int[rowCount + 1];

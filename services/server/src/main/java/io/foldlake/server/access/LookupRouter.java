@@ -1,6 +1,7 @@
 package io.foldlake.server.access;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Futures;
@@ -290,7 +291,7 @@ final class LookupRouter {
     @Nullable Part[] partsByBucket = new Part[definition.bucketCount()];
     long[] hashes = KeyColumn.encodeKeys(definition.schema(), keyRows).computeHashes();
     for (int key = 0; key < keyRows.rowCount(); key++) {
-      int bucket = KeyColumn.getBucket(hashes[key], definition.bucketCount());
+      int bucket = KeyHash.getBucket(hashes[key], definition.bucketCount());
       Part part = partsByBucket[bucket];
       if (part == null) {
         part =

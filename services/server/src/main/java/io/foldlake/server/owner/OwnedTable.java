@@ -2,24 +2,28 @@ package io.foldlake.server.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.BucketStateCache;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
+import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.metadata.BucketState;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the compactions of the buckets of one table that this node owns, and reports finished ones
- * to the committer.
+ * Preloads, and plans the compactions of, the buckets of one table that this node owns, and reports
+ * finished ones to the committer.
  */
 final class OwnedTable {
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
@@ -27,6 +31,12 @@ final class OwnedTable {
   private final ServerContext context;
   private final LocalTable table;
   private final CompactionRunner runner;
+  private final BucketPreloader preloader;
+
+  /** The buckets to preload next, or null while no task preloads. */
+  private final AtomicReference<BucketStateCache.@Nullable OwnedBuckets> preloadTarget =
+      new AtomicReference<>();
+
   private final ReentrantLock planningLock = new ReentrantLock();
   private final PriorityQueue<Long> runningEpochs = new PriorityQueue<>();
   private volatile OwnerProtocol.@Nullable AssignRequest latestRequest;
@@ -36,14 +46,24 @@ final class OwnedTable {
     this.context = context;
     this.table = table;
     this.runner = runner;
+    preloader = table.engine().createPreloader();
   }
 
   OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
     planningLock.lock();
     try {
       if (isNewerRequest(request)) {
+        OwnerProtocol.AssignRequest previous = latestRequest;
         latestRequest = request;
-        planCompactions(request);
+        BucketStateCache.OwnedBuckets owned =
+            table.bucketStates().resolveOwnedBuckets(request.buckets());
+        planCompactions(request, owned);
+        // A table that nobody writes to is not worth the memory and the disk.
+        if (previous != null
+            && !Arrays.equals(previous.buckets().versions(), request.buckets().versions())
+            && preloadTarget.getAndSet(owned) == null) {
+          context.scheduler().execute(WorkClass.BACKGROUND, this::preloadBuckets);
+        }
       }
     } finally {
       planningLock.unlock();
@@ -65,9 +85,21 @@ final class OwnedTable {
         || (request.term() == latest.term() && request.requestNumber() > latest.requestNumber());
   }
 
-  private void planCompactions(OwnerProtocol.AssignRequest request) {
-    BucketStateCache.OwnedBuckets owned =
-        table.bucketStates().resolveOwnedBuckets(request.buckets());
+  private void preloadBuckets() {
+    BucketStateCache.OwnedBuckets target;
+    do {
+      target = requireNonNull(preloadTarget.get());
+      try {
+        preloader.preloadBuckets(target.definition().schema(), target.states().values());
+      } catch (RuntimeException e) {
+        preloadTarget.set(null);
+        throw e;
+      }
+    } while (!preloadTarget.compareAndSet(target, null));
+  }
+
+  private void planCompactions(
+      OwnerProtocol.AssignRequest request, BucketStateCache.OwnedBuckets owned) {
     List<BucketState> states = List.copyOf(owned.states().values());
     for (TableEngine.CompactionTask task :
         table

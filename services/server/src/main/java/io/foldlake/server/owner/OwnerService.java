@@ -87,10 +87,11 @@ public final class OwnerService {
   private Empty preloadBuckets(OwnerProtocol.PreloadRequest request) {
     LocalTable table = registry.getTable(request.tableId());
     table
-        .bucketStates()
-        .resolveStates(request.buckets())
-        .values()
-        .forEach(table.engine()::preloadBucket);
+        .engine()
+        .createPreloader()
+        .preloadBuckets(
+            table.bucketStates().resolveDefinition(request.buckets()).schema(),
+            table.bucketStates().resolveStates(request.buckets()).values());
     counters.addCount("preloaded_buckets", request.buckets().buckets().length);
     return new Empty();
   }

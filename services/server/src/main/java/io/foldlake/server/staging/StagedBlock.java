@@ -1,5 +1,6 @@
 package io.foldlake.server.staging;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.TableSchema;
@@ -11,7 +12,7 @@ record StagedBlock(TableSchema schema, ChangeBatch changes, int[] buckets) {
     long[] hashes = encodeKeys(definition.schema(), changes).computeHashes();
     int[] buckets = new int[changes.rows().rowCount()];
     for (int row = 0; row < buckets.length; row++) {
-      buckets[row] = KeyColumn.getBucket(hashes[row], definition.bucketCount());
+      buckets[row] = KeyHash.getBucket(hashes[row], definition.bucketCount());
     }
     return new StagedBlock(definition.schema(), changes, buckets);
   }

@@ -8,6 +8,7 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.runtime.Futures;
@@ -117,7 +118,7 @@ class CommitShapeScenarioTest {
     TableDefinition definition = TABLE.createDefinition(2, Map.of());
     RowBatchBuilder keys = new RowBatchBuilder(definition.schema().getKeyColumns());
     keys.addRow(key);
-    return KeyColumn.getBucket(
+    return KeyHash.getBucket(
         KeyColumn.encodeKeys(definition.schema(), keys.buildBatch()).computeHashes()[0], 2);
   }
 

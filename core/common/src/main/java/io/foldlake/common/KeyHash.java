@@ -1,4 +1,8 @@
-package io.foldlake.format;
+package io.foldlake.common;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * XXH64 with seed 0, the hash of Parquet bloom filters, in a form that inlines into batch loops.
@@ -11,7 +15,17 @@ public final class KeyHash {
   private static final long PRIME_5 = 0x27D4EB2F165667C5L;
   private static final int STRIPE_BYTES = 32;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private KeyHash() {}
+
+  /** Returns the bucket of a key hash, from its low half: bloom filters index by the high half. */
+  public static int getBucket(long hash, int bucketCount) {
+    return (int) (((hash & 0xFFFFFFFFL) * bucketCount) >>> 32);
+  }
 
   /** Returns the hash of the 8 little-endian bytes of {@code value}. */
   public static long hashLong(long value) {
@@ -24,11 +38,12 @@ public final class KeyHash {
     int offset = to - (length & (STRIPE_BYTES - 1));
     long hash = (offset > from ? hashStripes(data, from, offset) : PRIME_5) + length;
     for (; offset <= to - Long.BYTES; offset += Long.BYTES) {
-      hash = addWord(hash, Bytes.getLong(data, offset));
+      hash = addWord(hash, getLong(data, offset));
     }
     if (offset <= to - Integer.BYTES) {
       hash =
-          Long.rotateLeft(hash ^ (Integer.toUnsignedLong(Bytes.getInt(data, offset)) * PRIME_1), 23)
+          Long.rotateLeft(
+                      hash ^ (Integer.toUnsignedLong((int) INTS.get(data, offset)) * PRIME_1), 23)
                   * PRIME_2
               + PRIME_3;
       offset += Integer.BYTES;
@@ -46,10 +61,10 @@ public final class KeyHash {
     long lane3 = 0;
     long lane4 = -PRIME_1;
     for (int offset = from; offset < to; offset += STRIPE_BYTES) {
-      lane1 = mixWord(lane1, Bytes.getLong(data, offset));
-      lane2 = mixWord(lane2, Bytes.getLong(data, offset + 8));
-      lane3 = mixWord(lane3, Bytes.getLong(data, offset + 16));
-      lane4 = mixWord(lane4, Bytes.getLong(data, offset + 24));
+      lane1 = mixWord(lane1, getLong(data, offset));
+      lane2 = mixWord(lane2, getLong(data, offset + 8));
+      lane3 = mixWord(lane3, getLong(data, offset + 16));
+      lane4 = mixWord(lane4, getLong(data, offset + 24));
     }
     long hash =
         Long.rotateLeft(lane1, 1)
@@ -57,6 +72,10 @@ public final class KeyHash {
             + Long.rotateLeft(lane3, 12)
             + Long.rotateLeft(lane4, 18);
     return mergeLane(mergeLane(mergeLane(mergeLane(hash, lane1), lane2), lane3), lane4);
+  }
+
+  private static long getLong(byte[] data, int offset) {
+    return (long) LONGS.get(data, offset);
   }
 
   private static long mixWord(long lane, long word) {

@@ -1,0 +1,117 @@
+package io.foldlake.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** One stream of a changelog reader, which has some of the files of every snapshot. */
+final class ChangelogPartition implements AutoCloseable {
+  /**
+   * The files of a partition, and where they are best read.
+   *
+   * @param gateway null for any
+   * @param firstBuckets the ascending first buckets of the files; null for all files
+   */
+  record Assignment(@Nullable Gateway gateway, @Nullable List<Integer> firstBuckets) {
+    static final Assignment ALL_FILES = new Assignment(null, null);
+  }
+
+  /** Returns the ticket of a stream that begins after a snapshot. */
+  interface TicketEncoder {
+    byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets);
+  }
+
+  private final Assignment assignment;
+  private final ResumableStream stream;
+  private long position;
+  private @Nullable ReceivedBatch nextBatch;
+  private int nextFirstBucket;
+
+  ChangelogPartition(
+      GatewayPool pool,
+      Assignment assignment,
+      int partitionCount,
+      long afterSnapshotId,
+      TicketEncoder tickets) {
+    this.assignment = assignment;
+    position = afterSnapshotId;
+    nextFirstBucket = getLeastFirstBucket();
+    stream =
+        new ResumableStream(
+            pool,
+            partitionCount,
+            unused -> tickets.encodeTicket(position, assignment.firstBuckets()));
+    stream.startAttempt(
+        assignment.gateway() != null ? assignment.gateway() : pool.selectGateway(null));
+  }
+
+  Assignment getAssignment() {
+    return assignment;
+  }
+
+  /** Returns whether the stream has failed over from the gateway that it was assigned. */
+  boolean hasMoved() {
+    return assignment.gateway() != null && !assignment.gateway().equals(stream.getGateway());
+  }
+
+  Schema awaitSchema() {
+    return stream.awaitSchema();
+  }
+
+  /**
+   * Returns the first bucket of the next batch's file, or a lower bound until that batch is
+   * received. The files of a snapshot are ordered by it.
+   */
+  int getNextFirstBucket() {
+    return nextFirstBucket;
+  }
+
+  boolean hasNextBatch() {
+    return nextBatch != null;
+  }
+
+  /** Waits for the next batch, and returns false at the timeout. */
+  boolean receiveBatch(long timeoutNanos) {
+    nextBatch = stream.receiveBatch(timeoutNanos);
+    if (nextBatch != null) {
+      nextFirstBucket = nextBatch.message().metadata().path("first_bucket").asInt(nextFirstBucket);
+    } else if (stream.isFinished()) {
+      throw new IllegalStateException(
+          "The changelog stream ended at snapshot_id=" + position + ", before its end");
+    }
+    return nextBatch != null;
+  }
+
+  /** Removes the received batch, and advances {@link #getPosition} if it ends a snapshot. */
+  ReceivedBatch takeBatch() {
+    ReceivedBatch batch = requireNonNull(nextBatch);
+    nextBatch = null;
+    JsonNode marker = batch.message().metadata().get("end_of_snapshot");
+    if (marker != null) {
+      if (marker.asLong() != position + 1) {
+        throw new IllegalStateException(
+            "Expected end_of_snapshot=" + (position + 1) + ", got end_of_snapshot=" + marker);
+      }
+      stream.completeSection();
+      position++;
+      nextFirstBucket = getLeastFirstBucket();
+    }
+    return batch;
+  }
+
+  long getPosition() {
+    return position;
+  }
+
+  private int getLeastFirstBucket() {
+    return assignment.firstBuckets() == null ? 0 : assignment.firstBuckets().get(0);
+  }
+
+  @Override
+  public void close() {
+    stream.close();
+  }
+}
