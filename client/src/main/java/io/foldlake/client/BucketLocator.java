@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * gateway serves any request. Not thread-safe.
  */
 final class BucketLocator {
-  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long FIRST_REPLY_TIMEOUT_MILLIS = 1000;
 
   /**
@@ -21,11 +22,13 @@ final class BucketLocator {
   record Locations(List<String> owners, boolean isPartitioned) {}
 
   private final Table table;
+  private final Duration refreshInterval;
   private volatile Locations locations = new Locations(List.of(), false);
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private long nextRefreshNanos = System.nanoTime();
 
-  BucketLocator(Table table) {
+  BucketLocator(Table table, Duration refreshInterval) {
+    this.refreshInterval = refreshInterval;
     this.table = table;
   }
 
@@ -37,7 +40,7 @@ final class BucketLocator {
   Locations getLocations(@Nullable Long afterSnapshotId) {
     GatewayPool pool = table.getPool();
     if (refresh.isDone() && System.nanoTime() - nextRefreshNanos >= 0 && pool.hasSeveralNodes()) {
-      nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL_NANOS;
+      nextRefreshNanos = System.nanoTime() + refreshInterval.toNanos();
       refresh =
           pool.tryAction(
                   "locate_buckets", table.encodeRequest("after_snapshot_id", afterSnapshotId))

@@ -47,7 +47,7 @@ public final class ChangelogReader implements AutoCloseable {
             Math.min(
                 table.getSchemaSnapshotId(),
                 Objects.requireNonNullElse(request.endSnapshotId(), Long.MAX_VALUE)));
-    this.locator = new BucketLocator(table);
+    this.locator = new BucketLocator(table, Duration.ofSeconds(2));
     this.loader = new BatchLoader(table.getAllocator());
     try {
       locator.awaitLocations(position);

@@ -1,12 +1,15 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.KeyHash;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,6 +34,8 @@ final class GatewayPool implements AutoCloseable {
   /** The same bound for a client that reads, which also connects to the owners of buckets. */
   private static final int MAX_OWNER_COUNT = 64;
 
+  private static final int MIN_COMMIT_GATEWAY_COUNT = 8;
+  private static final int NODES_PER_COMMIT_GATEWAY = 4;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
   private static final int TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -92,6 +97,28 @@ final class GatewayPool implements AutoCloseable {
       candidates.remove(previous);
     }
     return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
+  }
+
+  /**
+   * Returns a healthy one of the gateways that all clients prefer for small commits to a table, or
+   * null in a small cluster. Every owner fetches from every gateway with a commit, for every
+   * snapshot.
+   */
+  @Nullable Gateway selectCommitGateway(String tableId) {
+    Set<String> nodeIds = endpointsByNodeId.keySet();
+    if (nodeIds.size() <= MIN_COMMIT_GATEWAY_COUNT) {
+      return null;
+    }
+    List<String> preferredIds =
+        nodeIds.stream()
+            .sorted(
+                Comparator.comparingLong(nodeId ->
+                    KeyHash.hashLong(
+                        (long) tableId.hashCode() << Integer.SIZE ^ nodeId.hashCode())))
+            .limit(Math.max(MIN_COMMIT_GATEWAY_COUNT, nodeIds.size() / NODES_PER_COMMIT_GATEWAY))
+            .toList();
+    return findNodeGateway(
+        preferredIds.get(Math.floorMod(nextIndex.getAndIncrement(), preferredIds.size())));
   }
 
   /** Returns whether discovery has found more than one gateway. */

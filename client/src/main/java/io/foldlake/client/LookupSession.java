@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import io.foldlake.common.FoldlakeException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ public final class LookupSession implements AutoCloseable {
     this.table = table.copyHandle();
     this.snapshotId = snapshotId;
     this.columns = columns;
-    this.locator = new BucketLocator(this.table);
+    this.locator = new BucketLocator(this.table, Duration.ofSeconds(10));
   }
 
   /**
@@ -109,13 +110,20 @@ public final class LookupSession implements AutoCloseable {
   }
 
   private final class Exchange implements RequestPipeline.Protocol<LookupResult> {
+    private final @Nullable Gateway gateway;
     private final RequestPipeline<LookupResult> pipeline;
     private final BatchDecoder decoder = new BatchDecoder(table.getAllocator());
     private final List<FlightMessage> replyBatches = new ArrayList<>();
     private Schema replySchema = new Schema(List.of());
 
     Exchange(@Nullable Gateway gateway) {
-      pipeline = new RequestPipeline<>(table.getPool(), gateway, FlightMethod.DO_EXCHANGE, this, 0);
+      this.gateway = gateway;
+      pipeline = new RequestPipeline<>(table.getPool(), FlightMethod.DO_EXCHANGE, this, 0);
+    }
+
+    @Override
+    public @Nullable Gateway findPreferredGateway(long requestBytes) {
+      return gateway;
     }
 
     @Override

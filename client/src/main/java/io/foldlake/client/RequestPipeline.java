@@ -5,7 +5,6 @@ import io.foldlake.common.FoldlakeException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -38,6 +37,12 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     FoldlakeException createError(
         long sequence, long failedSequence, CallFailure failure, boolean isOutcomeUnknown);
 
+    /**
+     * Returns the gateway to try first for a stream that begins with a request of that size, or
+     * null for any.
+     */
+    @Nullable Gateway findPreferredGateway(long requestBytes);
+
     /** Releases a result that no caller will receive. */
     default void discardResult(R result) {}
 
@@ -62,9 +67,6 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
 
   private final GatewayPool pool;
 
-  /** Used whenever it is healthy; null to take any gateway. */
-  private final @Nullable Gateway preferredGateway;
-
   private final FlightMethod method;
   private final Protocol<R> protocol;
   private final RetryPolicy retryPolicy;
@@ -82,21 +84,12 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   private @Nullable GatewayCall call;
   private @Nullable Gateway previousGateway;
   private @Nullable FoldlakeException finalError;
+  private boolean hasFailedOver;
   private boolean isRetryScheduled;
   private boolean isClosed;
 
   RequestPipeline(GatewayPool pool, FlightMethod method, Protocol<R> protocol, long firstSequence) {
-    this(pool, null, method, protocol, firstSequence);
-  }
-
-  RequestPipeline(
-      GatewayPool pool,
-      @Nullable Gateway preferredGateway,
-      FlightMethod method,
-      Protocol<R> protocol,
-      long firstSequence) {
     this.pool = pool;
-    this.preferredGateway = preferredGateway;
     this.method = method;
     this.protocol = protocol;
     this.retryPolicy = pool.createRetryPolicy();
@@ -128,12 +121,12 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
                   + finalError.getMessage(),
               finalError));
     }
-    if (!schema.equals(requestSchema) || (unanswered.isEmpty() && canReturnToPreferredGateway())) {
+    if (!schema.equals(requestSchema) || (unanswered.isEmpty() && hasFailedOver)) {
       endCall();
       schema = requestSchema;
     }
     if (call == null && !isRetryScheduled) {
-      openCall();
+      openCall(request.byteCount);
     }
     unanswered.add(request);
     unsent.add(request);
@@ -184,25 +177,14 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     }
   }
 
-  private boolean canReturnToPreferredGateway() {
-    return call != null
-        && findPreferredGateway() != null
-        && !call.getGateway().equals(preferredGateway);
-  }
-
-  private @Nullable Gateway findPreferredGateway() {
-    return preferredGateway != null
-            && !preferredGateway.equals(previousGateway)
-            && preferredGateway.getHealth() == Gateway.Health.HEALTHY
-        ? preferredGateway
-        : null;
-  }
-
-  private void openCall() {
-    call =
-        Objects.requireNonNullElseGet(
-                findPreferredGateway(), () -> pool.selectGateway(previousGateway))
-            .startCall(method, this);
+  private void openCall(long requestBytes) {
+    Gateway preferred = protocol.findPreferredGateway(requestBytes);
+    boolean isUsable =
+        preferred != null
+            && !preferred.equals(previousGateway)
+            && preferred.getHealth() == Gateway.Health.HEALTHY;
+    hasFailedOver = preferred != null && !isUsable;
+    call = (isUsable ? preferred : pool.selectGateway(previousGateway)).startCall(method, this);
     previousGateway = null;
     call.requestMessages(Integer.MAX_VALUE);
     call.sendMessage(MessageEncoder.encodeSchema(protocol.encodeCommand(firstSequence), schema));
@@ -291,7 +273,7 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       isRetryScheduled = false;
       try {
         if (!unanswered.isEmpty()) {
-          openCall();
+          openCall(unanswered.getFirst().byteCount);
           sendRequests();
         }
       } catch (IllegalStateException e) {

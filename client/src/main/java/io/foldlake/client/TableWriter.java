@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
   private static final byte[] COMMIT_MARKER = Json.encodeObject("commit", true);
 
+  /**
+   * From this size, a commit's bytes cost more than its fetches, and are spread over all gateways.
+   */
+  private static final int LARGE_COMMIT_BYTES = 1 << 20;
+
   private final Table table;
   private final String writerId;
   private final @Nullable Long writerEpoch;
@@ -173,6 +178,13 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private final class CommitProtocol implements RequestPipeline.Protocol<CommitResult> {
+    @Override
+    public @Nullable Gateway findPreferredGateway(long requestBytes) {
+      return requestBytes < LARGE_COMMIT_BYTES
+          ? table.getPool().selectCommitGateway(table.getTableId())
+          : null;
+    }
+
     @Override
     public byte[] encodeCommand(long sequence) {
       return table.encodeRequest(

@@ -38,6 +38,13 @@ public interface Scheduler {
     return WorkClass.COMMIT;
   }
 
+  /**
+   * Returns the node's gate. A scheduler that does not share one never delays work for a prepare.
+   */
+  default CommitGate getCommitGate() {
+    return new CommitGate(this);
+  }
+
   default Executor getExecutor(WorkClass workClass) {
     return task -> execute(workClass, task);
   }

@@ -34,6 +34,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
       new SplittableRandom(new SecureRandom().nextLong()).split();
   private final ScheduledThreadPoolExecutor timer;
   private final Map<WorkClass, WorkerPool> pools = new EnumMap<>(WorkClass.class);
+  private final CommitGate commitGate = new CommitGate(this);
   private volatile boolean isClosed;
 
   public SystemScheduler() {
@@ -91,6 +92,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
     } else {
       requireNonNull(pools.get(workClass)).executor.execute(() -> runTask(task));
     }
+  }
+
+  @Override
+  public CommitGate getCommitGate() {
+    return commitGate;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.CommitGate;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -24,12 +25,14 @@ final class BucketTotals implements Iterator<RowBatch> {
 
   private final Iterator<RowBatch> source;
   private final List<ColumnDefinition> resultColumns;
+  private final CommitGate gate;
   private final BigInteger[] sums;
   private long rowCount;
   private boolean isFinished;
 
   /** {@code resultColumns} is from {@link #describeColumns}. */
-  BucketTotals(Iterator<RowBatch> source, List<ColumnDefinition> resultColumns) {
+  BucketTotals(Iterator<RowBatch> source, List<ColumnDefinition> resultColumns, CommitGate gate) {
+    this.gate = gate;
     this.source = source;
     this.resultColumns = resultColumns;
     sums = new BigInteger[resultColumns.size() - 1];
@@ -74,6 +77,7 @@ final class BucketTotals implements Iterator<RowBatch> {
         return BatchSender.createEmptyBatch(resultColumns);
       }
       addRows(source.next());
+      gate.awaitTurn();
     }
     isFinished = true;
     List<Column> columns = new ArrayList<>();

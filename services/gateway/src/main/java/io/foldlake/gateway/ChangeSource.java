@@ -15,6 +15,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
@@ -193,6 +194,8 @@ final class ChangeSource implements MessageSource {
                   new ListingKey(table.getTableId(), snapshotId, files),
                   ENTRY_OVERHEAD_BYTES,
                   isLive(snapshotId),
+                  // Commits and lookups share the manifests that a listing loads.
+                  WorkClass.INTERACTIVE,
                   () -> listChanges(snapshotId),
                   _ -> {});
       listings.addLast(new Listing(snapshotId, changes));
@@ -240,14 +243,19 @@ final class ChangeSource implements MessageSource {
   }
 
   private Entry<ChangelogSegment.Content> acquireContent(ChangelogSegment segment) {
+    boolean isLive = isLive(requestedSnapshotId);
     Entry<ChangelogSegment.Content> content =
         context
             .changelogCache()
             .acquireEntry(
                 segment.key(),
                 (long) segment.sizeBytes() + ENTRY_OVERHEAD_BYTES,
-                isLive(requestedSnapshotId),
+                isLive,
+                isLive ? WorkClass.INTERACTIVE : WorkClass.BULK,
                 () -> {
+                  if (!isLive) {
+                    context.scheduler().getCommitGate().awaitTurn();
+                  }
                   context.counters().fetchedChangelogBytes.add(segment.sizeBytes());
                   return segment.loadContent(context.memory());
                 },

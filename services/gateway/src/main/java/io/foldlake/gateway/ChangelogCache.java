@@ -42,18 +42,18 @@ final class ChangelogCache {
    */
   @SuppressWarnings("unchecked") // Equal keys have the same type of value.
   synchronized <T> Entry<T> acquireEntry(
-      Object key, long sizeBytes, boolean isLive, Supplier<T> loader, Consumer<T> disposer) {
+      Object key,
+      long sizeBytes,
+      boolean isLive,
+      WorkClass workClass,
+      Supplier<T> loader,
+      Consumer<T> disposer) {
     Entry<T> entry = (Entry<T>) entries.get(key);
     if (entry != null && !entry.value.isCompletedExceptionally()) {
       entry.referenceCount.incrementAndGet();
       return entry;
     }
-    entry =
-        new Entry<>(
-            key,
-            sizeBytes,
-            scheduler.submit(isLive ? WorkClass.INTERACTIVE : WorkClass.BULK, loader),
-            disposer);
+    entry = new Entry<>(key, sizeBytes, scheduler.submit(workClass, loader), disposer);
     entries.put(key, entry);
     (isLive ? liveQueue : laggingQueue).addEntry(entry);
     return entry;

@@ -198,7 +198,9 @@ final class ScanSource implements MessageSource {
       return snapshot.scanDeletedKeys(bucket);
     }
     Iterator<RowBatch> rows = snapshot.scanBucket(definition, bucket, columnIndexes, filters);
-    return totalColumns == null ? rows : new BucketTotals(rows, totalColumns);
+    return totalColumns == null
+        ? rows
+        : new BucketTotals(rows, totalColumns, context.scheduler().getCommitGate());
   }
 
   private void sendChunk(List<RowBatch> batches, byte @Nullable [] metadata) {
@@ -232,6 +234,7 @@ final class ScanSource implements MessageSource {
     List<RowBatch> batches = new ArrayList<>();
     long sizeBytes = 0;
     while (sizeBytes < CHUNK_BYTES && !isClosed && rows.hasNext()) {
+      context.scheduler().getCommitGate().awaitTurn();
       RowBatch batch = rows.next();
       if (batch.rowCount() > 0) {
         batches.add(batch);

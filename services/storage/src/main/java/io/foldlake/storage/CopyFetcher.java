@@ -3,6 +3,7 @@ package io.foldlake.storage;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.StorageProtocol.OfferRequest;
 import io.foldlake.storage.StorageProtocol.OfferResponse;
@@ -123,7 +124,7 @@ final class CopyFetcher {
       }
       taskCount++;
     }
-    scheduler.execute(this::drainQueue);
+    scheduler.execute(WorkClass.BACKGROUND, this::drainQueue);
   }
 
   void close() {

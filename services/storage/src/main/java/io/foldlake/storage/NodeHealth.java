@@ -27,6 +27,11 @@ final class NodeHealth {
   private static final long READ_PENALTY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_DETACHED_BYTES = 64L << 20;
 
+  /** A transfer is late only at this multiple of the usual time. */
+  private static final int LATENESS_FACTOR = 4;
+
+  private static final int MAX_DELAY_FACTOR = 16;
+
   /** The conditions of a node, in order of preference for a put. */
   enum Condition {
     HEALTHY,
@@ -46,10 +51,22 @@ final class NodeHealth {
   private final Scheduler scheduler;
   private final StorageCluster cluster;
   private final Map<String, NodeState> states = new ConcurrentHashMap<>();
+  private double delayFactor;
 
   NodeHealth(Scheduler scheduler, StorageCluster cluster) {
     this.scheduler = scheduler;
     this.cluster = cluster;
+  }
+
+  /** Stretches a delay while all transfers are slow, when a hedge would only add to the load. */
+  synchronized long scaleDelay(long nominalNanos) {
+    return (long) (nominalNanos * Math.max(1, delayFactor));
+  }
+
+  synchronized void recordTransferTime(long transferNanos, long nominalDelayNanos) {
+    double sample =
+        Math.min(MAX_DELAY_FACTOR, (double) LATENESS_FACTOR * transferNanos / nominalDelayNanos);
+    delayFactor += (sample - delayFactor) / 4;
   }
 
   Condition getCondition(String nodeId) {
@@ -136,7 +153,8 @@ final class NodeHealth {
                 cluster.callNode(
                     nodeId, StorageProtocol.PROBE, new ProbeRequest(testsWrite), PROBE_TIMEOUT));
         state.isBelowReserve = response.isBelowReserve();
-        if (testsWrite && scheduler.getNanoTime() - startNanos <= MAX_HEALTHY_PROBE_NANOS) {
+        if (testsWrite
+            && scheduler.getNanoTime() - startNanos <= scaleDelay(MAX_HEALTHY_PROBE_NANOS)) {
           state.isSlow = false;
         }
       } else {

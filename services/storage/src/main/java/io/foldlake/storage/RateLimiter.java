@@ -37,5 +37,8 @@ final class RateLimiter {
     if (delayNanos > BURST_NANOS) {
       scheduler.sleep(Duration.ofNanos(delayNanos));
     }
+    if (scheduler.getWorkClass().isElastic()) {
+      scheduler.getCommitGate().awaitTurn();
+    }
   }
 }

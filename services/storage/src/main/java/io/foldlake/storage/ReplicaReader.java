@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaReader {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long HEDGE_NANOS_PER_BYTE = 25;
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SUSPECTED_READ_TIMEOUT = Duration.ofSeconds(1);
 
@@ -135,9 +135,10 @@ final class ReplicaReader {
     }
     Duration hedgeDelay =
         Duration.ofNanos(
-            HEDGE_DELAY_NANOS
-                + HEDGE_NANOS_PER_BYTE
-                    * Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES));
+            StorageProtocol.computeHedgeDelayNanos(
+                HEDGE_DELAY_NANOS,
+                Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES),
+                scheduler.getWorkClass()));
     List<Attempt> attempts = new ArrayList<>();
     while (!attempts.isEmpty() || !holderIds.isEmpty()) {
       String nextId = holderIds.pollFirst();

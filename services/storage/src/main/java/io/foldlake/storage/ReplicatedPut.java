@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * One put under one generation of the placement map, run by one task.
@@ -29,9 +30,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ReplicatedPut {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** Extends the hedge delay by the transfer time at 40 MB/s. */
-  private static final long HEDGE_NANOS_PER_BYTE = 25;
 
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
 
@@ -47,7 +45,9 @@ final class ReplicatedPut {
   private final RpcMethod<WriteRequest, WriteResponse> writeMethod;
   private final int replicaCount;
   private final int quorumCount;
+  private final long nominalDelayNanos;
   private final long hedgeDelayNanos;
+  private final AtomicBoolean hasRemoteCopy = new AtomicBoolean();
   private final List<Member> unusedMembers = new ArrayList<>();
   private final List<Upload> pendingUploads = new ArrayList<>();
   private final List<Member> durableMembers = new ArrayList<>();
@@ -86,7 +86,10 @@ final class ReplicatedPut {
     writeMethod = StorageProtocol.WRITE.withWorkClass(scheduler.getWorkClass());
     replicaCount = placement.getMap().replicaCount();
     quorumCount = replicaCount / 2 + 1;
-    hedgeDelayNanos = HEDGE_DELAY_NANOS + HEDGE_NANOS_PER_BYTE * object.getSizeBytes();
+    nominalDelayNanos =
+        StorageProtocol.computeHedgeDelayNanos(
+            HEDGE_DELAY_NANOS, object.getSizeBytes(), writeMethod.workClass());
+    hedgeDelayNanos = health.scaleDelay(nominalDelayNanos);
     unusedMembers.addAll(group.replicas());
     unusedMembers.addAll(group.spares());
   }
@@ -243,6 +246,7 @@ final class ReplicatedPut {
             .callNode(upload.member.nodeId(), writeMethod, requests.next(), CHUNK_TIMEOUT)
             .thenAccept(response -> {
               if (response.isFenced() || !requests.hasNext()) {
+                recordTransferTime(upload);
                 upload.result.complete(response);
               } else if (upload.isCancelled) {
                 throw new RpcException("the upload was cancelled", null);
@@ -254,6 +258,15 @@ final class ReplicatedPut {
               upload.result.completeExceptionally(failure);
               return null;
             });
+  }
+
+  /** The fastest remote copy shows how slow all transfers are, even if one holder is slower. */
+  private void recordTransferTime(Upload upload) {
+    if (!cluster.isLocal(upload.member.nodeId())
+        && !writeMethod.workClass().isElastic()
+        && !hasRemoteCopy.getAndSet(true)) {
+      health.recordTransferTime(scheduler.getNanoTime() - upload.startNanos, nominalDelayNanos);
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.storage.StorageProtocol.ListRequest;
 import io.foldlake.storage.StorageProtocol.ListResponse;
 import io.foldlake.storage.StorageProtocol.Names;
@@ -96,15 +97,17 @@ public final class StorageNode implements AutoCloseable {
   /** Starts repair, scrubbing and status reports. Does not block. */
   public void start() {
     membership.addViewListener(_ -> repairLoop.wakeTask());
-    startTask(() -> repairLoop.runPasses(this::reportStatus));
-    startTask(this::scrubCopies);
-    startTask(this::sweepRecycledFiles);
-    startTask(() -> {
-      do {
-        reportStatus();
-        uploads.abortIdleUploads(false);
-      } while (!scheduler.await(closed, STATUS_INTERVAL));
-    });
+    startTask(WorkClass.COMMIT, () -> repairLoop.runPasses(this::reportStatus));
+    startTask(WorkClass.BACKGROUND, this::scrubCopies);
+    startTask(WorkClass.BACKGROUND, this::sweepRecycledFiles);
+    startTask(
+        WorkClass.COMMIT,
+        () -> {
+          do {
+            reportStatus();
+            uploads.abortIdleUploads(false);
+          } while (!scheduler.await(closed, STATUS_INTERVAL));
+        });
   }
 
   public StorageStatus getStatus() {
@@ -145,6 +148,9 @@ public final class StorageNode implements AutoCloseable {
           if (closed.isDone()) {
             throw new FoldlakeException(
                 ErrorCode.TEMPORARILY_REFUSED, "the storage node is stopping");
+          }
+          if (scheduler.getWorkClass().isElastic()) {
+            scheduler.getCommitGate().awaitTurn();
           }
           try {
             return handler.handleRequest(request);
@@ -274,13 +280,15 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  private void startTask(Runnable task) {
-    scheduler.execute(() -> {
-      try {
-        task.run();
-      } catch (CancellationException e) {
-        LOG.debug("A storage task ended with its scheduler", e);
-      }
-    });
+  private void startTask(WorkClass workClass, Runnable task) {
+    scheduler.execute(
+        workClass,
+        () -> {
+          try {
+            task.run();
+          } catch (CancellationException e) {
+            LOG.debug("A storage task ended with its scheduler", e);
+          }
+        });
   }
 }

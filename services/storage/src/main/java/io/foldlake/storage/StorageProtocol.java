@@ -40,7 +40,19 @@ final class StorageProtocol {
   static final RpcMethod<Empty, Empty> REPAIR_ALL =
       new RpcMethod<>("storage.repairAll", Empty.class, Empty.class);
 
+  /** The transfer time at 40 MB/s. */
+  private static final long HEDGE_NANOS_PER_BYTE = 25;
+
+  /** A healthy node can give elastic work a quarter of the time, and a fifth of a core in it. */
+  private static final int ELASTIC_SLOWDOWN_FACTOR = 20;
+
   private StorageProtocol() {}
+
+  /** Returns the time after which a transfer is late, and another holder is asked too. */
+  static long computeHedgeDelayNanos(long baseNanos, int sizeBytes, WorkClass workClass) {
+    return (baseNanos + HEDGE_NANOS_PER_BYTE * sizeBytes)
+        * (workClass.isElastic() ? ELASTIC_SLOWDOWN_FACTOR : 1);
+  }
 
   /**
    * One chunk of an upload. The response to the last chunk means that the object is durable.

@@ -148,7 +148,9 @@ public final class Compaction {
             .flatMap(run -> run.slices().stream())
             .mapToLong(Slice::rowCount)
             .sum();
-    MergeOutput mergeOutput = new MergeOutput(store, definition, inputRowCount, this::getOlderRuns);
+    MergePolicy policy = new MergePolicy(definition.options().maxSortedRuns());
+    MergeOutput mergeOutput =
+        new MergeOutput(store, definition, inputRowCount, () -> startBatch(store, policy));
     List<RowMapping> mappings = new ArrayList<>();
     List<List<Slice>> sectionSlices = new ArrayList<>();
     for (MergeLayout.Section section : sections) {
@@ -197,8 +199,15 @@ public final class Compaction {
     };
   }
 
-  /** Called once for each batch of the merge, which it ends if the compaction was cancelled. */
-  private List<SortedRun> getOlderRuns() {
+  /**
+   * Called once for each batch of the merge, and returns the older runs. It ends the merge if the
+   * compaction was cancelled, and lets prepares go first unless commits to the bucket are about to
+   * wait for the merge.
+   */
+  private List<SortedRun> startBatch(SliceStore store, MergePolicy policy) {
+    if (!policy.isUrgent(latestState.runs().size() + 2)) {
+      store.getScheduler().getCommitGate().awaitTurn();
+    }
     if (isCancelled) {
       throw new CancellationException(
           "the compaction of bucket=%d is obsolete".formatted(getBucket()));

@@ -82,6 +82,7 @@ public final class BucketPreloader {
   }
 
   private void preloadFile(ObjectRef file, boolean isRarelyRead) {
+    store.getScheduler().getCommitGate().awaitTurn();
     try {
       store.openFile(file).preloadContent(isRarelyRead);
     } catch (FoldlakeException e) {

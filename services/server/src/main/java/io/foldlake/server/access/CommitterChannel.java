@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class CommitterChannel {
   private volatile boolean isClosed;
   private volatile long lastUseNanos;
   private volatile List<String> bucketOwners = List.of();
+  private volatile int ownerCount;
 
   /** Its mutable fields are guarded by the channel's monitor. */
   private static final class Session {
@@ -100,6 +102,10 @@ final class CommitterChannel {
     scheduler.await(ownersSignal, OWNERS_TIMEOUT);
     ownersSignal.complete(null);
     return bucketOwners;
+  }
+
+  int getOwnerCount() {
+    return ownerCount;
   }
 
   List<String> getBucketOwners() {
@@ -229,6 +235,7 @@ final class CommitterChannel {
       assignmentVersion = response.assignmentVersion();
       if (!response.bucketOwners().isEmpty()) {
         bucketOwners = response.bucketOwners();
+        ownerCount = Set.copyOf(bucketOwners).size();
         ownersSignal.complete(null);
       }
       head.observeHead(response.snapshotId(), response.manifestName());

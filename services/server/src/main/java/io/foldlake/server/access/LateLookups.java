@@ -3,6 +3,7 @@ package io.foldlake.server.access;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.access.LookupBatcher.Request;
 import io.foldlake.server.access.LookupRouter.FoundRows;
 import io.foldlake.server.access.LookupRouter.StartedLookup;
@@ -77,13 +78,15 @@ final class LateLookups {
       awaitLateReplies(replies);
       return;
     }
-    scheduler.execute(() -> {
-      try {
-        awaitLateReplies(replies);
-      } finally {
-        taskPermits.release();
-      }
-    });
+    scheduler.execute(
+        WorkClass.INTERACTIVE,
+        () -> {
+          try {
+            awaitLateReplies(replies);
+          } finally {
+            taskPermits.release();
+          }
+        });
   }
 
   private void awaitLateReplies(Replies first) {

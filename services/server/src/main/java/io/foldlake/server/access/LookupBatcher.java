@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
 import java.time.Duration;
@@ -41,6 +42,9 @@ final class LookupBatcher {
   private static final int REQUESTS_PER_OWNER = 4;
 
   private static final long PAUSE_NANOS_PER_OWNER = 400_000;
+
+  /** Keeps the head reads of all busy owners together at about 3,000 a second. */
+  private static final long HEAD_READ_NANOS_PER_OWNER = Long.getLong("headread", 333_000);
 
   /** Small requests wait this long, or three typical batches, before another task serves them. */
   private static final long SLOW_BATCH_NANOS = 5_000_000;
@@ -101,7 +105,7 @@ final class LookupBatcher {
       }
     }
     if (startsTask) {
-      scheduler.execute(this::runBatches);
+      scheduler.execute(WorkClass.INTERACTIVE, this::runBatches);
     } else if (endedPause != null) {
       endedPause.complete(null);
     }
@@ -148,7 +152,13 @@ final class LookupBatcher {
         return;
       }
       pauseSignal = signal;
-      durationNanos = pauseNanos;
+      // Clients send single keys to all owners, whose batches each cost the coordinator a read.
+      durationNanos =
+          Math.max(
+              pauseNanos,
+              lastBatchNanos
+                  + HEAD_READ_NANOS_PER_OWNER * router.getOwnerCount()
+                  - scheduler.getNanoTime());
     }
     long startNanos = scheduler.getNanoTime();
     try {

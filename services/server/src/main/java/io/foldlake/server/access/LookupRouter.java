@@ -46,6 +46,7 @@ final class LookupRouter {
 
   private static final Duration REROUTE_INTERVAL = Duration.ofMillis(100);
   private static final String NO_OWNER = "";
+  private static final int MAX_DIRECT_OWNER_COUNT = 64;
 
   /** Reads of large buckets without an owner would otherwise starve the node's other roles. */
   private final Semaphore coldReadPermits = new Semaphore(2, true);
@@ -132,6 +133,11 @@ final class LookupRouter {
     this.context = context;
     this.table = table;
     this.channel = channel;
+  }
+
+  /** Returns the number of owners that clients reach directly. */
+  int getOwnerCount() {
+    return Math.min(channel.getOwnerCount(), MAX_DIRECT_OWNER_COUNT);
   }
 
   /** Does not block. */

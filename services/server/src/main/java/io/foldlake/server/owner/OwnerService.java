@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * The bucket owner role of a worker: it prepares, compacts and looks up whatever buckets it is
@@ -71,7 +72,11 @@ public final class OwnerService {
   private OwnerProtocol.PrepareResponse prepareBuckets(OwnerProtocol.PrepareRequest request) {
     runningRequestIds.add(request.requestId());
     try {
-      return preparer.prepareBuckets(registry.getTable(request.tableId()), request);
+      Supplier<OwnerProtocol.PrepareResponse> prepare =
+          () -> preparer.prepareBuckets(registry.getTable(request.tableId()), request);
+      // Other commits are published during the early rounds of a large one.
+      boolean isEarly = request.largeCommit() != null && !request.largeCommit().isLast();
+      return isEarly ? prepare.get() : context.scheduler().getCommitGate().runPrepare(prepare);
     } finally {
       runningRequestIds.remove(request.requestId());
     }

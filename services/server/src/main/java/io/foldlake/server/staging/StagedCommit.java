@@ -72,6 +72,14 @@ public final class StagedCommit {
     return writeMode;
   }
 
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  boolean hasSpillFiles() {
+    return !spillFiles.isEmpty();
+  }
+
   public long getRowCount() {
     return rowCount;
   }

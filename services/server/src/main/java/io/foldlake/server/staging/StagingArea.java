@@ -41,6 +41,7 @@ public final class StagingArea {
   private static final Duration SPILL_DELAY = Duration.ofMillis(500);
 
   private static final long MIN_FREE_DISK_BYTES = 512L << 20;
+  private static final long MAX_INLINE_FETCH_BYTES = 4 << 20;
 
   private final Scheduler scheduler;
   private final Disk disk;
@@ -68,7 +69,7 @@ public final class StagingArea {
       LOG.warn("cannot clear the spill directory: {}", e.toString());
     }
     context.transport().registerAsync(StagingProtocol.PING, CompletableFuture::completedFuture);
-    context.transport().register(StagingProtocol.FETCH, this::fetchRows);
+    context.transport().registerAsync(StagingProtocol.FETCH, this::startFetch);
   }
 
   /**
@@ -76,6 +77,20 @@ public final class StagingArea {
    */
   public StagedCommit beginCommit(TableDefinition received, TableDefinition staged) {
     return new StagedCommit(this, nextStageId.getAndIncrement(), received, staged);
+  }
+
+  /** Every owner fetches in every round, and a few rows cost less than the switch to a task. */
+  private CompletableFuture<StagingProtocol.FetchResponse> startFetch(
+      StagingProtocol.FetchRequest request) {
+    long sizeBytes = 0;
+    for (long stageId : request.stageIds()) {
+      StagedCommit commit = commits.get(stageId);
+      sizeBytes += commit == null ? 0 : commit.getSizeBytes();
+      if (sizeBytes > MAX_INLINE_FETCH_BYTES || (commit != null && commit.hasSpillFiles())) {
+        return scheduler.submit(() -> fetchRows(request));
+      }
+    }
+    return CompletableFuture.completedFuture(fetchRows(request));
   }
 
   private StagingProtocol.FetchResponse fetchRows(StagingProtocol.FetchRequest request) {

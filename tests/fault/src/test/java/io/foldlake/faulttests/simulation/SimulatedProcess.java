@@ -1,5 +1,6 @@
 package io.foldlake.faulttests.simulation;
 
+import io.foldlake.runtime.CommitGate;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
@@ -14,6 +15,7 @@ final class SimulatedProcess implements Scheduler {
   private static final long MAX_SWITCH_NANOS = 100_000;
 
   private final EventLoop loop;
+  private final CommitGate commitGate = new CommitGate(this);
 
   private final long monotonicOffsetNanos;
   private final long maxBackgroundDelayNanos;
@@ -131,6 +133,11 @@ final class SimulatedProcess implements Scheduler {
           }
         });
     return () -> isCancelled.set(true);
+  }
+
+  @Override
+  public CommitGate getCommitGate() {
+    return commitGate;
   }
 
   @Override
