@@ -6,10 +6,12 @@ import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightGrpcUtils;
 import org.apache.arrow.memory.BufferAllocator;
@@ -66,23 +68,28 @@ public record ClientCredentials(@Nullable String token, @Nullable Path caFile) {
   /** Returns Arrow's own client for one gateway, for example for Flight SQL. */
   public FlightClient openFlightClient(String endpoint, BufferAllocator allocator) {
     return FlightGrpcUtils.createFlightClient(
-        allocator, createChannelBuilder(Endpoint.parseEndpoint(endpoint)).build());
+        allocator,
+        createChannelBuilder(Endpoint.parseEndpoint(endpoint), this::createTlsContext).build());
   }
 
-  NettyChannelBuilder createChannelBuilder(Endpoint endpoint) {
+  NettyChannelBuilder createChannelBuilder(Endpoint endpoint, Supplier<SslContext> tlsContext) {
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port())
             .maxInboundMessageSize(Integer.MAX_VALUE);
     if (!endpoint.hasTls()) {
       return builder.usePlaintext();
     }
+    builder.sslContext(tlsContext.get());
+    return token == null ? builder : builder.intercept(createTokenInterceptor());
+  }
+
+  SslContext createTlsContext() {
     try {
       SslContextBuilder tls = GrpcSslContexts.forClient();
-      builder.sslContext((caFile == null ? tls : tls.trustManager(caFile.toFile())).build());
+      return (caFile == null ? tls : tls.trustManager(caFile.toFile())).build();
     } catch (IOException | IllegalArgumentException e) {
       throw FoldlakeException.invalidArgument("cannot use ca_file=%s: %s", caFile, e.getMessage());
     }
-    return token == null ? builder : builder.intercept(createTokenInterceptor());
   }
 
   private ClientInterceptor createTokenInterceptor() {

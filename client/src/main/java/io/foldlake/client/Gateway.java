@@ -9,7 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.Function;
 import org.apache.arrow.flight.impl.Flight;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,6 @@ final class Gateway {
   }
 
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Applies when there is no other gateway to move to; it only replaces a dead connection. */
   private static final long LAST_GATEWAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -40,8 +39,7 @@ final class Gateway {
 
   private final String endpoint;
   private final Endpoint address;
-  private final ClientCredentials credentials;
-  private final IntSupplier windowBytes;
+  private final Function<Endpoint, ManagedChannel> channelFactory;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
   private @Nullable ManagedChannel channel;
   private @Nullable GatewayCall healthCheck;
@@ -50,12 +48,12 @@ final class Gateway {
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile boolean isUnresponsive;
   private volatile boolean isIsolated;
+  private volatile boolean hasResponded;
 
-  Gateway(String endpoint, ClientCredentials credentials, IntSupplier windowBytes) {
-    this.windowBytes = windowBytes;
+  Gateway(String endpoint, Function<Endpoint, ManagedChannel> channelFactory) {
+    this.channelFactory = channelFactory;
     this.address = Endpoint.parseEndpoint(endpoint);
     this.endpoint = address.toString();
-    this.credentials = credentials;
   }
 
   static byte[] encodeAction(String type, byte[] body) {
@@ -91,12 +89,7 @@ final class Gateway {
       throw new IllegalStateException("The client is closed");
     }
     if (channel == null) {
-      channel =
-          credentials
-              .createChannelBuilder(address)
-              .disableRetry()
-              .flowControlWindow(windowBytes.getAsInt())
-              .build();
+      channel = channelFactory.apply(address);
     } else if (isUnresponsive) {
       channel.resetConnectBackoff();
     }
@@ -109,6 +102,7 @@ final class Gateway {
   }
 
   void recordResponse() {
+    hasResponded = true;
     lastResponseNanos = System.nanoTime();
   }
 
@@ -126,7 +120,7 @@ final class Gateway {
    * Runs one step of the failure detector; {@code bestAlternative} is the best health among the
    * other gateways.
    */
-  synchronized void checkHealth(Health bestAlternative) {
+  synchronized void checkHealth(Health bestAlternative, SuspicionTimeout timeout) {
     if (isClosed) {
       return;
     }
@@ -134,8 +128,13 @@ final class Gateway {
     long checkAgeNanos = nowNanos - healthCheckNanos;
     if (healthCheck != null) {
       long timeoutNanos =
-          bestAlternative != Health.UNRESPONSIVE ? TIMEOUT_NANOS : LAST_GATEWAY_TIMEOUT_NANOS;
+          bestAlternative != Health.UNRESPONSIVE
+              ? timeout.getTimeoutNanos(nowNanos)
+              : LAST_GATEWAY_TIMEOUT_NANOS;
       if (Math.min(checkAgeNanos, nowNanos - lastResponseNanos) > timeoutNanos) {
+        if (!isUnresponsive) {
+          timeout.recordSuspicion(nowNanos);
+        }
         closeConnection("the gateway did not answer a health check");
       }
     } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
@@ -143,16 +142,31 @@ final class Gateway {
     } else if (checkAgeNanos > SILENCE_NANOS
         && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
             || calls.stream().anyMatch(call -> call.getSilenceNanos(nowNanos) > SILENCE_NANOS))) {
-      healthCheckNanos = nowNanos;
-      GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener());
-      healthCheck = call;
-      call.requestMessages(1);
-      call.sendMessage(encodeAction("check_health", Json.encodeObject()));
-      call.finishSending();
+      startHealthCheck();
     }
   }
 
+  /** Returns whether the current connection has delivered an answer. */
+  boolean isConnected() {
+    return hasResponded && getHealth() == Health.HEALTHY;
+  }
+
+  synchronized boolean isCheckingHealth() {
+    return healthCheck != null;
+  }
+
+  /** Also opens the connection, if there is none. */
+  synchronized void startHealthCheck() {
+    healthCheckNanos = System.nanoTime();
+    GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener());
+    healthCheck = call;
+    call.requestMessages(1);
+    call.sendMessage(encodeAction("check_health", Json.encodeObject()));
+    call.finishSending();
+  }
+
   private void closeConnection(String reason) {
+    hasResponded = false;
     isUnresponsive = true;
     healthCheck = null;
     calls.forEach(call -> call.cancelCall(reason));

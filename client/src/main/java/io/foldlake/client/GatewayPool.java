@@ -2,6 +2,8 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.KeyHash;
+import io.grpc.ManagedChannel;
+import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -43,11 +45,14 @@ final class GatewayPool implements AutoCloseable {
   private final ClientOptions options;
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
   private final Map<String, Gateway> gatewaysByEndpoint = new HashMap<>();
+  private final SuspicionTimeout suspicionTimeout = new SuspicionTimeout();
   private final int configuredCount;
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
   private final ScheduledExecutorService timer;
   private volatile Map<String, String> endpointsByNodeId = Map.of();
+  private volatile @Nullable SslContext tlsContext;
+  private @Nullable Gateway connectingGateway;
   private volatile long nextDiscoveryNanos = System.nanoTime();
 
   GatewayPool(ClientOptions options) {
@@ -141,6 +146,24 @@ final class GatewayPool implements AutoCloseable {
     return gateway != null && gateway.getHealth() == Gateway.Health.HEALTHY ? gateway : null;
   }
 
+  /**
+   * As {@link #findNodeGateway}, if that is connected. It opens the missing connections one at a
+   * time, so that a request never waits for one, and many new clients do not flood a node with
+   * handshakes.
+   */
+  synchronized @Nullable Gateway findConnectedGateway(String nodeId) {
+    Gateway gateway = findNodeGateway(nodeId);
+    if (gateway == null || gateway.isConnected()) {
+      return gateway;
+    }
+    if (!gateway.isCheckingHealth()
+        && (connectingGateway == null || !connectingGateway.isCheckingHealth())) {
+      connectingGateway = gateway;
+      gateway.startHealthCheck();
+    }
+    return null;
+  }
+
   private void checkGateways() {
 
     // Of the two healthiest gateways, one is the best alternative to any gateway.
@@ -153,7 +176,8 @@ final class GatewayPool implements AutoCloseable {
     for (Gateway gateway : gateways) {
       int index = best.get(0).getKey().equals(gateway) ? 1 : 0;
       gateway.checkHealth(
-          index < best.size() ? best.get(index).getValue() : Gateway.Health.UNRESPONSIVE);
+          index < best.size() ? best.get(index).getValue() : Gateway.Health.UNRESPONSIVE,
+          suspicionTimeout);
     }
     if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
       var unused = discoverGateways();
@@ -213,10 +237,29 @@ final class GatewayPool implements AutoCloseable {
   /** {@code endpoint} is in the form of {@link Endpoint#toString}. */
   private void addGateway(String endpoint) {
     if (!gatewaysByEndpoint.containsKey(endpoint)) {
-      Gateway added = new Gateway(endpoint, options.credentials(), this::getWindowBytes);
+      Gateway added = new Gateway(endpoint, this::openChannel);
       gatewaysByEndpoint.put(endpoint, added);
       gateways.add(added);
     }
+  }
+
+  private ManagedChannel openChannel(Endpoint endpoint) {
+    return options
+        .credentials()
+        .createChannelBuilder(endpoint, this::getTlsContext)
+        .disableRetry()
+        .flowControlWindow(getWindowBytes())
+        .build();
+  }
+
+  /** Threads that race create one each, which is harmless. */
+  private SslContext getTlsContext() {
+    SslContext context = tlsContext;
+    if (context == null) {
+      context = options.credentials().createTlsContext();
+      tlsContext = context;
+    }
+    return context;
   }
 
   /** A reader has a stream on each node, so the window of a new connection bounds their sum. */

@@ -94,7 +94,7 @@ public final class LookupSession implements AutoCloseable {
     List<String> owners = keys.getRowCount() == 1 ? locator.getLocations(null).owners() : List.of();
     int bucket =
         owners.isEmpty() ? -1 : KeyBuckets.findBucket(keys, table.getPrimaryKey(), owners.size());
-    return bucket < 0 ? null : table.getPool().findNodeGateway(owners.get(bucket));
+    return bucket < 0 ? null : table.getPool().findConnectedGateway(owners.get(bucket));
   }
 
   /** Waits for the lookups in flight and ends the exchanges. */
