@@ -1,10 +1,11 @@
 package io.foldlake.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
@@ -18,6 +19,8 @@ import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TypeLayout;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.message.ArrowFieldNode;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,58 +41,89 @@ final class BatchDecoder implements AutoCloseable {
     this.allocator = allocator;
   }
 
+  /** The buffers of a batch, at their offsets in one allocation. Closing it releases that. */
+  record DecodedBatch(RecordBatch header, ArrowBuf memory, int[] offsets, int[] sizes)
+      implements AutoCloseable {
+    /** Replaces the content of {@code rows}, which keeps the memory until it is cleared. */
+    void loadVectors(VectorSchemaRoot rows) {
+      int bufferIndex = 0;
+      for (int column = 0; column < header.nodesLength(); column++) {
+        FieldVector vector = rows.getVector(column);
+        FieldNode node = header.nodes(column);
+        List<ArrowBuf> buffers = new ArrayList<>(3);
+        for (int count = TypeLayout.getTypeBufferCount(vector.getField().getType());
+            count > 0;
+            count--, bufferIndex++) {
+          buffers.add(memory.slice(offsets[bufferIndex], sizes[bufferIndex]));
+        }
+        vector.loadFieldBuffers(new ArrowFieldNode(node.length(), node.nullCount()), buffers);
+      }
+      rows.setRowCount(Math.toIntExact(header.length()));
+    }
+
+    @Override
+    public void close() {
+      memory.close();
+    }
+  }
+
   /** Replaces the content of {@code rows} with the rows of the message, if it has any. */
   void loadBatch(FlightMessage message, VectorSchemaRoot rows) {
     if (rows.getRowCount() > 0) {
       rows.clear();
     }
-    RecordBatch batch = message.getRecordBatch();
-    int rowCount = message.getRowCount();
-    if (batch == null || rowCount == 0) {
-      return;
-    }
-    BodyCompression compression = batch.compression();
-    boolean isLz4 = compression != null && compression.codec() != CompressionType.ZSTD;
-    int bitmapBytes = (rowCount + 7) / 8;
-    List<Source> sources = new ArrayList<>(batch.buffersLength());
-    long totalBytes = (long) padLength(bitmapBytes) * batch.nodesLength();
-    for (int index = 0; index < batch.buffersLength(); index++) {
-      Source source = locateBuffer(message, batch.buffers(index), compression != null);
-      sources.add(source);
-      totalBytes += padLength(source.size());
-    }
-    try (ArrowBuf memory = allocator.buffer(totalBytes)) {
-      ByteBuffer view = memory.nioBuffer(0, Math.toIntExact(totalBytes));
-      Iterator<Source> remaining = sources.iterator();
-      int offset = 0;
-      for (int column = 0; column < batch.nodesLength(); column++) {
-        FieldVector vector = rows.getVector(column);
-        FieldNode node = batch.nodes(column);
-        List<ArrowBuf> buffers = new ArrayList<>(3);
-        int bufferCount = TypeLayout.getTypeBufferCount(vector.getField().getType());
-        for (int index = 0; index < bufferCount; index++) {
-          Source source = remaining.next();
-          int size = source.size();
-          if (index == 0 && size == 0) {
-            // Arrow would allocate the bitmap that a column without nulls omits.
-            size = bitmapBytes;
-            for (int word = 0; word < size; word += Long.BYTES) {
-              view.putLong(offset + word, -1L);
-            }
-          } else if (!source.isCompressed()) {
-            memory.setBytes(offset, message.bytes(), source.offset(), size);
-          } else if (isLz4) {
-            decompressLz4(message.bytes(), source, memory, offset);
-          } else {
-            decompressZstd(message.bytes(), source, view, offset);
-          }
-          buffers.add(memory.slice(offset, size));
-          offset += padLength(size);
-        }
-        vector.loadFieldBuffers(new ArrowFieldNode(node.length(), node.nullCount()), buffers);
+    if (message.getRowCount() > 0) {
+      try (DecodedBatch decoded = decodeBatch(message, rows.getSchema())) {
+        decoded.loadVectors(rows);
       }
     }
-    rows.setRowCount(rowCount);
+  }
+
+  /** Decodes a message that has rows. */
+  DecodedBatch decodeBatch(FlightMessage message, Schema schema) {
+    RecordBatch batch = requireNonNull(message.getRecordBatch());
+    BodyCompression compression = batch.compression();
+    boolean isLz4 = compression != null && compression.codec() != CompressionType.ZSTD;
+    Source[] sources = new Source[batch.buffersLength()];
+    int[] offsets = new int[sources.length];
+    int[] sizes = new int[sources.length];
+    int totalBytes = 0;
+    int bufferIndex = 0;
+    for (Field field : schema.getFields()) {
+      for (int index = 0;
+          index < TypeLayout.getTypeBufferCount(field.getType());
+          index++, bufferIndex++) {
+        sources[bufferIndex] =
+            locateBuffer(message, batch.buffers(bufferIndex), compression != null);
+        // Arrow would allocate the bitmap that a column without nulls omits.
+        sizes[bufferIndex] =
+            index == 0
+                ? Math.max(sources[bufferIndex].size(), (message.getRowCount() + 7) / 8)
+                : sources[bufferIndex].size();
+        offsets[bufferIndex] = totalBytes;
+        totalBytes = Math.addExact(totalBytes, padLength(sizes[bufferIndex]));
+      }
+    }
+    ArrowBuf memory = allocator.buffer(totalBytes);
+    try {
+      ByteBuffer view = memory.nioBuffer(0, totalBytes);
+      for (int index = 0; index < sources.length; index++) {
+        Source source = sources[index];
+        if (source.size() == 0) {
+          memory.setOne((long) offsets[index], (long) padLength(sizes[index]));
+        } else if (!source.isCompressed()) {
+          memory.setBytes(offsets[index], message.bytes(), source.offset(), source.size());
+        } else if (isLz4) {
+          decompressLz4(message.bytes(), source, memory, offsets[index]);
+        } else {
+          decompressZstd(message.bytes(), source, view, offsets[index]);
+        }
+      }
+      return new DecodedBatch(batch, memory, offsets, sizes);
+    } catch (RuntimeException e) {
+      memory.close();
+      throw e;
+    }
   }
 
   private static int padLength(int length) {

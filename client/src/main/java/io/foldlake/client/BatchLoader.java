@@ -1,5 +1,11 @@
 package io.foldlake.client;
 
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -11,8 +17,15 @@ import org.jspecify.annotations.Nullable;
  * Decodes batches into one root, which it replaces only when the schema changes. Not thread-safe.
  */
 final class BatchLoader implements AutoCloseable {
+  /** Not the common pool, which the application can block. Its idle threads end. */
+  private static final Executor DECODING_THREADS = new ForkJoinPool();
+
   private final BufferAllocator allocator;
   private final BatchDecoder decoder;
+
+  /** The decoders of {@link #startDecoding} that no task uses. */
+  private final Queue<BatchDecoder> idleDecoders = new ConcurrentLinkedQueue<>();
+
   private @Nullable VectorSchemaRoot rows;
 
   BatchLoader(BufferAllocator allocator) {
@@ -20,10 +33,38 @@ final class BatchLoader implements AutoCloseable {
     this.decoder = new BatchDecoder(allocator);
   }
 
-  /** Returns the rows, which are valid until the next call. */
-  VectorSchemaRoot loadBatch(ReceivedBatch batch) {
+  /**
+   * Decodes a batch with rows on another thread. The caller loads or closes the result before it
+   * closes this loader.
+   */
+  CompletableFuture<BatchDecoder.DecodedBatch> startDecoding(ReceivedBatch batch) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          BatchDecoder taskDecoder =
+              Objects.requireNonNullElseGet(idleDecoders.poll(), () -> new BatchDecoder(allocator));
+          try {
+            return taskDecoder.decodeBatch(batch.message(), batch.schema());
+          } finally {
+            idleDecoders.add(taskDecoder);
+          }
+        },
+        DECODING_THREADS);
+  }
+
+  /**
+   * Returns the rows, which are valid until the next call. Takes over {@code decoded}, if the batch
+   * is.
+   */
+  VectorSchemaRoot loadBatch(ReceivedBatch batch, BatchDecoder.@Nullable DecodedBatch decoded) {
     VectorSchemaRoot root = selectRoot(batch.schema());
-    decoder.loadBatch(batch.message(), root);
+    if (decoded == null) {
+      decoder.loadBatch(batch.message(), root);
+    } else {
+      try (decoded) {
+        root.clear();
+        decoded.loadVectors(root);
+      }
+    }
     if (batch.skippedCount() > 0) {
       dropLeadingRows(root, batch.skippedCount());
     }
@@ -58,6 +99,7 @@ final class BatchLoader implements AutoCloseable {
   @Override
   public void close() {
     decoder.close();
+    idleDecoders.forEach(BatchDecoder::close);
     if (rows != null) {
       rows.close();
     }

@@ -1,13 +1,11 @@
 package io.foldlake.client;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -17,25 +15,31 @@ import org.jspecify.annotations.Nullable;
  * Reads the changes of a table in snapshot order, without gaps or duplicates. When its gateway
  * fails, it continues through another one at the next undelivered row, also inside a snapshot. Not
  * thread-safe; an interrupt ends a wait.
- *
- * <p>The changes of a busy table come from the nodes that wrote them, on a stream each. They are
- * merged into the order of a single stream.
  */
 public final class ChangelogReader implements AutoCloseable {
+  private static final int MAX_PENDING_BATCH_COUNT = 4;
+
+  /** A smaller message is decoded faster than another thread starts. */
+  private static final int MIN_PARALLEL_DECODING_BYTES = 64 << 10;
+
+  /** {@code decoding} is null for a batch that the reading thread decodes. */
+  private record PendingBatch(
+      ChangelogMerger.MergedBatch merged,
+      @Nullable CompletableFuture<BatchDecoder.DecodedBatch> decoding) {}
+
   private final Table table;
   private final ChangelogRequest request;
-  private final BucketLocator locator;
+  private final ChangelogMerger merger;
   private final BatchLoader loader;
-  private final List<ChangelogPartition> partitions = new ArrayList<>();
-
-  /** The partitions that have not finished the snapshot after {@link #position}. */
-  private final PriorityQueue<ChangelogPartition> unfinished =
-      new PriorityQueue<>(Comparator.comparingInt(ChangelogPartition::getNextFirstBucket));
+  private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
 
   private final long schemaSnapshotId;
   private long position;
   private Schema schema;
   private boolean isClosed;
+
+  /** The failure that follows the pending batches. */
+  private @Nullable RuntimeException pendingFailure;
 
   ChangelogReader(Table table, ChangelogRequest request) {
     this.table = table;
@@ -47,37 +51,14 @@ public final class ChangelogReader implements AutoCloseable {
             Math.min(
                 table.getSchemaSnapshotId(),
                 Objects.requireNonNullElse(request.endSnapshotId(), Long.MAX_VALUE)));
-    this.locator = new BucketLocator(table, Duration.ofSeconds(2));
+    this.merger = new ChangelogMerger(table, request, this::encodeTicket);
     this.loader = new BatchLoader(table.getAllocator());
     try {
-      locator.awaitLocations(position);
-      startSnapshot();
-      schema = partitions.get(0).awaitSchema();
+      schema = merger.openStreams();
     } catch (RuntimeException e) {
-      partitions.forEach(ChangelogPartition::close);
+      merger.close();
       throw e;
     }
-  }
-
-  /** Follows the owners of the buckets, which is possible only between two snapshots. */
-  private void startSnapshot() {
-    GatewayPool pool = table.getPool();
-    Set<ChangelogPartition.Assignment> assignments =
-        new LinkedHashSet<>(
-            PartitionPlanner.planPartitions(
-                locator.getLocations(position), request.buckets(), pool::findNodeGateway));
-    int partitionCount = assignments.size();
-    for (ChangelogPartition partition : List.copyOf(partitions)) {
-      if (partition.hasMoved() || !assignments.remove(partition.getAssignment())) {
-        partitions.remove(partition);
-        partition.close();
-      }
-    }
-    for (ChangelogPartition.Assignment assignment : assignments) {
-      partitions.add(
-          new ChangelogPartition(pool, assignment, partitionCount, position, this::encodeTicket));
-    }
-    unfinished.addAll(partitions);
   }
 
   private byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets) {
@@ -120,46 +101,48 @@ public final class ChangelogReader implements AutoCloseable {
     if (isClosed) {
       throw new IllegalStateException("The reader is closed");
     }
-    if (unfinished.isEmpty()) {
-      startSnapshot();
-    }
-    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-    long startNanos = System.nanoTime();
-    while (true) {
-      ChangelogPartition partition = unfinished.element();
-      if (partition.hasNextBatch()) {
-        ChangelogBatch batch = takeBatch(partition);
-        if (batch != null) {
-          return batch;
-        }
-      } else if (partition.receiveBatch(timeoutNanos - (System.nanoTime() - startNanos))) {
-        // Its rank has changed.
-        unfinished.add(unfinished.remove());
-      } else {
-        return null;
-      }
-    }
-  }
-
-  /** Returns null for a batch that has no rows and leaves the snapshot unfinished. */
-  private @Nullable ChangelogBatch takeBatch(ChangelogPartition partition) {
-    long snapshotId = position + 1;
-    ReceivedBatch batch = partition.takeBatch();
-    if (partition.getPosition() == snapshotId) {
-      unfinished.remove();
-    }
-    if (unfinished.isEmpty()) {
-      position = snapshotId;
-    } else if (!batch.hasRows()) {
+    receiveBatches(TimeUnit.NANOSECONDS.convert(timeout));
+    PendingBatch next = pendingBatches.peekFirst();
+    if (next == null) {
       return null;
     }
-    VectorSchemaRoot rows = loader.loadBatch(batch);
+    BatchDecoder.DecodedBatch decoded =
+        next.decoding() == null ? null : UnaryCall.awaitResult(next.decoding());
+    ChangelogMerger.MergedBatch batch = pendingBatches.removeFirst().merged();
+    VectorSchemaRoot rows = loader.loadBatch(batch.received(), decoded);
     schema = rows.getSchema();
+    position = batch.isEndOfSnapshot() ? batch.snapshotId() : position;
     return new ChangelogBatch(
         rows,
-        snapshotId,
-        unfinished.isEmpty(),
-        batch.message().metadata().path("schema_changed").asBoolean());
+        batch.snapshotId(),
+        batch.isEndOfSnapshot(),
+        batch.received().message().metadata().path("schema_changed").asBoolean());
+  }
+
+  /** Waits for one batch, and starts to decode those that have arrived behind it. */
+  private void receiveBatches(long timeoutNanos) {
+    try {
+      while (pendingFailure == null && pendingBatches.size() < MAX_PENDING_BATCH_COUNT) {
+        ChangelogMerger.MergedBatch batch =
+            merger.receiveBatch(pendingBatches.isEmpty() ? timeoutNanos : 0);
+        if (batch == null) {
+          break;
+        }
+        boolean isParallel =
+            !pendingBatches.isEmpty()
+                && batch.received().hasRows()
+                && batch.received().message().bytes().length >= MIN_PARALLEL_DECODING_BYTES;
+        pendingBatches.addLast(
+            new PendingBatch(batch, isParallel ? loader.startDecoding(batch.received()) : null));
+      }
+    } catch (RuntimeException e) {
+      pendingFailure = e;
+    }
+    RuntimeException failure = pendingFailure;
+    if (failure != null && pendingBatches.isEmpty()) {
+      pendingFailure = null;
+      throw failure;
+    }
   }
 
   /**
@@ -185,7 +168,17 @@ public final class ChangelogReader implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    partitions.forEach(ChangelogPartition::close);
+    merger.close();
+    for (PendingBatch pending : pendingBatches) {
+      if (pending.decoding() != null) {
+        pending
+            .decoding()
+            .thenAccept(BatchDecoder.DecodedBatch::close)
+            .exceptionally(unused -> null)
+            .join();
+      }
+    }
+    pendingBatches.clear();
     loader.close();
   }
 }

@@ -179,12 +179,14 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
 
   private void openCall(long requestBytes) {
     Gateway preferred = protocol.findPreferredGateway(requestBytes);
-    boolean isUsable =
+    Gateway gateway =
         preferred != null
-            && !preferred.equals(previousGateway)
-            && preferred.getHealth() == Gateway.Health.HEALTHY;
-    hasFailedOver = preferred != null && !isUsable;
-    call = (isUsable ? preferred : pool.selectGateway(previousGateway)).startCall(method, this);
+                && !preferred.equals(previousGateway)
+                && preferred.getHealth() == Gateway.Health.HEALTHY
+            ? preferred
+            : pool.selectGateway(previousGateway);
+    hasFailedOver = preferred != null && !preferred.equals(gateway);
+    call = gateway.startCall(method, this);
     previousGateway = null;
     call.requestMessages(Integer.MAX_VALUE);
     call.sendMessage(MessageEncoder.encodeSchema(protocol.encodeCommand(firstSequence), schema));

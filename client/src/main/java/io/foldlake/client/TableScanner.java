@@ -260,7 +260,7 @@ public final class TableScanner implements AutoCloseable {
           remainingBuckets.remove(Integer.valueOf(metadata.get("end_of_bucket").asInt()));
         }
         if (batch.hasRows()) {
-          return loader.loadBatch(batch);
+          return loader.loadBatch(batch, null);
         }
       }
       return null;

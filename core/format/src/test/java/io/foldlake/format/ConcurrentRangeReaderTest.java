@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,7 +26,10 @@ class ConcurrentRangeReaderTest {
           Proxy.newProxyInstance(
               Scheduler.class.getClassLoader(),
               new Class<?>[] {Scheduler.class},
-              (_, method, arguments) -> {
+              (proxy, method, arguments) -> {
+                if (method.isDefault()) {
+                  return InvocationHandler.invokeDefault(proxy, method, arguments);
+                }
                 if (method.getName().equals("execute")) {
                   taskCount.incrementAndGet();
                   ((Runnable) arguments[0]).run();

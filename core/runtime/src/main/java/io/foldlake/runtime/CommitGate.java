@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 public final class CommitGate {
   private static final long MAX_CLOSED_NANOS = Duration.ofMillis(300).toNanos();
   private static final long PERIOD_NANOS = MAX_CLOSED_NANOS * 4 / 3;
-  private static final boolean OFF = Boolean.getBoolean("nogate");
 
   private final Scheduler scheduler;
   private int prepareCount;
@@ -47,7 +46,7 @@ public final class CommitGate {
 
   /** Waits until a slice of other work may run. The caller holds nothing that a prepare needs. */
   public void awaitTurn() {
-    if (opening.isDone() || OFF) {
+    if (opening.isDone()) {
       return;
     }
     CompletableFuture<Void> awaited;

@@ -190,12 +190,12 @@ class RowFileTest {
   }
 
   @Test
-  void isDeletedWhenIdleOrReleased() {
+  void staysWhileIdleAndIsDeletedWhenReleased() {
     PageCache cache = createCache();
     DataFile idleFile = openCopiedFile(cache);
     assertThat(directory).isNotEmptyDirectory();
-    scheduler.advanceTime(Duration.ofMinutes(11));
-    assertThat(directory).isEmptyDirectory();
+    scheduler.advanceTime(Duration.ofHours(1));
+    assertThat(directory).isNotEmptyDirectory();
 
     openCopiedFile(cache).releaseCache();
     idleFile.releaseCache();

@@ -44,7 +44,7 @@ final class LookupBatcher {
   private static final long PAUSE_NANOS_PER_OWNER = 400_000;
 
   /** Keeps the head reads of all busy owners together at about 3,000 a second. */
-  private static final long HEAD_READ_NANOS_PER_OWNER = Long.getLong("headread", 333_000);
+  private static final long HEAD_READ_NANOS_PER_OWNER = 333_000;
 
   /** Small requests wait this long, or three typical batches, before another task serves them. */
   private static final long SLOW_BATCH_NANOS = 5_000_000;

@@ -1,0 +1,110 @@
+package io.foldlake.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the changes of a busy table from the nodes that wrote them, on a stream each, and puts
+ * them into the order of a single stream. Not thread-safe.
+ */
+final class ChangelogMerger implements AutoCloseable {
+  private static final Duration LOCATION_REFRESH_INTERVAL = Duration.ofSeconds(2);
+
+  record MergedBatch(ReceivedBatch received, long snapshotId, boolean isEndOfSnapshot) {}
+
+  private final Table table;
+  private final ChangelogRequest request;
+  private final ChangelogPartition.TicketEncoder tickets;
+  private final BucketLocator locator;
+  private final List<ChangelogPartition> partitions = new ArrayList<>();
+
+  /** The partitions that have not finished the snapshot after {@link #position}. */
+  private final PriorityQueue<ChangelogPartition> unfinished =
+      new PriorityQueue<>(Comparator.comparingInt(ChangelogPartition::getNextFirstBucket));
+
+  private long position;
+
+  ChangelogMerger(Table table, ChangelogRequest request, ChangelogPartition.TicketEncoder tickets) {
+    this.table = table;
+    this.request = request;
+    this.tickets = tickets;
+    position = request.afterSnapshotId();
+    locator = new BucketLocator(table, LOCATION_REFRESH_INTERVAL);
+  }
+
+  /** Waits until the request is accepted, and returns the schema of the first batch. */
+  Schema openStreams() {
+    locator.awaitLocations(position);
+    startSnapshot();
+    return partitions.get(0).awaitSchema();
+  }
+
+  /** Follows the owners of the buckets, which is possible only between two snapshots. */
+  private void startSnapshot() {
+    GatewayPool pool = table.getPool();
+    Set<ChangelogPartition.Assignment> assignments =
+        new LinkedHashSet<>(
+            PartitionPlanner.planPartitions(
+                locator.getLocations(position), request.buckets(), pool::findNodeGateway));
+    int partitionCount = assignments.size();
+    for (ChangelogPartition partition : List.copyOf(partitions)) {
+      if (partition.hasMoved() || !assignments.remove(partition.getAssignment())) {
+        partitions.remove(partition);
+        partition.close();
+      }
+    }
+    for (ChangelogPartition.Assignment assignment : assignments) {
+      partitions.add(new ChangelogPartition(pool, assignment, partitionCount, position, tickets));
+    }
+    unfinished.addAll(partitions);
+  }
+
+  /** Returns the next batch, or null at the timeout and after the end snapshot. */
+  @Nullable MergedBatch receiveBatch(long timeoutNanos) {
+    if (unfinished.isEmpty()) {
+      if (request.endSnapshotId() != null && position >= request.endSnapshotId()) {
+        return null;
+      }
+      startSnapshot();
+    }
+    long startNanos = System.nanoTime();
+    while (true) {
+      ChangelogPartition partition = unfinished.element();
+      if (partition.hasNextBatch()) {
+        MergedBatch batch = takeBatch(partition);
+        if (batch.isEndOfSnapshot() || batch.received().hasRows()) {
+          return batch;
+        }
+      } else if (partition.receiveBatch(timeoutNanos - (System.nanoTime() - startNanos))) {
+        // Its rank has changed.
+        unfinished.add(unfinished.remove());
+      } else {
+        return null;
+      }
+    }
+  }
+
+  private MergedBatch takeBatch(ChangelogPartition partition) {
+    long snapshotId = position + 1;
+    ReceivedBatch batch = partition.takeBatch();
+    if (partition.getPosition() == snapshotId) {
+      unfinished.remove();
+    }
+    if (unfinished.isEmpty()) {
+      position = snapshotId;
+    }
+    return new MergedBatch(batch, snapshotId, unfinished.isEmpty());
+  }
+
+  @Override
+  public void close() {
+    partitions.forEach(ChangelogPartition::close);
+  }
+}
