@@ -29,6 +29,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 final class StoredCluster implements AutoCloseable {
   static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");
   static final String CONTENT_FILE = "content.txt";
+  static final String VERSIONED_BACKUP = "backup-versioned";
   static final String WRITER_ID = "loader";
   static final String LAST_TAG = "last";
   private static final int PORT = 23_000;

@@ -76,6 +76,20 @@ class StoredClusterTest {
       long snapshotId = original.getTaggedSnapshotId("early");
       assertThat(StoredCluster.scanRows(copy, copy.getTaggedSnapshotId("early")))
           .isEqualTo(StoredCluster.scanRows(original.withSchemaOf(snapshotId), snapshotId));
+
+      // Backups have writers and deleted keys from format version 2 on. A restore compares the
+      // keys.
+      if (!fixture.endsWith("version-1.zip")) {
+        String backup = directory.resolve(StoredCluster.VERSIONED_BACKUP).toString();
+        commands.runCommand("backup", "restore", backup, "--table=versioned_copy", endpoint);
+        assertThat(
+                cluster
+                    .client
+                    .openTable("versioned_copy")
+                    .describeWriter(StoredCluster.WRITER_ID)
+                    .sourcePosition())
+            .isEqualTo("line 70");
+      }
     }
   }
 

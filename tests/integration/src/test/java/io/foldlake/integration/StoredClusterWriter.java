@@ -72,8 +72,15 @@ class StoredClusterWriter {
           .forEach(_ -> table.setConsumer("billing", 3));
       commands.runCommand(
           "backup", "create", "plain", "early", content.resolve("backup").toString(), endpoint);
+      commands.runCommand(
+          "backup",
+          "create",
+          "versioned",
+          StoredCluster.LAST_TAG,
+          content.resolve(StoredCluster.VERSIONED_BACKUP).toString(),
+          endpoint);
       Files.write(content.resolve(StoredCluster.CONTENT_FILE), cluster.describeContent());
-      // The catalog copy follows the tags within 10 s.
+      // Within 10 s, one whole catalog copy replaces those of the consumer updates.
       Thread.sleep(12_000);
     }
     Path archive = StoredCluster.FIXTURE_DIRECTORY.resolve(System.getProperty("fixture") + ".zip");
