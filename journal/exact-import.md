@@ -47,8 +47,8 @@ and 5.48 s. One fused multiply-add decides most values without printing; alone i
 ## A failed import
 
 Creating the table only after the first batch converts would still leave it behind when the server refuses that batch.
-The import drops its table instead, if the latest snapshot is still 0. The check and the drop are two calls, so a commit
-of another writer between them would be dropped too; closing that needs a conditional drop in the coordinator.
+The import drops its table instead, if the latest snapshot is still 0. At first the check and the drop were two
+calls, which would drop another writer's commit between them. The coordinator now compares the head in the drop's own log entry.
 
 ## Speed
 

@@ -379,11 +379,22 @@ public final class Table {
   }
 
   public void dropTable() {
-    UnaryCall.executeCall(
-        getPool(),
-        FlightMethod.DO_ACTION,
-        Gateway.encodeAction("drop_table", encodeRequest()),
-        ErrorCode.TABLE_NOT_FOUND);
+    executeDrop(null);
+  }
+
+  /** Returns false, and drops nothing, unless {@code expectedSnapshotId} is the latest snapshot. */
+  public boolean dropTable(long expectedSnapshotId) {
+    return executeDrop(expectedSnapshotId).required("applied").asBoolean();
+  }
+
+  private JsonNode executeDrop(@Nullable Long expectedSnapshotId) {
+    byte[] request = encodeRequest("expected_snapshot_id", expectedSnapshotId);
+    return Gateway.parseActionResult(
+        UnaryCall.executeCall(
+            getPool(),
+            FlightMethod.DO_ACTION,
+            Gateway.encodeAction("drop_table", request),
+            ErrorCode.TABLE_NOT_FOUND));
   }
 
   /** Returns the node id of each bucket's owner, or an empty list if they are unknown. */

@@ -66,7 +66,12 @@ public interface Coordinator {
   String getClusterId();
 
   /** Drops the table and adds its id to the dropped table ids. */
-  void dropTable(String tableId);
+  default void dropTable(String tableId) {
+    dropTable(tableId, null);
+  }
+
+  /** Returns false, and drops nothing, if {@code expectedSnapshotId} is set and is not the head. */
+  boolean dropTable(String tableId, @Nullable Long expectedSnapshotId);
 
   /** Returns the ids of dropped tables whose objects may still exist. */
   List<String> listDroppedTableIds();

@@ -176,9 +176,11 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public void dropTable(String tableId) {
-    submitCommand(new Command.DropTable(tableId));
+  public boolean dropTable(String tableId, @Nullable Long expectedSnapshotId) {
+    boolean isApplied =
+        submitCommand(new Command.DropTable(tableId, expectedSnapshotId)).isApplied();
     copyCatalog(null);
+    return isApplied;
   }
 
   @Override

@@ -115,8 +115,11 @@ final class TableActions {
   }
 
   private Object dropTable(JsonRequest request) {
+    request.allowFields("expected_snapshot_id");
+    Long expectedSnapshotId = request.findLong("expected_snapshot_id", 0, Long.MAX_VALUE);
     try {
-      getCoordinator().dropTable(context.openTable(request.allowFields()).getTableId());
+      String tableId = context.openTable(request).getTableId();
+      return buildObject("applied", getCoordinator().dropTable(tableId, expectedSnapshotId));
     } catch (FoldlakeException e) {
       if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
         // To a client that retries, this error acknowledges its earlier attempt.
@@ -124,7 +127,6 @@ final class TableActions {
       }
       throw e;
     }
-    return Map.of();
   }
 
   private Object setConsumer(JsonRequest request) {

@@ -266,6 +266,16 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
+  void keepsATableThatHasACommitAfterTheExpectedSnapshot() throws IOException {
+    long snapshotId = importLines("contested", null, "id,value", "1,a").snapshotId();
+
+    assertThat(client.openTable("contested").dropTable(0)).isFalse();
+    assertThat(readColumn("contested", "id")).containsExactly("1");
+    assertThat(client.openTable("contested").dropTable(snapshotId)).isTrue();
+    assertThat(hasTable("contested")).isFalse();
+  }
+
+  @Test
   void dropsOnlyAnEmptyTableThatTheFailedImportCreated() {
     createTable("existing", ArrowType.Utf8.INSTANCE);
     for (String table : List.of("existing", "failed")) {

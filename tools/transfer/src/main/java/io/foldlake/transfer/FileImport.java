@@ -87,8 +87,7 @@ public final class FileImport {
   public void dropUnusedTable() {
     Table table = createdTable;
     try {
-      if (table != null && !isTableDropped && table.describeTable().snapshotId() == 0) {
-        table.dropTable();
+      if (table != null && !isTableDropped && table.dropTable(0)) {
         isTableDropped = true;
       }
     } catch (FoldlakeException e) {

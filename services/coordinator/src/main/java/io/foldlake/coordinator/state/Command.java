@@ -62,7 +62,7 @@ public sealed interface Command {
   record FinishRestore(long catalogVersion, List<String> droppedTableIds, List<TokenState> tokens)
       implements Command {}
 
-  record DropTable(String tableId) implements Command {}
+  record DropTable(String tableId, @Nullable Long expectedSnapshotId) implements Command {}
 
   record ForgetDroppedTable(String tableId) implements Command {}
 

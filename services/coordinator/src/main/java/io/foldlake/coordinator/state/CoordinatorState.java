@@ -101,7 +101,11 @@ public final class CoordinatorState {
           yield Outcome.APPLIED;
         }
         case Command.FinishRestore command -> finishRestore(command);
-        case Command.DropTable command -> dropTable(command.tableId());
+        case Command.DropTable(String tableId, Long expectedSnapshotId) ->
+            expectedSnapshotId == null
+                    || expectedSnapshotId == getTableRecord(tableId).getState().headSnapshotId()
+                ? dropTable(tableId)
+                : Outcome.NOT_APPLIED;
         case Command.ForgetDroppedTable command ->
             droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
         case Command.PutToken(TokenState token) -> {

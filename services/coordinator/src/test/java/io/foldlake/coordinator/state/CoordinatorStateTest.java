@@ -107,7 +107,7 @@ class CoordinatorStateTest {
             new Command.CreateTag(TABLE_ID, "t", 5), ErrorCode.SNAPSHOT_EXPIRED,
             new Command.CreateTag(TABLE_ID, "audit", 7), ErrorCode.INVALID_ARGUMENT,
             new Command.CreateTable("other", "orders", new byte[0]), ErrorCode.TABLE_EXISTS,
-            new Command.DropTable("other"), ErrorCode.TABLE_NOT_FOUND,
+            new Command.DropTable("other", null), ErrorCode.TABLE_NOT_FOUND,
             new Command.RemoveNode("n9"), ErrorCode.INVALID_ARGUMENT);
     List<TableState> tables = state.listTables();
     expectedCodes.forEach((command, code) ->
@@ -115,6 +115,14 @@ class CoordinatorStateTest {
     assertThat(state.listTables()).isEqualTo(tables);
     assertThat(applyCommand(new Command.CreateTag(TABLE_ID, "audit", 1)).isApplied()).isTrue();
     assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c", 4, null)).isApplied()).isTrue();
+  }
+
+  @Test
+  void dropsATableOnlyAtTheExpectedSnapshot() {
+    assertThat(applyCommand(new Command.DropTable(TABLE_ID, 9L))).isEqualTo(Outcome.NOT_APPLIED);
+    assertThat(state.listTables()).hasSize(1);
+    assertThat(applyCommand(new Command.DropTable(TABLE_ID, 10L))).isEqualTo(Outcome.APPLIED);
+    assertThat(state.listTables()).isEmpty();
   }
 
   @Test
@@ -214,7 +222,7 @@ class CoordinatorStateTest {
     long number = random.nextInt(3);
     return switch (random.nextInt(17)) {
       case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step});
-      case 1 -> new Command.DropTable("t" + random.nextInt(20));
+      case 1 -> new Command.DropTable("t" + random.nextInt(20), null);
       case 2 -> new Command.ForgetDroppedTable(tableId);
       case 3 -> new Command.RaiseTerm(tableId, number, name);
       case 4 -> new Command.UpdateHead(tableId, random.nextInt(4), number, name, number);
@@ -262,7 +270,7 @@ class CoordinatorStateTest {
 
   @Test
   void keepsTheLastSnapshotIdOfADroppedNameInItsSnapshot() {
-    applyCommand(new Command.DropTable(TABLE_ID));
+    applyCommand(new Command.DropTable(TABLE_ID, null));
     applyCommand(new Command.ForgetDroppedTable(TABLE_ID));
     CoordinatorState restored = new CoordinatorState();
     restored.restoreSnapshot(state.encodeSnapshot());
@@ -288,7 +296,7 @@ class CoordinatorStateTest {
 
   @Test
   void readsEntryOfFormatVersion1() {
-    LogEntry entry = new LogEntry(5, new RequestId(1, 2, 2, 3), new Command.DropTable("t"));
+    LogEntry entry = new LogEntry(5, new RequestId(1, 2, 2, 3), new Command.DropTable("t", null));
     String stored =
         "464c434501bf6a74696d654d696c6c69730569726571756573744964bf68636c69656e7449640168736571"
             + "75656e636502756c6f7765737450656e64696e6753657175656e6365026f6f627365727665645665727369"
