@@ -74,6 +74,21 @@ public interface Disk {
 
   long getCapacityBytes() throws IOException;
 
+  /** Returns a value that is equal for disks that share their free space. */
+  default Object getFileSystemId() {
+    return this;
+  }
+
+  /** Returns one root for each file system that this disk uses. */
+  default List<Disk> listVolumes() {
+    return List.of(this);
+  }
+
+  /** Returns the one of {@link #listVolumes} that would get a new file of {@code sizeBytes}. */
+  default Disk selectVolume(long sizeBytes) {
+    return this;
+  }
+
   /** A range of a file from {@link #openRandomAccessFile}, in multiples of 4,096 bytes. */
   record RangeRead(InputFile file, long offset, ByteBuffer target) {}
 

@@ -155,6 +155,18 @@ public final class LocalDisk implements Disk {
     return fileStore.getTotalSpace();
   }
 
+  @Override
+  public Object getFileSystemId() {
+    try {
+      // The subvolumes of one block device have different device numbers.
+      return fileStore.name().startsWith("/dev/")
+          ? fileStore.name()
+          : Files.getAttribute(root, "unix:dev");
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot identify the file system of " + root, e);
+    }
+  }
+
   private static void createDirectoriesDurably(Path directory) throws IOException {
     Path parent = directory.getParent();
     if (parent == null) {

@@ -13,6 +13,7 @@ import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.s3.S3Files;
 import io.foldlake.s3.S3Location;
@@ -72,7 +73,7 @@ public final class Node implements AutoCloseable {
 
   private ClusterMembership startComponents() {
     NodeCredentials credentials = config.readCredentials();
-    addComponent(DataDirectory.openDirectory(config.dataDirectory(), config.nodeId()));
+    addComponent(DataDirectories.openDirectories(config.listDataDirectories(), config.nodeId()));
     SystemScheduler scheduler = addComponent(new SystemScheduler(config.nodeId()));
     NettyTransport transport =
         addComponent(
@@ -129,9 +130,12 @@ public final class Node implements AutoCloseable {
                 scheduler, transport, startedMembership, hasRecovered, statistics, http));
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
-      Disk disk = openDisk("storage");
-      ServedClusters.startRecording(scheduler, transport, disk, coordinator::getClusterId);
-      storageNode = addComponent(new StorageNode(scheduler, transport, startedMembership, disk));
+      List<Disk> roots = openRoots("storage");
+      ServedClusters.startRecording(scheduler, transport, roots, coordinator::getClusterId);
+      storageNode =
+          addComponent(
+              new StorageNode(
+                  scheduler, transport, startedMembership, SpannedDisk.spanRoots(roots)));
       storageNode.start();
     }
     if (config.getMemoryPlan().hasTableRole()) {
@@ -172,7 +176,9 @@ public final class Node implements AutoCloseable {
                 Math.min(plan.heapBytes(), runtime.maxMemory()), runtime.availableProcessors())
             .applyTestProperties();
     TableServer tableServer =
-        addComponent(new TableServer(context, openDisk("spill"), openDisk("rows"), settings));
+        addComponent(
+            new TableServer(
+                context, openDisk("spill"), SpannedDisk.spanRoots(openRoots("rows")), settings));
     statistics.addCounters(tableServer::getCounters);
     heapGovernorStart =
         () -> {
@@ -231,6 +237,13 @@ public final class Node implements AutoCloseable {
 
   private Disk openDisk(String directoryName) {
     return new LocalDisk(config.dataDirectory().resolve(directoryName));
+  }
+
+  /** Opens {@code directoryName} in every data directory. */
+  private List<Disk> openRoots(String directoryName) {
+    return config.listDataDirectories().stream()
+        .<Disk>map(directory -> new LocalDisk(directory.resolve(directoryName)))
+        .toList();
   }
 
   /**

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The validated settings of one node.
  *
+ * @param dataDirectory the first data directory, which has the files of all roles
+ * @param additionalDirectories the other data directories, which have only objects and row files
  * @param coordinatorAddresses the transport addresses, whose port is the base port plus 1
  * @param objectStore null for the replicated file service
  * @param credentialsDirectory null for a node without TLS and tokens, which must be on loopback
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeConfig(
     String nodeId,
     Path dataDirectory,
+    List<Path> additionalDirectories,
     String host,
     int basePort,
     List<String> coordinatorAddresses,
@@ -51,7 +54,8 @@ public record NodeConfig(
       """
       Options of a node. A properties file takes the same names without the dashes.
         --id ID                  Unique name of the node (required)
-        --data-dir DIRECTORY     Where the node keeps its data (required)
+        --data-dir LIST          Where the node keeps its data: one directory per disk, separated by
+                                 commas, and always in the same order (required)
         --host HOST              Address to listen on and to advertise (default 127.0.0.1)
         --credentials DIRECTORY  This host's directory from `foldlake credentials generate`; turns on
                                  TLS and tokens. Required unless --host is a loopback address
@@ -182,9 +186,11 @@ public record NodeConfig(
     if (!override.matches("true|false")) {
       throw invalidArgument("%s=%s is not true or false", OVERRIDE_OPTION, override);
     }
+    List<Path> directories = parseDirectories(getRequiredOption(options, "data-dir"));
     return new NodeConfig(
         getRequiredOption(options, "id"),
-        Path.of(getRequiredOption(options, "data-dir")),
+        directories.getFirst(),
+        directories.subList(1, directories.size()),
         host,
         basePort,
         coordinators,
@@ -207,6 +213,18 @@ public record NodeConfig(
 
   private static Stream<String> splitList(String list) {
     return Arrays.stream(list.split(",", -1)).map(String::strip);
+  }
+
+  private static List<Path> parseDirectories(String list) {
+    int nameEndIndex = (list + "/").indexOf('/', list.lastIndexOf(','));
+    // A value whose commas are all in the path of an existing directory is one path.
+    if (!list.contains(",") || Files.isDirectory(Path.of(list.substring(0, nameEndIndex)))) {
+      return List.of(Path.of(list));
+    }
+    if (splitList(list).anyMatch(String::isEmpty)) {
+      throw invalidArgument("data-dir=%s has an empty element", list);
+    }
+    return splitList(list).map(Path::of).toList();
   }
 
   private static int parseInteger(String name, String text, int maxValue) {
@@ -249,6 +267,10 @@ public record NodeConfig(
 
   private static String formatTransportAddress(String host, int basePort) {
     return host + ":" + (basePort + 1);
+  }
+
+  public List<Path> listDataDirectories() {
+    return Stream.concat(Stream.of(dataDirectory), additionalDirectories.stream()).toList();
   }
 
   public int getHttpPort() {

@@ -58,7 +58,7 @@ public final class NodeMain {
         "Starting id={} roles={} data-dir={} host={} port={} memory={}m",
         config.nodeId(),
         config.roles(),
-        config.dataDirectory(),
+        config.listDataDirectories(),
         config.host(),
         config.basePort(),
         config.memoryLimitBytes() >> 20);

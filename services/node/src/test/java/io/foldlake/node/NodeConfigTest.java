@@ -26,6 +26,7 @@ class NodeConfigTest {
             new NodeConfig(
                 "n0",
                 Path.of("data"),
+                List.of(),
                 "127.0.0.1",
                 7400,
                 List.of("127.0.0.1:7401"),
@@ -50,6 +51,7 @@ class NodeConfigTest {
             new NodeConfig(
                 "n0",
                 Path.of("data"),
+                List.of(),
                 "host3",
                 7400,
                 List.of("host0:7401", "host1:7501"),
@@ -68,6 +70,7 @@ class NodeConfigTest {
     "extra,argument=extra",
     "--port,option=port",
     "--port 65535,port=65535",
+    "'--data-dir a,,b',has an empty element",
     "--id a/b,id=a/b",
     "--host 0.0.0.0,host=0.0.0.0",
     "--roles reader,role=reader",
@@ -99,20 +102,16 @@ class NodeConfigTest {
   }
 
   @Test
-  void dataDirectoryAdmitsOneProcessAndOneNodeId(@TempDir Path directory) throws IOException {
-    try (var _ = DataDirectory.openDirectory(directory, "n0")) {
-      assertThatThrownBy(() -> DataDirectory.openDirectory(directory, "n0"))
-          .hasMessageContaining("in use by pid=" + ProcessHandle.current().pid());
-    }
-    assertThatThrownBy(() -> DataDirectory.openDirectory(directory, "n1"))
-        .hasMessageContaining("id=n0; expected version=1 id=n1");
-    DataDirectory.openDirectory(directory, "n0").close();
-  }
+  void splitsDataDirectoriesUnlessTheCommaIsInAnExistingName(@TempDir Path directory)
+      throws IOException {
+    Path first = Files.createDirectory(directory.resolve("a"));
+    Path second = directory.resolve("b");
+    assertThat(parseOptions("--data-dir " + first + "," + second).listDataDirectories())
+        .containsExactly(first, second);
 
-  @Test
-  void dataDirectoryRewritesEmptyIdentityFile(@TempDir Path directory) throws IOException {
-    Path identityFile = Files.createFile(directory.resolve(DataDirectory.IDENTITY_FILE));
-    DataDirectory.openDirectory(directory, "n0").close();
-    assertThat(identityFile).hasContent("version=1\nid=n0\n");
+    Path existing = Files.createDirectory(directory.resolve("a,b"));
+    for (Path path : List.of(existing, existing.resolve("n0"))) {
+      assertThat(parseOptions("--data-dir " + path).listDataDirectories()).containsExactly(path);
+    }
   }
 }

@@ -3,67 +3,113 @@ package io.foldlake.storage;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.SpannedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The free-space thresholds of one disk. */
+/**
+ * The free-space thresholds of a disk. Each volume has its own, and the disk is below a threshold
+ * once all its volumes are.
+ */
 final class DiskSpace {
-  private static final long MAX_RESERVE_BYTES = 4L << 30;
+  private final List<Volume> volumes = new ArrayList<>();
 
-  private final Disk disk;
-  private final long capacityBytes;
+  /** Sums over the volumes. {@code freeBytes < reserveBytes} exactly if all are below theirs. */
+  record Totals(long capacityBytes, long reserveBytes, long freeBytes) {}
 
-  /** Below this, commits and the filling of replicas stop, while other puts continue. */
-  private final long reserveBytes;
+  /**
+   * @param reserveBytes below this, commits and the filling of replicas stop, while other puts
+   *     continue
+   */
+  private record Volume(Disk disk, long capacityBytes, long reserveBytes) {
+    /** Below this, all puts stop. It leaves space for the node's other files. */
+    long getFloorBytes() {
+      return reserveBytes / 16;
+    }
 
-  /** Below this, all puts stop. It leaves space for the node's other files. */
-  private final long floorBytes;
+    /** Returns the free bytes; a volume that cannot report them has none. */
+    long readFreeBytes() {
+      try {
+        return disk.getFreeBytes();
+      } catch (IOException e) {
+        return 0;
+      }
+    }
+  }
 
   DiskSpace(Disk disk) {
-    this.disk = disk;
     try {
-      capacityBytes = disk.getCapacityBytes();
+      for (Disk volume : disk.listVolumes()) {
+        long capacityBytes = volume.getCapacityBytes();
+        volumes.add(
+            new Volume(volume, capacityBytes, SpannedDisk.computeReserveBytes(capacityBytes)));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the capacity of the storage disk", e);
     }
-    reserveBytes = Math.min(capacityBytes / 8, MAX_RESERVE_BYTES);
-    floorBytes = reserveBytes / 16;
   }
 
-  long getCapacityBytes() {
-    return capacityBytes;
-  }
-
-  long getReserveBytes() {
-    return reserveBytes;
-  }
-
-  /** Returns the free bytes; a disk that cannot report them has none. */
-  long readFreeBytes() {
-    try {
-      return disk.getFreeBytes();
-    } catch (IOException e) {
-      return 0;
+  Totals readTotals() {
+    long capacityBytes = 0;
+    long reserveBytes = 0;
+    long freeBytes = 0;
+    long freeReserveBytes = 0;
+    boolean hasSpace = false;
+    for (Volume volume : volumes) {
+      long volumeFreeBytes = volume.readFreeBytes();
+      capacityBytes += volume.capacityBytes;
+      reserveBytes += volume.reserveBytes;
+      freeBytes += volumeFreeBytes;
+      freeReserveBytes += Math.min(volumeFreeBytes, volume.reserveBytes);
+      hasSpace |= volumeFreeBytes >= volume.reserveBytes;
     }
+    // The deficit of a full volume takes no space from the others.
+    return new Totals(capacityBytes, hasSpace ? freeReserveBytes : reserveBytes, freeBytes);
   }
 
   boolean isBelowReserve() {
-    return readFreeBytes() < reserveBytes;
+    Totals totals = readTotals();
+    return totals.freeBytes < totals.reserveBytes;
   }
 
-  /** Returns the space that the files of deleted objects may keep; none near the reserve. */
+  /** Returns the space that the files of deleted objects may keep; none near any reserve. */
   long getMaxRecycledBytes() {
-    return readFreeBytes() < 2 * reserveBytes ? 0 : reserveBytes / 8;
+    long maxBytes = 0;
+    for (Volume volume : volumes) {
+      if (volume.readFreeBytes() < 2 * volume.reserveBytes) {
+        return 0;
+      }
+      maxBytes += volume.reserveBytes / 8;
+    }
+    return maxBytes;
   }
 
-  /** Throws BACKPRESSURE if an object of {@code sizeBytes} does not fit. */
+  /** Returns the volumes that are above their floor, or all volumes if none is. */
+  List<Disk> listWritableVolumes() {
+    List<Volume> writable =
+        volumes.stream()
+            .filter(volume -> volume.readFreeBytes() >= volume.getFloorBytes())
+            .toList();
+    return (writable.isEmpty() ? volumes : writable).stream().map(Volume::disk).toList();
+  }
+
+  /** Throws BACKPRESSURE if an object of {@code sizeBytes} fits in no volume. */
   void checkSpace(int sizeBytes) {
-    long freeBytes = readFreeBytes();
-    if (freeBytes - sizeBytes < floorBytes) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE,
-          "the disk is full: freeBytes=%d, sizeBytes=%d, floorBytes=%d"
-              .formatted(freeBytes, sizeBytes, floorBytes));
+    long freeBytes = 0;
+    long floorBytes = 0;
+    for (Volume volume : volumes) {
+      long volumeFreeBytes = volume.readFreeBytes();
+      if (volumeFreeBytes - sizeBytes >= volume.getFloorBytes()) {
+        return;
+      }
+      freeBytes += volumeFreeBytes;
+      floorBytes += volume.getFloorBytes();
     }
+    throw new FoldlakeException(
+        ErrorCode.BACKPRESSURE,
+        "the disk is full: freeBytes=%d, sizeBytes=%d, floorBytes=%d, volumeCount=%d"
+            .formatted(freeBytes, sizeBytes, floorBytes, volumes.size()));
   }
 }

@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records the clusters in which a storage directory was used since it was last empty. A recovery
- * tells by it that a node has come back without the files of a lost cluster, even after repair has
- * copied some to it.
+ * Records the clusters in which a node's storage directories were used since one was last emptied.
+ * A recovery tells by it that a node has come back without the files of a lost cluster, even after
+ * repair has copied some to it.
  */
 public final class ServedClusters {
   /** {@code clusterIds} is null for a directory that had objects before it had this record. */
@@ -34,21 +34,34 @@ public final class ServedClusters {
 
   private static final Logger LOG = LoggerFactory.getLogger(ServedClusters.class);
   private static final String DIRECTORY = "clusters";
+  private static final String ROOT_DIRECTORY = "roots";
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private ServedClusters() {}
 
-  /** Must precede the {@link StorageNode} of {@code disk}. {@code getClusterId} can block. */
+  /**
+   * Must precede the {@link StorageNode} of {@code roots}, the first of which has the record.
+   * {@code getClusterId} can block.
+   */
   public static void startRecording(
-      Scheduler scheduler, Transport transport, Disk disk, Supplier<String> getClusterId) {
+      Scheduler scheduler, Transport transport, List<Disk> roots, Supplier<String> getClusterId) {
+    Disk disk = roots.getFirst();
     try {
-      if (!disk.list("").contains(LocalObjects.ROOT)) {
+      if (hasEmptiedRoot(roots)) {
         disk.createDirectories(DIRECTORY);
         for (String clusterId : disk.list(DIRECTORY)) {
           disk.delete(DIRECTORY + "/" + clusterId);
         }
         disk.syncDirectory(DIRECTORY);
-        disk.createDirectories(LocalObjects.ROOT);
+      }
+      for (int index = 0; index < roots.size(); index++) {
+        Disk root = roots.get(index);
+        if (!hasObjectDirectory(root)) {
+          root.createDirectories(LocalObjects.ROOT);
+        }
+        if (!isRootRecorded(disk, index)) {
+          disk.createDirectories(ROOT_DIRECTORY + "/" + index);
+        }
       }
       // The current cluster is never the subject of a recovery, so the report need not have it.
       var report = new Report(disk.list("").contains(DIRECTORY) ? disk.list(DIRECTORY) : null);
@@ -59,6 +72,24 @@ public final class ServedClusters {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open storage/" + DIRECTORY + ": " + e, e);
     }
+  }
+
+  /** An added root is empty too, but has lost nothing. */
+  private static boolean hasEmptiedRoot(List<Disk> roots) throws IOException {
+    for (int index = 0; index < roots.size(); index++) {
+      if (!hasObjectDirectory(roots.get(index)) && isRootRecorded(roots.getFirst(), index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasObjectDirectory(Disk root) throws IOException {
+    return root.list("").contains(LocalObjects.ROOT);
+  }
+
+  private static boolean isRootRecorded(Disk firstRoot, int index) throws IOException {
+    return index == 0 || firstRoot.list(ROOT_DIRECTORY).contains("" + index);
   }
 
   private static void recordCluster(Scheduler scheduler, Disk disk, Supplier<String> getClusterId) {

@@ -46,7 +46,6 @@ public final class StorageNode implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Membership membership;
-  private final Disk disk;
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final DiskSpace space;
@@ -65,7 +64,6 @@ public final class StorageNode implements AutoCloseable {
   public StorageNode(Scheduler scheduler, Transport transport, Membership membership, Disk disk) {
     this.scheduler = scheduler;
     this.membership = membership;
-    this.disk = disk;
     cluster = new StorageCluster(scheduler, transport, membership);
     objects =
         new LocalObjects(
@@ -111,10 +109,11 @@ public final class StorageNode implements AutoCloseable {
   }
 
   public StorageStatus getStatus() {
+    DiskSpace.Totals totals = space.readTotals();
     return new StorageStatus(
-        space.getCapacityBytes(),
-        space.getReserveBytes(),
-        space.readFreeBytes(),
+        totals.capacityBytes(),
+        totals.reserveBytes(),
+        totals.freeBytes(),
         objects.getUsedBytes(),
         objects.getObjectCount(),
         repairLoop.getUnderReplicatedCount(),
@@ -205,9 +204,13 @@ public final class StorageNode implements AutoCloseable {
         throw new FoldlakeException(
             ErrorCode.TEMPORARILY_REFUSED, "earlier probes are still writing");
       }
-      try (Disk.OutputFile file = disk.createFile(PROBE_PATH)) {
-        file.write(ByteBuffer.allocate(ObjectFormat.BLOCK_BYTES));
-        file.sync();
+      try {
+        for (Disk volume : space.listWritableVolumes()) {
+          try (Disk.OutputFile file = volume.createFile(PROBE_PATH)) {
+            file.write(ByteBuffer.allocate(ObjectFormat.BLOCK_BYTES));
+            file.sync();
+          }
+        }
       } finally {
         probePermits.release();
       }

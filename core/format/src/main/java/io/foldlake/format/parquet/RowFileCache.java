@@ -342,11 +342,12 @@ final class RowFileCache {
     return builtEntries.size() > MAX_FILE_COUNT - MAX_FILE_COUNT / 32;
   }
 
-  /** Returns the free bytes above {@code reserveFactor} times the reserve. */
+  /** Returns the emptiest volume's free bytes above {@code reserveFactor} times its reserve. */
   private long readSpareBytes(double reserveFactor) {
     try {
-      return disk.getFreeBytes()
-          - (long) (reserveFactor * Math.min(disk.getCapacityBytes() / 6, MAX_RESERVE_BYTES));
+      Disk volume = disk.selectVolume(0);
+      return volume.getFreeBytes()
+          - (long) (reserveFactor * Math.min(volume.getCapacityBytes() / 6, MAX_RESERVE_BYTES));
     } catch (IOException e) {
       return 0;
     }

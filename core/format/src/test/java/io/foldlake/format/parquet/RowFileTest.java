@@ -58,10 +58,12 @@ class RowFileTest {
             Proxy.newProxyInstance(
                 Disk.class.getClassLoader(),
                 new Class<?>[] {Disk.class},
-                (_, method, arguments) ->
-                    method.getName().equals("getFreeBytes")
-                        ? freeBytes
-                        : method.invoke(disk, arguments));
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getFreeBytes" -> freeBytes;
+                      case "selectVolume" -> proxy;
+                      default -> method.invoke(disk, arguments);
+                    });
     return new PageCache(1 << 20, limitedDisk, scheduler);
   }
 

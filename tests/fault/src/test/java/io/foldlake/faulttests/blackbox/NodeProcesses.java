@@ -9,6 +9,7 @@ import io.foldlake.node.NodeMain;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,6 +75,11 @@ final class NodeProcesses implements AutoCloseable {
     return directory.resolve(getNodeId(index));
   }
 
+  /** Returns a further data directory, which the node uses if it exists at its start. */
+  Path getSecondDirectory(int index) {
+    return directory.resolve(getNodeId(index) + "-second");
+  }
+
   long getProcessId(int index) {
     return requireNonNull(processes.get(index)).pid();
   }
@@ -88,7 +94,8 @@ final class NodeProcesses implements AutoCloseable {
             "--id",
             getNodeId(index),
             "--data-dir",
-            getDataDirectory(index).toString(),
+            getDataDirectory(index)
+                + (Files.exists(getSecondDirectory(index)) ? "," + getSecondDirectory(index) : ""),
             "--port",
             "" + getPort(index),
             "--coordinators",

@@ -23,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -108,12 +109,46 @@ class ProcessFaultTest {
                   && !DiskFaults.listObjects(addedDirectory).isEmpty());
 
       workload.finishWorkload();
-      waitUntil(
-          "3 copies of each object",
-          () -> countCopies(nodes).values().stream().allMatch(count -> count == 3));
+      awaitThreeCopies(
+          IntStream.rangeClosed(0, INITIAL_NODE_COUNT).mapToObj(nodes::getDataDirectory).toList());
     }
     assertThat(checkHistory())
         .containsKeys("Scanned", "LookedUp", "Unanswered", "Changes lagging", "Changes split");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "slowTests", matches = "true")
+  void keepsGuaranteesWhileDataDirectoriesAreAddedAndEmptied() throws Exception {
+    try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT);
+        Workload workload = new Workload(createOptions(nodes), getHistoryFile())) {
+      awaitCommits(workload);
+      recordFault("kill-all+add-directories");
+      IntStream.range(0, INITIAL_NODE_COUNT).forEach(nodes::killNode);
+      for (int index = 0; index < INITIAL_NODE_COUNT; index++) {
+        Files.createDirectory(nodes.getSecondDirectory(index));
+        nodes.startNode(index);
+      }
+      awaitRecovery(nodes, workload);
+
+      for (Path emptied : List.of(nodes.getSecondDirectory(1), nodes.getDataDirectory(1))) {
+        waitUntil("an object in " + emptied, () -> !DiskFaults.listObjects(emptied).isEmpty());
+        recordFault("kill+empty-" + emptied.getFileName());
+        nodes.killNode(1);
+        DiskFaults.deleteTree(emptied);
+        Files.createDirectory(emptied);
+        restartAfterCommits(nodes, workload, 1);
+      }
+
+      workload.finishWorkload();
+      List<Path> directories =
+          IntStream.range(0, INITIAL_NODE_COUNT)
+              .boxed()
+              .flatMap(index ->
+                  Stream.of(nodes.getDataDirectory(index), nodes.getSecondDirectory(index)))
+              .toList();
+      awaitThreeCopies(directories);
+    }
+    assertThat(checkHistory()).containsKeys("Scanned", "LookedUp");
   }
 
   /** It takes a minute, so only CI and -DslowTests=true run it. */
@@ -254,10 +289,16 @@ class ProcessFaultTest {
         "snapshot_id=" + snapshotId, () -> workload.getAcknowledgedSnapshotId() >= snapshotId);
   }
 
-  private static Map<Path, Integer> countCopies(NodeProcesses nodes) throws IOException {
+  private static void awaitThreeCopies(List<Path> dataDirectories) throws Exception {
+    waitUntil(
+        "3 copies of each object",
+        () -> countCopies(dataDirectories).values().stream().allMatch(count -> count == 3));
+  }
+
+  private static Map<Path, Integer> countCopies(List<Path> dataDirectories) throws IOException {
     Map<Path, Integer> counts = new HashMap<>();
-    for (int index = 0; index <= INITIAL_NODE_COUNT; index++) {
-      DiskFaults.listObjects(nodes.getDataDirectory(index))
+    for (Path dataDirectory : dataDirectories) {
+      DiskFaults.listObjects(dataDirectory)
           .forEach(file -> counts.merge(file.getFileName(), 1, Integer::sum));
     }
     assertThat(counts).isNotEmpty();

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -17,6 +19,7 @@ import java.util.function.Consumer;
  */
 final class FaultInjector {
   private static final int MAX_NODE_COUNT = 7;
+  private static final int MAX_DISK_COUNT = 3;
   private static final Duration NORMAL_DISK_LATENCY = Duration.ofMillis(1);
 
   private final SimulatedCluster cluster;
@@ -27,7 +30,7 @@ final class FaultInjector {
   private final List<String> log = new ArrayList<>();
   private final List<SimulatedNode> drainedNodes = new ArrayList<>();
   private final List<CompletableFuture<?>> operatorTasks = new ArrayList<>();
-  private SimulatedDisk oldDisk;
+  private final Map<Integer, SimulatedDisk> oldDisks = new TreeMap<>();
   private boolean hasCancelledDrain;
 
   /**
@@ -49,6 +52,7 @@ final class FaultInjector {
     EMPTY_DISK,
     OLD_DISK,
     CORRUPTION,
+    ADDED_DISK,
     ADDED_NODE,
     DRAINED_NODE,
     LOST_NODE
@@ -88,7 +92,7 @@ final class FaultInjector {
     for (SimulatedNode node : cluster.getNodes()) {
       node.getProcess().armFault(-1, () -> {});
       node.getProcess().shiftClock(0);
-      node.getDisk().setConditions(0, NORMAL_DISK_LATENCY, false);
+      node.listDisks().forEach(disk -> disk.setConditions(0, NORMAL_DISK_LATENCY, false));
     }
   }
 
@@ -106,6 +110,8 @@ final class FaultInjector {
     // Counting steps, not time, spreads faults evenly over the messages and disk operations of
     // every protocol.
     int stepCount = random.nextInt(1, 200);
+    int diskIndex = random.nextInt(target.listDisks().size());
+    SimulatedDisk disk = target.listDisks().get(diskIndex);
     switch (kind) {
       case CRASH, POWER_LOSS ->
           node.getProcess()
@@ -150,20 +156,26 @@ final class FaultInjector {
           node.getProcess()
               .shiftClock(random.nextLong(-3_600_000, 3_600_000) >> random.nextInt(12));
       case DISK_ERRORS, SLOW_DISK, FULL_DISK -> {
-        SimulatedDisk disk = node.getDisk();
         disk.setConditions(
             kind == FaultKind.DISK_ERRORS ? random.nextDouble() : 0,
             kind == FaultKind.SLOW_DISK ? duration : NORMAL_DISK_LATENCY,
             kind == FaultKind.FULL_DISK);
         loop.addEvent(duration.toNanos(), () -> disk.setConditions(0, NORMAL_DISK_LATENCY, false));
       }
-      case EMPTY_DISK -> swapDisk(new SimulatedDisk(loop), duration);
+      case EMPTY_DISK -> swapDisk(diskIndex, new SimulatedDisk(loop), duration);
       case OLD_DISK -> {
-        SimulatedDisk previous = oldDisk;
-        oldDisk = unreliableNode.getDisk().copyDisk();
+        SimulatedDisk previous = oldDisks.put(diskIndex, disk.copyDisk());
         if (previous != null) {
-          swapDisk(previous, duration);
+          swapDisk(diskIndex, previous, duration);
         }
+      }
+      case ADDED_DISK -> {
+        // All nodes get one, and some use it only after a later restart.
+        cluster.getNodes().stream()
+            .filter(other -> other.listDisks().size() < MAX_DISK_COUNT)
+            .forEach(SimulatedNode::addDisk);
+        unreliableNode.crashNode(false, duration);
+        node.crashNode(false, duration);
       }
       case ADDED_NODE -> {
         if (cluster.getNodes().size() < MAX_NODE_COUNT) {
@@ -172,13 +184,13 @@ final class FaultInjector {
       }
       case DRAINED_NODE -> drainNode(node, duration);
       case LOST_NODE -> loseNode();
-      case CORRUPTION -> unreliableNode.getDisk().corruptFiles(random.nextDouble());
+      case CORRUPTION -> disk.corruptFiles(random.nextDouble());
     }
   }
 
-  private void swapDisk(SimulatedDisk replacement, Duration downtime) {
+  private void swapDisk(int diskIndex, SimulatedDisk replacement, Duration downtime) {
     unreliableNode.crashNode(true, downtime);
-    unreliableNode.replaceDisk(replacement);
+    unreliableNode.replaceDisk(diskIndex, replacement);
   }
 
   /** Drains a node, and in some runs cancels the drain after {@code duration}. */

@@ -145,6 +145,27 @@ class RecoveryScenarioTest {
   }
 
   @Test
+  void recoveryCountsAnEmptiedDirectoryButNotAnAddedOne() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          nodes.forEach(SimulatedNode::addDisk);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(12);
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.replaceCoordinators();
+          nodes.forEach(SimulatedNode::addDisk);
+          for (int index = 0; index < 2; index++) {
+            nodes.get(index).replaceDisk(index, new SimulatedDisk(scenario.cluster.getLoop()));
+          }
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContainingAll("INVALID_ARGUMENT", "[n0, n1]");
+          recoverTables(scenario, true);
+        });
+  }
+
+  @Test
   void recoveryAcceptsOneEmptyStorageNode() {
     runScenario(
         Map.of(),

@@ -228,6 +228,27 @@ class RetentionScenarioTest {
   }
 
   @Test
+  void commitsAndRepairsWhileTheFirstDiskOfEveryNodeIsFull() {
+    runScenario(
+        SHORT_RETENTION,
+        scenario -> {
+          overwriteAndCompact(scenario, 3);
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.getDisk().setConditions(0, Duration.ofMillis(1), true);
+            node.addDisk();
+          }
+          scenario.cluster.cutPower();
+          scenario.cluster.addNode();
+          scenario.sleepSeconds(5);
+          scenario.commitRows(put(1, "second disk"));
+          scenario.cluster.getNodes().getFirst().getDisk().corruptFiles(1);
+
+          new StorageChecker(scenario.cluster, List.of()).checkTable(SimulatedTable.NAME);
+          assertThat(scenario.scanRows(null)).containsEntry(1L, "second disk");
+        });
+  }
+
+  @Test
   void collectsDamagedOrphanThatReappearsOnDrainedNode() {
     runScenario(
         SHORT_RETENTION,

@@ -264,7 +264,8 @@ final class SimulatedDisk {
 
     @Override
     public long getFreeBytes() {
-      return isFull ? 0 : CAPACITY_BYTES / 2;
+      // The file count makes a node with several disks use all of them.
+      return isFull ? 0 : CAPACITY_BYTES / 2 - files.size();
     }
 
     @Override

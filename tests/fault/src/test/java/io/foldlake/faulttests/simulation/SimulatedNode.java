@@ -8,6 +8,7 @@ import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.api.TableService;
@@ -22,6 +23,8 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A machine that runs the real storage, worker and gateway-side code, and the coordinator service
@@ -30,7 +33,7 @@ import java.util.List;
 final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final String nodeId;
-  private SimulatedDisk disk;
+  private final List<SimulatedDisk> disks = new ArrayList<>();
   private SimulatedProcess process;
   private boolean isCoordinatorRunning;
   private TableServer server;
@@ -41,7 +44,7 @@ final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, String nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
-    disk = new SimulatedDisk(cluster.getLoop());
+    addDisk();
   }
 
   String getNodeId() {
@@ -63,11 +66,33 @@ final class SimulatedNode {
   }
 
   SimulatedDisk getDisk() {
-    return disk;
+    return disks.getFirst();
+  }
+
+  List<SimulatedDisk> listDisks() {
+    return List.copyOf(disks);
+  }
+
+  /** Adds a data directory, which the next process uses. */
+  void addDisk() {
+    disks.add(new SimulatedDisk(cluster.getLoop()));
+  }
+
+  /**
+   * As {@link SimulatedDisk#hashDurableObjects}, where an earlier disk's file hides a later one.
+   */
+  NavigableMap<String, Integer> hashDurableObjects(String tableId) {
+    NavigableMap<String, Integer> hashes = new TreeMap<>();
+    disks.reversed().forEach(disk -> hashes.putAll(disk.hashDurableObjects(tableId)));
+    return hashes;
   }
 
   void replaceDisk(SimulatedDisk replacement) {
-    disk = replacement;
+    replaceDisk(0, replacement);
+  }
+
+  void replaceDisk(int index, SimulatedDisk replacement) {
+    disks.set(index, replacement);
   }
 
   boolean canLead() {
@@ -134,9 +159,10 @@ final class SimulatedNode {
         ClusterMembership.start(
             coordinator,
             new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, nodeId, false));
-    Disk mountedDisk = disk.mountDisk(started);
-    ServedClusters.startRecording(started, transport, mountedDisk, coordinator::getClusterId);
-    StorageNode storage = new StorageNode(started, transport, membership, mountedDisk);
+    List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
+    ServedClusters.startRecording(started, transport, roots, coordinator::getClusterId);
+    StorageNode storage =
+        new StorageNode(started, transport, membership, SpannedDisk.spanRoots(roots));
     storage.start();
     store = new ReplicatedObjectStore(started, transport, membership, storage);
     var context = new ServerContext(started, transport, membership, coordinator, store);
@@ -163,7 +189,7 @@ final class SimulatedNode {
     }
     process.killProcess();
     if (isPowerLoss) {
-      disk.losePower();
+      disks.forEach(SimulatedDisk::losePower);
     } else {
       cluster.getNetwork().resetConnections(getAddress());
     }

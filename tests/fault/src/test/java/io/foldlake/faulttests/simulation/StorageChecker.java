@@ -48,7 +48,7 @@ final class StorageChecker {
                   List<NavigableMap<String, Integer>> disks =
                       cluster.getNodes().stream()
                           .filter(node -> !drainedNodes.contains(node))
-                          .map(node -> node.getDisk().hashDurableObjects(tableId))
+                          .map(node -> node.hashDurableObjects(tableId))
                           .toList();
                   return names.stream()
                       .allMatch(name -> {
@@ -100,7 +100,7 @@ final class StorageChecker {
     SortedSet<String> names = new TreeSet<>();
     nodes.stream()
         .filter(cluster.getNodes()::contains)
-        .forEach(node -> names.addAll(node.getDisk().hashDurableObjects(tableId).keySet()));
+        .forEach(node -> names.addAll(node.hashDurableObjects(tableId).keySet()));
     return names;
   }
 
@@ -151,8 +151,7 @@ final class StorageChecker {
     cluster
         .getNodes()
         .forEach(node ->
-            node.getDisk()
-                .hashDurableObjects(tableId)
+            node.hashDurableObjects(tableId)
                 .forEach((name, hash) ->
                     holders
                         .computeIfAbsent(name, _ -> new ArrayList<>())

@@ -1,0 +1,85 @@
+package io.foldlake.node;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity file of a data directory. See docs/formats/data-directory.md.
+ *
+ * @param setId shared by a node's directories; null, in version 1, for its only directory
+ * @param index the directory's position in {@code --data-dir}, from 0
+ */
+record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int directoryCount) {
+  static final String FILE_NAME = "identity.properties";
+
+  /**
+   * Returns null if {@code directory} has no identity. Throws INVALID_ARGUMENT if it has an invalid
+   * one, or that of another node.
+   */
+  static @Nullable DirectoryIdentity readIdentity(Path directory, String nodeId)
+      throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    // An empty file names no other node. A power loss leaves one after an unsynced copy.
+    if (!Files.exists(file) || Files.size(file) == 0) {
+      return null;
+    }
+    var fields = new Properties();
+    try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
+      fields.load(reader);
+    }
+    String version = fields.getProperty("version");
+    boolean isInSet = "2".equals(version);
+    if (!(isInSet || "1".equals(version)) || !nodeId.equals(fields.getProperty("id"))) {
+      throw FoldlakeException.invalidArgument(
+          "%s has version=%s id=%s; expected version=%d id=%s",
+          file, version, fields.getProperty("id"), isInSet ? 2 : 1, nodeId);
+    }
+    if (!isInSet) {
+      return new DirectoryIdentity(nodeId, null, 0, 1);
+    }
+    return new DirectoryIdentity(
+        nodeId,
+        getField(file, fields, "set", "[0-9a-f-]{36}"),
+        Integer.parseInt(getField(file, fields, "index", "\\d{1,9}")),
+        Integer.parseInt(getField(file, fields, "count", "\\d{1,9}")));
+  }
+
+  private static String getField(Path file, Properties fields, String name, String pattern) {
+    String value = fields.getProperty(name, "");
+    if (!value.matches(pattern)) {
+      throw FoldlakeException.invalidArgument("%s has an invalid %s=%s", file, name, value);
+    }
+    return value;
+  }
+
+  /** Replaces the identity of {@code directory} atomically and durably. */
+  void writeIdentity(Path directory) throws IOException {
+    String content =
+        setId == null
+            ? "version=1\nid=" + nodeId + "\n"
+            : "version=2\nid="
+                + nodeId
+                + "\nset="
+                + setId
+                + "\nindex="
+                + index
+                + "\ncount="
+                + directoryCount
+                + "\n";
+    Disk disk = new LocalDisk(directory);
+    try (Disk.OutputFile file = disk.createFile(FILE_NAME + ".tmp")) {
+      file.write(StandardCharsets.ISO_8859_1.encode(content));
+      file.sync();
+    }
+    disk.rename(FILE_NAME + ".tmp", FILE_NAME);
+    disk.syncDirectory("");
+  }
+}
