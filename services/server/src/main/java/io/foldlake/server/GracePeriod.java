@@ -24,8 +24,11 @@ public final class GracePeriod {
   }
 
   public GracePeriod(long workBytes, Duration minimum) {
-    durationNanos =
-        Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, minimum.toNanos(), MAX_NANOS);
+    durationNanos = Math.max(minimum.toNanos(), computeNanos(workBytes));
+  }
+
+  public static long computeNanos(long workBytes) {
+    return Math.clamp((workBytes - FREE_BYTES) * NANOS_PER_BYTE, 0, MAX_NANOS);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.GracePeriod;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.CommitterProtocol;
@@ -260,7 +261,13 @@ final class CommitterChannel {
   private CommitterProtocol.PollResponse pollCommitter(
       Session current, CommitterProtocol.PollRequest request) {
     CompletableFuture<CommitterProtocol.PollResponse> poll =
-        context.callNode(current.nodeId, CommitterProtocol.POLL, request, POLL_TIMEOUT).copy();
+        context
+            .callNode(
+                current.nodeId,
+                CommitterProtocol.POLL,
+                request,
+                extendTimeout(current, POLL_TIMEOUT))
+            .copy();
     synchronized (this) {
       current.poll = poll;
       if (current.failure != null && !poll.isDone()) {
@@ -268,6 +275,15 @@ final class CommitterChannel {
       }
     }
     return Futures.join(poll);
+  }
+
+  /** The end of a session loses its commits, and with them the work of all owners in that round. */
+  private synchronized Duration extendTimeout(Session current, Duration timeout) {
+    long sizeBytes =
+        current.sentCommits.values().stream()
+            .mapToLong(commit -> commit.descriptor().sizeBytes())
+            .sum();
+    return timeout.plusNanos(GracePeriod.computeNanos(sizeBytes));
   }
 
   private void deliverOutcome(Session current, CommitterProtocol.CommitOutcome outcome) {
@@ -310,7 +326,11 @@ final class CommitterChannel {
     }
     var _ =
         context
-            .callNode(current.nodeId, CommitterProtocol.SUBMIT, request, SUBMIT_TIMEOUT)
+            .callNode(
+                current.nodeId,
+                CommitterProtocol.SUBMIT,
+                request,
+                extendTimeout(current, SUBMIT_TIMEOUT))
             .whenComplete((response, failure) -> {
               if (failure != null) {
                 failSession(

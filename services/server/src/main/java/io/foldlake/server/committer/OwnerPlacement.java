@@ -65,7 +65,8 @@ final class OwnerPlacement {
         new Assignment(
             owners, selectWorkers(rankedWorkers, ownerCount, replicasByBucket), replicasByBucket);
     preferred.assignToReplicas(preferred.capacity - 1);
-    preferred.moveBucketsToMakeRoom();
+    preferred.moveBucketsToMakeRoom(preferred.capacity - 1);
+    preferred.moveBucketsToMakeRoom(preferred.capacity);
     preferred.assignToLeastLoaded();
     Arrays.setAll(
         owners, bucket -> isAvailable.test(requireNonNull(owners[bucket])) ? owners[bucket] : null);
@@ -121,12 +122,13 @@ final class OwnerPlacement {
     }
 
     /** Completes a maximum matching of buckets and replicas, by shortest augmenting paths. */
-    void moveBucketsToMakeRoom() {
+    void moveBucketsToMakeRoom(int maxBucketCount) {
       // A search that fails visits only workers from which no later search can succeed.
       Set<String> saturatedWorkers = new HashSet<>();
       for (int bucket : listUnassignedBuckets()) {
         Map<String, Integer> incomingBuckets = new HashMap<>();
-        String worker = findWorkerWithRoom(bucket, saturatedWorkers, incomingBuckets);
+        String worker =
+            findWorkerWithRoom(bucket, maxBucketCount, saturatedWorkers, incomingBuckets);
         if (worker == null) {
           saturatedWorkers.addAll(incomingBuckets.keySet());
         }
@@ -141,13 +143,16 @@ final class OwnerPlacement {
 
     /** Searches breadth first, and records the bucket that would move to each visited worker. */
     private @Nullable String findWorkerWithRoom(
-        int firstBucket, Set<String> saturatedWorkers, Map<String, Integer> incomingBuckets) {
+        int firstBucket,
+        int maxBucketCount,
+        Set<String> saturatedWorkers,
+        Map<String, Integer> incomingBuckets) {
       Queue<Integer> buckets = new ArrayDeque<>(List.of(firstBucket));
       for (Integer bucket = buckets.poll(); bucket != null; bucket = buckets.poll()) {
         for (String worker : listReplicas(bucket)) {
           if (!saturatedWorkers.contains(worker)
               && incomingBuckets.putIfAbsent(worker, bucket) == null) {
-            if (getBuckets(worker).size() < capacity) {
+            if (getBuckets(worker).size() < maxBucketCount) {
               return worker;
             }
             buckets.addAll(getBuckets(worker));

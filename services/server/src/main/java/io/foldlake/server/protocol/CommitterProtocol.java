@@ -3,6 +3,7 @@ package io.foldlake.server.protocol;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.MissingObjects;
 import io.foldlake.table.metadata.ColumnChecksums;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitterProtocol {
   public static final RpcMethod<OpenRequest, OpenResponse> OPEN =
-      new RpcMethod<>("committer.open", OpenRequest.class, OpenResponse.class);
+      new RpcMethod<>("committer.open", OpenRequest.class, OpenResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<SubmitRequest, SubmitResponse> SUBMIT =
-      new RpcMethod<>("committer.submit", SubmitRequest.class, SubmitResponse.class);
+      new RpcMethod<>(
+          "committer.submit", SubmitRequest.class, SubmitResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<PollRequest, PollResponse> POLL =
-      new RpcMethod<>("committer.poll", PollRequest.class, PollResponse.class);
+      new RpcMethod<>("committer.poll", PollRequest.class, PollResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<CompactionNotice, Empty> NOTIFY_COMPACTION =
       new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
   public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =

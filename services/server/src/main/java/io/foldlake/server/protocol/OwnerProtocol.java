@@ -19,7 +19,7 @@ public final class OwnerProtocol {
   public static final RpcMethod<PrepareRequest, PrepareResponse> PREPARE =
       new RpcMethod<>("owner.prepare", PrepareRequest.class, PrepareResponse.class);
   public static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
-      new RpcMethod<>("owner.probe", ProbeRequest.class, ProbeResponse.class);
+      new RpcMethod<>("owner.probe", ProbeRequest.class, ProbeResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<AssignRequest, AssignResponse> ASSIGN =
       new RpcMethod<>("owner.assign", AssignRequest.class, AssignResponse.class);
   public static final RpcMethod<PreloadRequest, Empty> PRELOAD =
