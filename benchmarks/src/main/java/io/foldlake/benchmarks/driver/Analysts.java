@@ -11,6 +11,7 @@ import io.foldlake.benchmarks.verification.RowChecker;
 import io.foldlake.benchmarks.verification.RowHasher;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
@@ -149,7 +150,8 @@ final class Analysts {
       }
     }
     if (sample.containsKey(key)) {
-      long version = found ? sample.mergeRule().readState(rows, 0) : KeyEvent.ABSENT;
+      long version =
+          found ? MergeRuleBatches.readState(sample.mergeRule(), rows, 0) : KeyEvent.ABSENT;
       sampledLookups.add(new KeyEvent(key, result.snapshotId(), KeyEvent.END_OF_SNAPSHOT, version));
     }
   }

@@ -5,6 +5,7 @@ import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.KeyEvent;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.ShipmentBatchBuilder;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.CommitResult;
@@ -163,7 +164,8 @@ final class ChangeWriter {
                             generator.isDelete())));
           }
         }
-        VectorSchemaRoot batch = sample.mergeRule().selectSentColumns(builder.buildBatch());
+        VectorSchemaRoot batch =
+            MergeRuleBatches.selectSentColumns(sample.mergeRule(), builder.buildBatch());
         clock.waitUntil(sendMicros);
         SentCommit sent = new SentCommit(context.acknowledgedSnapshotId().get(), sampledVersions);
         statistics.recordSend(sent);

@@ -2,6 +2,7 @@ package io.foldlake.benchmarks.verification;
 
 import io.foldlake.benchmarks.workload.KeySample;
 import io.foldlake.benchmarks.workload.MergeRule;
+import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -78,7 +79,7 @@ public final class ChangelogAudit {
 
   private void applyChange(VectorSchemaRoot batch, int row, long key) {
     boolean retraction = ((VarCharVector) batch.getVector("_kind")).get(row)[0] == '-';
-    long version = sample.mergeRule().readState(batch, row);
+    long version = MergeRuleBatches.readState(sample.mergeRule(), batch, row);
     long snapshotId = ((BaseIntVector) batch.getVector("_snapshot_id")).getValueAsLong(row);
     int commitIndex = (int) ((BaseIntVector) batch.getVector("_commit_index")).getValueAsLong(row);
     long foldedVersion = versions.getOrDefault(key, KeyEvent.ABSENT);

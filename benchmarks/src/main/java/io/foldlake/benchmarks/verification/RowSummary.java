@@ -1,6 +1,7 @@
 package io.foldlake.benchmarks.verification;
 
 import io.foldlake.benchmarks.workload.KeySample;
+import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ public record RowSummary(
         long key = keys.get(row);
         maxKey = Math.max(maxKey, key);
         if (sample.containsKey(key)) {
-          sampledVersions.put(key, sample.mergeRule().readState(batch, row));
+          sampledVersions.put(key, MergeRuleBatches.readState(sample.mergeRule(), batch, row));
         }
       }
     }

@@ -3,15 +3,14 @@ package io.foldlake.benchmarks.workload;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.arrow.vector.IntVector;
-import org.apache.arrow.vector.TimeStampVector;
-import org.apache.arrow.vector.VectorSchemaRoot;
 
 /**
  * How the shipments table merges the same traffic, and what verification expects of it.
  *
  * <p>A row's <i>state</i> is its {@code updated_at}. Higher bits hold what that does not determine:
  * the sum of the event counts, or that a partial update created the row.
+ *
+ * <p>The peers' processes load this class without Arrow, so {@link MergeRuleBatches} has that code.
  */
 public enum MergeRule {
   LAST_WRITE,
@@ -38,7 +37,7 @@ public enum MergeRule {
 
   private static final int VERSION_BITS = 52;
   private static final long VERSION_MASK = (1L << VERSION_BITS) - 1;
-  private static final long PARTIAL_ROW_FLAG = 1L << VERSION_BITS;
+  static final long PARTIAL_ROW_FLAG = 1L << VERSION_BITS;
 
   public String getOptionValue() {
     return name().toLowerCase(Locale.ROOT);
@@ -63,31 +62,7 @@ public enum MergeRule {
     };
   }
 
-  /** Returns the columns of a generated batch that a commit of the traffic sends. */
-  public VectorSchemaRoot selectSentColumns(VectorSchemaRoot batch) {
-    return this != PARTIAL_UPDATE
-        ? batch
-        : new VectorSchemaRoot(
-            batch.getFieldVectors().stream()
-                .filter(vector -> !CONSTANT_COLUMNS.contains(vector.getName()))
-                .toList());
-  }
-
-  /** Returns the state of a row that has all columns. */
-  public long readState(VectorSchemaRoot batch, int row) {
-    long version = ((TimeStampVector) batch.getVector(ShipmentSchema.VERSION)).get(row);
-    return switch (this) {
-      case AGGREGATION ->
-          addEventCount(version, ((IntVector) batch.getVector(SUMMED_COLUMN)).get(row));
-      case PARTIAL_UPDATE ->
-          batch.getVector(CONSTANT_COLUMNS.getFirst()).isNull(row)
-              ? version | PARTIAL_ROW_FLAG
-              : version;
-      default -> version;
-    };
-  }
-
-  private static long addEventCount(long state, long eventCount) {
+  static long addEventCount(long state, long eventCount) {
     return (state + (eventCount << VERSION_BITS)) & Long.MAX_VALUE;
   }
 
