@@ -75,3 +75,10 @@ it for 16 generators, so one router thread partitions the stream, and its CPU ti
 Fluss runs on JDK 25, so no second JDK is needed. At 400,000 changes/s and 4 million rows (20 s, one run each, side by side), its
 default 100 ms client batches gave 81,000 changes per server CPU-second and 500 ms batches 92,000. It gets 500 ms, although that
 alone would miss the latency target.
+
+Those figures are of Fluss 0.9.1. Version 1.0.0 keeps the defaults of the tuned options, so it has the same tuning, which was not searched again.
+Its new limit of 85% on disk use is turned off, since it would refuse writes because of other programs' files. Its shared block cache stays off: the
+buckets are equally busy.
+
+The comparison had stopped working when the merge rules put Arrow types into the methods of an enum in `Workload`. Jackson inspects those, and
+the peers have no Arrow on their class paths. CI only compiles the peers, so it passed. `WorkloadTest` now reads a workload without Arrow.

@@ -12,12 +12,12 @@
     <dependency>
       <groupId>org.apache.fluss</groupId>
       <artifactId>fluss-server</artifactId>
-      <version>0.9.1-incubating</version>
+      <version>1.0.0</version>
     </dependency>
     <dependency>
       <groupId>org.apache.fluss</groupId>
       <artifactId>fluss-client</artifactId>
-      <version>0.9.1-incubating</version>
+      <version>1.0.0</version>
     </dependency>
   </dependencies>
 </project>

@@ -41,7 +41,10 @@ public final class FlussServer {
             "kv.rocksdb.block.cache-size",
             "512mb",
             "netty.server.num-worker-threads",
-            "16");
+            "16",
+            // By default, Fluss refuses writes once other files fill 85% of the disk.
+            "server.data-disk.write-limit-ratio",
+            "1.0");
     CoordinatorServer coordinator = new CoordinatorServer(Configuration.fromMap(options));
     coordinator.start();
     new TabletServer(Configuration.fromMap(options)).start();
