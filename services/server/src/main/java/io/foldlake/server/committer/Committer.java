@@ -81,6 +81,12 @@ final class Committer {
   private volatile @Nullable LargeCommit largeCommit;
   private long retryNanos;
 
+  /**
+   * Set while the work of a refused head update is repeated. Attempts that take longer than the
+   * interval between orphan collections would otherwise all be refused.
+   */
+  private volatile boolean isOrphanFloorHeld;
+
   /** Until then the pending commits, which are all delayed or large, cause no attempt. */
   private long pendingReviewNanos;
 
@@ -119,8 +125,7 @@ final class Committer {
             settings,
             state,
             head,
-            () ->
-                Math.min(compactions.getMinimumEpoch(), getLargeCommitValue(LargeCommit::getEpoch)),
+            this::getMaxOrphanFloor,
             () -> getLargeCommitValue(LargeCommit::getBaseSnapshotId),
             this::observeState);
   }
@@ -236,6 +241,9 @@ final class Committer {
       fullCompactions.add(new FullCompaction(head, request));
     }
     fullCompactions.removeIf(request -> request.completeIfDone(head));
+    if (pendingCommits.isEmpty() && fullCompactions.isEmpty()) {
+      isOrphanFloorHeld = false;
+    }
     compactions.sendAssignments(
         getLatestState(), head, assignment.getBucketsByOwner(), !fullCompactions.isEmpty());
     long waitNanos = getNanosUntilAttempt();
@@ -273,6 +281,12 @@ final class Committer {
     return settings.maxChunkBytes()
         * GROUP_CHUNKS_PER_OWNER
         * assignment.getBucketsByOwner().size();
+  }
+
+  private long getMaxOrphanFloor() {
+    return isOrphanFloorHeld
+        ? 0
+        : Math.min(compactions.getMinimumEpoch(), getLargeCommitValue(LargeCommit::getEpoch));
   }
 
   /** Returns {@code Long.MAX_VALUE} if no large commit is being prepared. */
@@ -506,6 +520,7 @@ final class Committer {
     }
     observeState(state);
     if (manifestName.equals(state.headManifest())) {
+      isOrphanFloorHeld = false;
       areOwnersChosen = true;
       publishedHead =
           new PublishedHead(snapshot, assignment.getVersion(), assignment.getBucketOwners());
@@ -522,6 +537,7 @@ final class Committer {
       isStopping = true;
     }
     // Otherwise the term or the orphan floor refused the update, and both only rise.
+    isOrphanFloorHeld = true;
     retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
     return false;
   }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
@@ -201,6 +202,31 @@ class RetentionScenarioTest {
           update.release().complete(null);
           commit.join();
           assertThat(scenario.readChanges()).containsExactly("+I 1=a");
+        });
+  }
+
+  @Test
+  void publishesCommitWhenOrphanCollectionRunsDuringEveryAttempt() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          AtomicInteger attemptCount = new AtomicInteger();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("updateHead") && attemptCount.incrementAndGet() < 10) {
+              scenario
+                  .cluster
+                  .startTask(() -> scenario.runTableTask(TableHandle::expireSnapshots))
+                  .join();
+            }
+            return call.invokeMethod();
+          });
+          scenario.commitRows(put(1, "a"));
+          assertThat(attemptCount).hasValue(2);
+          assertThat(scenario.readChanges()).containsExactly("+I 1=a");
+
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          TableState state = scenario.readState();
+          assertThat(state.orphanFloor()).isEqualTo(state.collectionEpoch() - 1);
         });
   }
 
