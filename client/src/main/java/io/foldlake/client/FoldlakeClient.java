@@ -67,6 +67,29 @@ public final class FoldlakeClient implements AutoCloseable {
       List<String> primaryKey,
       @Nullable Integer bucketCount,
       Map<String, String> options) {
+    return createTable(name, schema, primaryKey, bucketCount, options, false);
+  }
+
+  /**
+   * Creates a table for the content of a backup. The original can have issued any snapshot id, so
+   * the table refuses every position that lacks its table id.
+   */
+  public Table createRestoredTable(
+      String name,
+      Schema schema,
+      List<String> primaryKey,
+      int bucketCount,
+      Map<String, String> options) {
+    return createTable(name, schema, primaryKey, bucketCount, options, true);
+  }
+
+  private Table createTable(
+      String name,
+      Schema schema,
+      List<String> primaryKey,
+      @Nullable Integer bucketCount,
+      Map<String, String> options,
+      boolean isRestored) {
     byte[] command =
         Json.encodeObject(
             "op",
@@ -80,7 +103,9 @@ public final class FoldlakeClient implements AutoCloseable {
             "bucket_count",
             bucketCount,
             "options",
-            options);
+            options,
+            "restored",
+            isRestored);
     UnaryCall.executeCall(
         pool,
         FlightMethod.DO_PUT,

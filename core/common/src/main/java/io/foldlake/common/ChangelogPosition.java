@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * with the name of a dropped one issues the same snapshot ids again.
  */
 public record ChangelogPosition(@Nullable String tableId, long snapshotId) {
+  /**
+   * The bound of a table that was restored from a backup, whose original can have issued any
+   * snapshot id. It is the largest integer that every JSON parser keeps exact.
+   */
+  public static final long UNKNOWN_MAX_SNAPSHOT_ID = (1L << 53) - 1;
+
   private static final Pattern TEXT = Pattern.compile("(?:([0-9a-f]+):)?([0-9]{1,18})");
 
   /** Parses {@code TABLE_ID:SNAPSHOT_ID}, or a snapshot id alone. */
@@ -35,9 +41,9 @@ public record ChangelogPosition(@Nullable String tableId, long snapshotId) {
     if (tableId == null && snapshotId > 0 && snapshotId <= maxDroppedSnapshotId) {
       throw new FoldlakeException(
           ErrorCode.TABLE_NOT_FOUND,
-          ("snapshot_id=%d can be of a dropped table=%s, which reached snapshot_id=%d;"
+          ("snapshot_id=%d can be of a dropped table=%s, or of the original of its backup;"
                   + " give the table_id that issued it, or restart from a scan")
-              .formatted(snapshotId, tableName, maxDroppedSnapshotId));
+              .formatted(snapshotId, tableName));
     }
   }
 

@@ -21,14 +21,15 @@ import org.jspecify.annotations.Nullable;
 public interface Coordinator {
   /** Creates a table with a random id. Throws TABLE_EXISTS. */
   default TableState createTable(String tableName, byte[] definition) {
-    return createTable(tableName, null, definition);
+    return createTable(tableName, null, definition, false);
   }
 
   /**
    * Creates a table with an id of 16 hexadecimal digits, or a random one for null. A repetition
-   * with the same id returns that table.
+   * with the same id returns that table. With {@code isRestored}, its positions need its table id.
    */
-  TableState createTable(String tableName, @Nullable String tableId, byte[] definition);
+  TableState createTable(
+      String tableName, @Nullable String tableId, byte[] definition, boolean isRestored);
 
   /** Adds a table with the given state. Throws TABLE_EXISTS if another table has its name. */
   void importTable(TableState state);

@@ -74,7 +74,8 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public TableState createTable(String tableName, @Nullable String tableId, byte[] definition) {
+  public TableState createTable(
+      String tableName, @Nullable String tableId, byte[] definition, boolean isRestored) {
     TableState state =
         updateTable(
             new Command.CreateTable(
@@ -82,7 +83,8 @@ public final class CoordinatorClient implements Coordinator {
                     ? tableId
                     : HexFormat.of().toHexDigits(scheduler.generateRandomLong()),
                 tableName,
-                definition.clone()));
+                definition.clone(),
+                isRestored));
     copyCatalog(state.tableId());
     return state;
   }

@@ -133,7 +133,7 @@ class ClusterMonitorTest {
     ClusterMonitor monitor = createMonitor(1_000, null);
     List<CompletableFuture<ViewUpdate>> responses =
         IntStream.range(0, 1_000).mapToObj(index -> sendHeartbeat(monitor, "n" + index)).toList();
-    applyCommand(new Command.CreateTable("t", "orders", new byte[0]));
+    applyCommand(new Command.CreateTable("t", "orders", new byte[0], false));
     monitor.publishChanges();
     advanceTicks(monitor, 1);
     assertThat(responses.stream().filter(CompletableFuture::isDone).count()).isBetween(200L, 300L);

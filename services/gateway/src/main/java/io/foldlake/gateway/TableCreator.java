@@ -23,7 +23,7 @@ final class TableCreator implements CallListener {
   TableCreator(GatewayContext context, FlightCall call, JsonRequest request) {
     this.context = context;
     this.call = call;
-    this.request = request.allowFields("primary_key", "bucket_count", "options");
+    this.request = request.allowFields("primary_key", "bucket_count", "options", "restored");
   }
 
   @Override
@@ -60,7 +60,10 @@ final class TableCreator implements CallListener {
     context
         .tables()
         .createTable(
-            name, tableId, new TableDefinition(buildSchema(fields), (int) bucketCount, options));
+            name,
+            tableId,
+            new TableDefinition(buildSchema(fields), (int) bucketCount, options),
+            request.getFlag("restored"));
     call.finishCall();
   }
 

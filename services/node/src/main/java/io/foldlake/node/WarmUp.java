@@ -127,7 +127,7 @@ final class WarmUp {
             new TableSchema(COLUMNS, List.of(0)),
             BUCKET_COUNT,
             TableOptions.parseOptions(Map.of()));
-    context.coordinator().createTable(NAME, null, definition.encodeDefinition());
+    context.coordinator().createTable(NAME, definition.encodeDefinition());
     long commitCount = 0;
     for (int term = 0; term < TERM_COUNT; term++) {
       try (var server =

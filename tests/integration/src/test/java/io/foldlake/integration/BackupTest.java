@@ -1,7 +1,9 @@
 package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.ScanRequest;
@@ -57,6 +59,7 @@ class BackupTest {
         long snapshotId = table.getTaggedSnapshotId("january");
         assertThat(CounterTable.scanRows(table, ScanRequest.ALL_ROWS)).isEqualTo(taggedRows);
         assertThat(table.getBucketCount()).isEqualTo(8);
+        checkPositionsNeedTableId(table, snapshotId);
         assertThat(table.describeTable().options()).containsEntry("max_sorted_runs", "16");
 
         assertThat(commands.runJsonCommand(restore).get("snapshot_id").asLong())
@@ -78,6 +81,18 @@ class BackupTest {
         });
       }
     }
+  }
+
+  /** The original table went on after its backup, so it can have issued any snapshot id. */
+  private static void checkPositionsNeedTableId(Table table, long snapshotId) {
+    for (long afterSnapshotId : List.of(1L, snapshotId, 1_000_000L)) {
+      assertThatThrownBy(
+              () -> table.openChangelogReader(ChangelogRequest.startAfter(afterSnapshotId)).close())
+          .hasMessageStartingWith("TABLE_NOT_FOUND");
+    }
+    table
+        .openChangelogReader(ChangelogRequest.startAfter(table.createPosition(snapshotId)))
+        .close();
   }
 
   private void createBackup(ProcessCluster commands, Path backup) {

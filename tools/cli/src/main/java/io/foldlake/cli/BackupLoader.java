@@ -160,7 +160,7 @@ final class BackupLoader {
 
   private Table openTarget(String tableName, Schema schema) {
     try {
-      return client.createTable(
+      return client.createRestoredTable(
           tableName, schema, manifest.primaryKey(), manifest.bucketCount(), manifest.options());
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.TABLE_EXISTS) {

@@ -45,7 +45,9 @@ public sealed interface Command {
     String tableId();
   }
 
-  record CreateTable(String tableId, String tableName, byte[] definition) implements Command {}
+  /** {@code isRestored} means that the table takes the place of one with unknown snapshot ids. */
+  record CreateTable(String tableId, String tableName, byte[] definition, boolean isRestored)
+      implements Command {}
 
   /** Adds a table that was recovered from the object store. */
   record ImportTable(TableState table) implements Command {}

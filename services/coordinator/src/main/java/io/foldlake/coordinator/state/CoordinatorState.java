@@ -2,6 +2,7 @@ package io.foldlake.coordinator.state;
 
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
@@ -90,7 +91,9 @@ public final class CoordinatorState {
             addTable(
                 TableRecord.createTable(
                     command,
-                    droppedNames.getMaxSnapshotId(command.tableName()),
+                    command.isRestored()
+                        ? ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID
+                        : droppedNames.getMaxSnapshotId(command.tableName()),
                     entry.timeMillis(),
                     version));
         case Command.ImportTable command ->

@@ -29,7 +29,7 @@ class CoordinatorStateTest {
 
   @BeforeEach
   void createTableWithTenSnapshots() {
-    applyCommand(new Command.CreateTable(TABLE_ID, "orders", new byte[] {7}));
+    applyCommand(new Command.CreateTable(TABLE_ID, "orders", new byte[] {7}, false));
     applyCommand(new Command.RaiseTerm(TABLE_ID, 0, "n0"));
     for (int snapshotId = 1; snapshotId <= 10; snapshotId++) {
       applyCommand(new Command.UpdateHead(TABLE_ID, 1, snapshotId, "m" + snapshotId, 0));
@@ -106,7 +106,7 @@ class CoordinatorStateTest {
             new Command.SetPin(TABLE_ID, "p", 6, 0), ErrorCode.INVALID_ARGUMENT,
             new Command.CreateTag(TABLE_ID, "t", 5), ErrorCode.SNAPSHOT_EXPIRED,
             new Command.CreateTag(TABLE_ID, "audit", 7), ErrorCode.INVALID_ARGUMENT,
-            new Command.CreateTable("other", "orders", new byte[0]), ErrorCode.TABLE_EXISTS,
+            new Command.CreateTable("other", "orders", new byte[0], false), ErrorCode.TABLE_EXISTS,
             new Command.DropTable("other", null), ErrorCode.TABLE_NOT_FOUND,
             new Command.RemoveNode("n9"), ErrorCode.INVALID_ARGUMENT);
     List<TableState> tables = state.listTables();
@@ -221,7 +221,7 @@ class CoordinatorStateTest {
     String name = "n" + random.nextInt(4);
     long number = random.nextInt(3);
     return switch (random.nextInt(17)) {
-      case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step});
+      case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step}, false);
       case 1 -> new Command.DropTable("t" + random.nextInt(20), null);
       case 2 -> new Command.ForgetDroppedTable(tableId);
       case 3 -> new Command.RaiseTerm(tableId, number, name);
@@ -276,7 +276,7 @@ class CoordinatorStateTest {
     restored.restoreSnapshot(state.encodeSnapshot());
     for (String name : List.of("orders", "other")) {
       restored.applyEntry(
-          new LogEntry(timeMillis, null, new Command.CreateTable(name, name, new byte[0])));
+          new LogEntry(timeMillis, null, new Command.CreateTable(name, name, new byte[0], false)));
     }
     assertThat(restored.listTables())
         .extracting(TableState::maxDroppedSnapshotId)
@@ -287,7 +287,7 @@ class CoordinatorStateTest {
   void appliesTheSnapshotIdOfAnEvictedNameToEveryName() {
     DroppedNames names = new DroppedNames(1);
     names.recordDrop(state.listTables().getFirst());
-    applyCommand(new Command.CreateTable("short", "short", new byte[0]));
+    applyCommand(new Command.CreateTable("short", "short", new byte[0], false));
     names.recordDrop(applyCommand(new Command.UpdateHead("short", 0, 1, "m1", 0)).table());
     assertThat(List.of("orders", "short", "other"))
         .extracting(names::getMaxSnapshotId)

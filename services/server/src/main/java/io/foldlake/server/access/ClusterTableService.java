@@ -53,9 +53,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
 
   @Override
   public TableHandle createTable(
-      String tableName, @Nullable String tableId, TableDefinition definition) {
+      String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
     return getHandle(
-        context.coordinator().createTable(tableName, tableId, definition.encodeDefinition()));
+        context
+            .coordinator()
+            .createTable(tableName, tableId, definition.encodeDefinition(), isRestored));
   }
 
   @Override

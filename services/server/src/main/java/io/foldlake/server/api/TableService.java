@@ -15,14 +15,15 @@ import org.jspecify.annotations.Nullable;
 public interface TableService {
   /** Creates a table and returns its handle. */
   default TableHandle createTable(String tableName, TableDefinition definition) {
-    return createTable(tableName, null, definition);
+    return createTable(tableName, null, definition, false);
   }
 
   /**
    * Creates a table with the given id, which makes a repetition harmless, or with a random one for
-   * null.
+   * null. With {@code isRestored}, its positions need its table id.
    */
-  TableHandle createTable(String tableName, @Nullable String tableId, TableDefinition definition);
+  TableHandle createTable(
+      String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored);
 
   /**
    * Returns the table that has this name now. With {@code tableId}, a table with another id is

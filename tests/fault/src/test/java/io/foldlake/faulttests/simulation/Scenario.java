@@ -46,7 +46,10 @@ final class Scenario {
   static final Map<String, String> SHORT_RETENTION =
       Map.of("snapshot_retention", "1s", "changelog_retention", "1s");
 
-  /** Decides the committer and the owners, which must not depend on the messages of the start. */
+  /**
+   * Decides the committer and the owners. Some scenarios need a committer that is a coordinator and
+   * keeps a bucket when the table gets two owners.
+   */
   private static final String TABLE_ID = "54820cd25c4ca867";
 
   private static final int MACHINE_COUNT = 4;
@@ -114,7 +117,7 @@ final class Scenario {
               scenario.cluster.chooseNode(),
               service ->
                   service.createTable(
-                      SimulatedTable.NAME, TABLE_ID, table.createDefinition(2, options)));
+                      SimulatedTable.NAME, TABLE_ID, table.createDefinition(2, options), false));
           scenario.cluster.waitUntil(
               "the table has a committer", () -> scenario.readState().committerNodeId() != null);
           steps.accept(scenario);
