@@ -6,6 +6,7 @@ import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClass;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -96,7 +98,8 @@ final class SimulatedNetwork {
   private final class Endpoint implements Transport {
     private final String address;
     private final SimulatedProcess process;
-    private final Map<String, Function<Object, CompletableFuture<?>>> handlers = new HashMap<>();
+    private final Map<String, BiFunction<WorkClass, Object, CompletableFuture<?>>> handlers =
+        new HashMap<>();
     private final Map<Long, Runnable> openCalls = new LinkedHashMap<>();
     private long callCount;
 
@@ -196,10 +199,10 @@ final class SimulatedNetwork {
             handlers
                 .getOrDefault(
                     method.name(),
-                    _ ->
+                    (_, _) ->
                         CompletableFuture.failedFuture(
                             new RpcException("no handler for method=" + method.name(), null)))
-                .apply(request);
+                .apply(method.workClass(), request);
       } catch (RuntimeException e) {
         response = CompletableFuture.failedFuture(e);
       }
@@ -240,13 +243,19 @@ final class SimulatedNetwork {
 
     @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
-      registerAsync(method, request -> process.submit(() -> handler.apply(request)));
+      handlers.put(
+          method.name(),
+          (workClass, request) ->
+              CompletableFuture.supplyAsync(
+                  () -> handler.apply(method.requestType().cast(request)),
+                  task -> process.startTask(workClass, task)));
     }
 
     @Override
     public <Q, R> void registerAsync(
         RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-      handlers.put(method.name(), request -> handler.apply(method.requestType().cast(request)));
+      handlers.put(
+          method.name(), (_, request) -> handler.apply(method.requestType().cast(request)));
     }
   }
 }

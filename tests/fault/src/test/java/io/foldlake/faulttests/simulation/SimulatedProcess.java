@@ -14,6 +14,8 @@ final class SimulatedProcess implements Scheduler {
   private static final long START_TIME_MILLIS = 1_800_000_000_000L;
   private static final long MAX_SWITCH_NANOS = 100_000;
 
+  private static final ScopedValue<WorkClass> WORK_CLASS = ScopedValue.newInstance();
+
   private final EventLoop loop;
   private final CommitGate commitGate = new CommitGate(this);
 
@@ -110,10 +112,15 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
+    startTask(WorkClass.COMMIT, task);
+  }
+
+  /** Starts a task without the delay that {@link #execute} gives to elastic classes. */
+  void startTask(WorkClass workClass, Runnable task) {
     new SimulatedTask(loop, step -> runLater(loop.getRandom().nextLong(MAX_SWITCH_NANOS), step))
         .startTask(() -> {
           try {
-            task.run();
+            ScopedValue.where(WORK_CLASS, workClass).run(task);
           } catch (RuntimeException | Error e) {
             if (isAlive && !(e instanceof InjectedError)) {
               loop.reportFailure(e);
@@ -142,11 +149,18 @@ final class SimulatedProcess implements Scheduler {
 
   @Override
   public void execute(WorkClass workClass, Runnable task) {
-    if (workClass.isElastic()) {
-      runLater(loop.getRandom().nextLong(maxBackgroundDelayNanos), () -> execute(task));
+    // The subtasks of a running elastic task are not delayed again.
+    if (workClass.isElastic() && !getWorkClass().isElastic()) {
+      runLater(
+          loop.getRandom().nextLong(maxBackgroundDelayNanos), () -> startTask(workClass, task));
     } else {
-      execute(task);
+      startTask(workClass, task);
     }
+  }
+
+  @Override
+  public WorkClass getWorkClass() {
+    return WORK_CLASS.orElse(WorkClass.COMMIT);
   }
 
   @Override
