@@ -163,15 +163,30 @@ class SequenceScenarioTest {
         scenario -> {
           scenario.commitSequence(1, put(1, "a"));
           scenario.commitSequence(2, put(1, "b"));
-          scenario.sleepSeconds(55);
+          shiftClocks(scenario, List.of(scenario.findCommitter()), 60);
+          assertThat(scenario.commitSequence(2, put(1, "b")).isDuplicate()).isTrue();
+          for (int offsetMinutes : List.of(-60, 60)) {
+            shiftClocks(scenario, scenario.cluster.getNodes(), offsetMinutes);
+            assertThat(scenario.commitSequence(2, put(1, "b")).isDuplicate()).isTrue();
+          }
+          scenario.sleepSeconds(49);
           scenario.commitRows();
           assertThat(scenario.commitSequence(2, put(1, "b")).isDuplicate()).isTrue();
           scenario.sleepSeconds(6);
           scenario.commitRows();
           assertFailure(ErrorCode.SEQUENCE_GAP, () -> scenario.commitSequence(2, put(1, "b")));
           assertThat(scenario.commitSequence(1, put(1, "c")).isDuplicate()).isFalse();
+          // The history of the writer's first use stays expired when the clocks go back.
+          shiftClocks(scenario, scenario.cluster.getNodes(), 0);
           assertThat(scenario.commitSequence(2, put(1, "d")).isDuplicate()).isFalse();
           assertThat(scenario.commitSequence(1, put(1, "c")).isDuplicate()).isTrue();
         });
+  }
+
+  /** Sets the clocks, lets heartbeats report them for 2 s, and publishes a snapshot. */
+  private static void shiftClocks(Scenario scenario, List<SimulatedNode> nodes, int offsetMinutes) {
+    nodes.forEach(node -> node.shiftClock(Duration.ofMinutes(offsetMinutes)));
+    scenario.sleepSeconds(2);
+    scenario.commitRows();
   }
 }
