@@ -15,6 +15,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +55,7 @@ public final class ChangelogWriter {
   private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<RowBatch> pendingParts = new ArrayList<>();
   private final StringBuilder bucketIndex = new StringBuilder();
+  private final BitSet writtenBuckets = new BitSet();
   private long fileBytes;
   private long pendingBytes;
   private int currentBucket = -1;
@@ -109,6 +111,11 @@ public final class ChangelogWriter {
   /** Returns an upper estimate of the size of the file so far. */
   public long getSizeBytes() {
     return fileBytes + pendingBytes;
+  }
+
+  /** Returns the buckets of the changes so far. */
+  public BitSet getBuckets() {
+    return (BitSet) writtenBuckets.clone();
   }
 
   /** Returns the content of the file. */
@@ -182,6 +189,7 @@ public final class ChangelogWriter {
     }
     finishBucket(',');
     currentBucket = bucket;
+    writtenBuckets.set(bucket);
   }
 
   private void finishBucket(char terminator) {

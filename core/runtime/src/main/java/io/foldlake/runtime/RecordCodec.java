@@ -1,15 +1,23 @@
 package io.foldlake.runtime;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes records as CBOR maps of their components. Other methods of a record are not encoded. */
@@ -28,6 +36,10 @@ public final class RecordCodec {
                 return new ComponentNaming(config, type);
               }
             })
+        .addModule(
+            new SimpleModule()
+                .addSerializer(BitSet.class, new BitSetSerializer())
+                .addDeserializer(BitSet.class, new BitSetDeserializer()))
         .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS);
   }
 
@@ -44,6 +56,21 @@ public final class RecordCodec {
       return MAPPER.readValue(bytes, type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static final class BitSetSerializer extends JsonSerializer<BitSet> {
+    @Override
+    public void serialize(BitSet bits, JsonGenerator output, SerializerProvider context)
+        throws IOException {
+      output.writeBinary(bits.toByteArray());
+    }
+  }
+
+  private static final class BitSetDeserializer extends JsonDeserializer<BitSet> {
+    @Override
+    public BitSet deserialize(JsonParser input, DeserializationContext context) throws IOException {
+      return BitSet.valueOf(input.getBinaryValue());
     }
   }
 

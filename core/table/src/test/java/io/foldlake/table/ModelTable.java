@@ -492,6 +492,7 @@ final class ModelTable {
                   store.readRange(
                       skipped.file().getName(TABLE_ID), skipped.offset(), skipped.length()));
       int changeCount = 0;
+      BitSet buckets = new BitSet();
       for (int batchIndex = 0; batchIndex < reader.getBatchCount(); batchIndex++) {
         io.foldlake.changelog.ChangelogBatch batch = reader.readBatch(batchIndex);
         byte[] kinds = batch.decodeKinds();
@@ -499,11 +500,11 @@ final class ModelTable {
         List<Write> rows =
             parseRows(definition.schema(), batch.decodeRows(definition.schema().columns()));
         for (int row = 0; row < rows.size(); row++) {
+          Write write = rows.get(row);
+          buckets.set(keyBuckets[write.key()]);
           if (skippedRows.get(changeCount + row)) {
             continue;
           }
-          Write write = rows.get(row);
-          assertThat(keyBuckets[write.key()]).isBetween(file.firstBucket(), file.lastBucket());
           changes
               .computeIfAbsent(write.key(), key -> new ArrayList<>())
               .add(
@@ -515,6 +516,7 @@ final class ModelTable {
         changeCount += rows.size();
       }
       assertThat(changeCount).isEqualTo(file.changeCount());
+      assertThat(file.buckets()).isEqualTo(buckets);
     }
     return changes;
   }

@@ -53,7 +53,7 @@ record ChangelogSegment(
             new ChangelogSegment(
                 new Key(table.getTableId(), file.file().id(), 0),
                 fileBytes,
-                file.firstBucket(),
+                file.getFirstBucket(),
                 () -> bytes.readRange(0, fileBytes),
                 ChangelogSegment::parseFile));
         continue;
@@ -69,7 +69,7 @@ record ChangelogSegment(
             new ChangelogSegment(
                 new Key(table.getTableId(), file.file().id(), index),
                 reader.getBatchBytes(index),
-                file.firstBucket(),
+                file.getFirstBucket(),
                 isEarly
                     ? () ->
                         EarlyChangelog.rewriteBatch(

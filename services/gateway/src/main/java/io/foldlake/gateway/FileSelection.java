@@ -34,8 +34,8 @@ record FileSelection(BitSet buckets, @Nullable BitSet firstBuckets) {
   }
 
   boolean includesFile(ChangelogFile file) {
-    return (firstBuckets == null || firstBuckets.get(file.firstBucket()))
-        && intersectsRange(file.firstBucket(), file.lastBucket());
+    return (firstBuckets == null || firstBuckets.get(file.getFirstBucket()))
+        && buckets.intersects(file.buckets());
   }
 
   /** Returns whether a bucket from {@code firstBucket} to {@code lastBucket} is selected. */

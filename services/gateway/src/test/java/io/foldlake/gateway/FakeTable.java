@@ -173,8 +173,7 @@ final class FakeTable {
     ChangelogFile file =
         ChangelogFile.of(
             new ObjectRef(ObjectRef.Kind.CHANGELOG, 0, 0, snapshotId, sizeBytes),
-            0,
-            BUCKET_COUNT - 1,
+            BitSet.valueOf(new long[] {(1 << BUCKET_COUNT) - 1}),
             0);
     return skippedRows.containsKey(snapshotId)
         ? file.withSkippedRows(new PositionList(file.file(), 0, 0))

@@ -105,7 +105,7 @@ final class ChangelogPart {
                       lastBucket,
                       epoch,
                       writer.finishFile()));
-      files.add(ChangelogFile.of(file, firstBucket, lastBucket, changeCount));
+      files.add(ChangelogFile.of(file, writer.getBuckets(), changeCount));
     }
     fileFromKey = nextKey;
     changeCount = 0;

@@ -45,8 +45,8 @@ public final class EarlyCommit {
       List<PositionList> lists =
           positionStore.writePositions(
               skippedRows,
-              files.getFirst().firstBucket(),
-              files.getLast().lastBucket(),
+              files.getFirst().getFirstBucket(),
+              files.getLast().getLastBucket(),
               epoch,
               uploads);
       for (int index = 0; index < files.size(); index++) {

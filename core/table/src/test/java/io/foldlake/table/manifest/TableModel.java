@@ -22,6 +22,7 @@ import io.foldlake.table.retention.GarbageCollector;
 import io.foldlake.table.retention.GarbageCollector.Retention;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,10 @@ final class TableModel {
     }
     var changelogFiles =
         Stream.generate(() ->
-                ChangelogFile.of(putObject(ObjectRef.Kind.CHANGELOG), 0, 2, random.nextInt(999)))
+                ChangelogFile.of(
+                    putObject(ObjectRef.Kind.CHANGELOG),
+                    BitSet.valueOf(new long[] {0b101, 0, 1L << 40}),
+                    random.nextInt(999)))
             .limit(random.nextInt(3))
             .toList();
     var expected =

@@ -185,7 +185,7 @@ final class PrepareRound {
       changelogFiles.addAll(call.response.resultNow().changelogFiles());
     }
     deltas.sort(Comparator.comparingInt(BucketDelta::bucket));
-    changelogFiles.sort(Comparator.comparingInt(ChangelogFile::firstBucket));
+    changelogFiles.sort(Comparator.comparingInt(ChangelogFile::getFirstBucket));
     OwnerCall last = finishedCalls.isEmpty() ? null : finishedCalls.getLast();
     return new Result(
         deltas,
