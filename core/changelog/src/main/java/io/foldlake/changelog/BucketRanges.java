@@ -1,5 +1,6 @@
 package io.foldlake.changelog;
 
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The ascending buckets of one changelog batch, and the number of consecutive rows of each. */
@@ -23,6 +24,30 @@ public record BucketRanges(int[] buckets, int[] rowCounts) {
       rowCount += selectedBuckets.get(buckets[index]) ? rowCounts[index] : 0;
     }
     return rowCount;
+  }
+
+  /** Sets in {@code rows} the indexes of the rows outside {@code selectedBuckets}. */
+  void addUnselectedRows(BitSet selectedBuckets, BitSet rows) {
+    for (int index = 0, start = 0; index < buckets.length; start += rowCounts[index++]) {
+      if (!selectedBuckets.get(buckets[index])) {
+        rows.set(start, start + rowCounts[index]);
+      }
+    }
+  }
+
+  /** Returns the ranges of the batch without {@code omittedRows}. */
+  BucketRanges omitRows(BitSet omittedRows) {
+    int[] keptBuckets = new int[buckets.length];
+    int[] keptRowCounts = new int[buckets.length];
+    int keptCount = 0;
+    for (int index = 0, start = 0; index < buckets.length; start += rowCounts[index++]) {
+      keptBuckets[keptCount] = buckets[index];
+      keptRowCounts[keptCount] =
+          rowCounts[index] - omittedRows.get(start, start + rowCounts[index]).cardinality();
+      keptCount += keptRowCounts[keptCount] > 0 ? 1 : 0;
+    }
+    return new BucketRanges(
+        Arrays.copyOf(keptBuckets, keptCount), Arrays.copyOf(keptRowCounts, keptCount));
   }
 
   /** Returns the indexes of the rows in {@code selectedBuckets}. */

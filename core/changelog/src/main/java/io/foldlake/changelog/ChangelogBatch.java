@@ -52,14 +52,20 @@ public final class ChangelogBatch {
   public @Nullable EncodedBatch selectStoredColumns(List<ColumnDefinition> columns) {
     List<EncodedColumn> selected = new ArrayList<>(columns.size());
     for (ColumnDefinition column : columns) {
-      Integer index = columnIndexesByFieldId.get(column.fieldId());
-      if (index == null
-          || !fields.get(index).type().equals(ArrowTypes.toArrowType(column.type()))) {
+      EncodedColumn storedColumn = findStoredColumn(column);
+      if (storedColumn == null) {
         return null;
       }
-      selected.add(stored.columns().get(index));
+      selected.add(storedColumn);
     }
     return new EncodedBatch(stored.rowCount(), selected, stored.isCompressed());
+  }
+
+  @Nullable EncodedColumn findStoredColumn(ColumnDefinition column) {
+    Integer index = columnIndexesByFieldId.get(column.fieldId());
+    return index != null && fields.get(index).type().equals(ArrowTypes.toArrowType(column.type()))
+        ? stored.columns().get(index)
+        : null;
   }
 
   /**

@@ -101,27 +101,17 @@ public final class ChangelogReader {
     return bucketRanges.get(batchIndex);
   }
 
-  /** Returns the stored size of a batch. */
-  public int getBatchBytes(int batchIndex) {
-    return Math.toIntExact(
-        blocks.get(batchIndex).getMetadataLength() + blocks.get(batchIndex).getBodyLength());
+  /** Returns the position of a batch in the file. */
+  long getBatchOffset(int batchIndex) {
+    return blocks.get(batchIndex).getOffset();
   }
 
   /** Reads a batch; its buffers are decompressed only when columns are decoded. */
   public ChangelogBatch readBatch(int batchIndex) {
-    return wrapBatch(batchIndex, readBatchBytes(batchIndex));
-  }
-
-  /** Returns the stored bytes of a batch. */
-  public ByteBuffer readBatchBytes(int batchIndex) {
-    return readBytes(blocks.get(batchIndex).getOffset(), getBatchBytes(batchIndex));
-  }
-
-  /**
-   * Returns a view of the result of {@link #readBatchBytes}, or of a copy of it, with position 0.
-   */
-  public ChangelogBatch wrapBatch(int batchIndex, ByteBuffer bytes) {
-    int headerBytes = blocks.get(batchIndex).getMetadataLength();
+    ArrowBlock block = blocks.get(batchIndex);
+    int headerBytes = block.getMetadataLength();
+    ByteBuffer bytes =
+        readBytes(block.getOffset(), Math.toIntExact(headerBytes + block.getBodyLength()));
     try {
       Message message = Message.getRootAsMessage(bytes.slice(Long.BYTES, headerBytes - Long.BYTES));
       RecordBatch header = (RecordBatch) message.header(new RecordBatch());

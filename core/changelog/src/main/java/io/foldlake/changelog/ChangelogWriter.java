@@ -32,7 +32,7 @@ public final class ChangelogWriter {
   public static final byte UPDATE_AFTER = 2;
   public static final byte DELETE = 3;
 
-  /** The snapshot id in a file that is written early; see {@link EarlyChangelog}. */
+  /** The snapshot id in a file that is written early; a {@link ChangelogProjection} replaces it. */
   public static final long UNKNOWN_SNAPSHOT_ID = 0;
 
   static final String VERSION = "1";

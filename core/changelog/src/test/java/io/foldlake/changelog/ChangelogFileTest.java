@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.ColumnValues;
+import io.foldlake.format.Columns;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -138,8 +142,90 @@ class ChangelogFileTest {
     }
   }
 
+  @Test
+  void projectsColumnsAndBucketsOfEarlyFileWithoutItsSkippedRows() {
+    byte[] file = writeFile(ChangelogWriter.UNKNOWN_SNAPSHOT_ID);
+    assertThat(ChangelogProjection.countSegments(file.length)).isGreaterThan(1);
+    for (int round = 0; round < 8; round++) {
+      List<ColumnDefinition> columns = COLUMNS.stream().filter(_ -> random.nextBoolean()).toList();
+      BitSet selectedBuckets = new BitSet();
+      random.ints(1 << round, 0, 120).forEach(selectedBuckets::set);
+      selectedBuckets.set(buckets[random.nextInt(CHANGE_COUNT)]);
+      BitSet skippedRows = new BitSet();
+      random.ints(7L * round, 0, CHANGE_COUNT).forEach(skippedRows::set);
+      int[] kept =
+          IntStream.range(0, CHANGE_COUNT)
+              .filter(change -> selectedBuckets.get(buckets[change]) && !skippedRows.get(change))
+              .toArray();
+      int from = 0;
+      for (ChangelogBatch batch : projectFile(file, columns, selectedBuckets, skippedRows)) {
+        int[] changes = Arrays.copyOfRange(kept, from, from += batch.getRowCount());
+        int[] rows = Arrays.stream(changes).map(change -> rowIndexes[change]).toArray();
+        List<Column> expected =
+            columns.stream()
+                .map(column -> source.columns().get(COLUMNS.indexOf(column)))
+                .map(column -> Columns.selectRows(column, rows, 0, rows.length))
+                .toList();
+        assertThat(batch.decodeRows(columns).encodeBatch())
+            .isEqualTo(new RowBatch(rows.length, expected).encodeBatch());
+        assertThat(batch.decodeCommitIndexes())
+            .isEqualTo(Arrays.stream(changes).map(change -> commitIndexes[change]).toArray());
+        assertThat(((LongColumn) batch.decodeColumn(ChangeColumns.SNAPSHOT_ID)).values())
+            .containsOnly(9);
+        BucketRanges ranges = batch.getBucketRanges();
+        assertThat(
+                IntStream.range(0, ranges.buckets().length)
+                    .flatMap(index ->
+                        IntStream.range(0, ranges.rowCounts()[index])
+                            .map(_ -> ranges.buckets()[index]))
+                    .toArray())
+            .isEqualTo(Arrays.stream(changes).map(change -> buckets[change]).toArray());
+      }
+      assertThat(from).isEqualTo(kept.length);
+    }
+  }
+
+  @Test
+  void keepsStoredBuffersOfEarlyBatchesWithoutSkippedRows() {
+    byte[] file = writeFile(ChangelogWriter.UNKNOWN_SNAPSHOT_ID);
+    BitSet allBuckets = new BitSet();
+    allBuckets.set(0, 120);
+    List<ByteBuffer> content =
+        new ChangelogProjection(9, file.length, 0, COLUMNS, allBuckets, new BitSet())
+            .readContent((offset, length) -> ByteBuffer.wrap(file).slice((int) offset, length));
+    int sizeBytes = content.stream().mapToInt(ByteBuffer::remaining).sum();
+    assertThat(
+            content.stream()
+                .filter(part -> !isViewOf(part, file))
+                .mapToInt(ByteBuffer::remaining)
+                .sum())
+        .isBetween(1, sizeBytes / 100);
+  }
+
+  @SuppressWarnings({"ByteBufferBackingArray", "ReferenceEquality"}) // Compares identities.
+  private static boolean isViewOf(ByteBuffer buffer, byte[] bytes) {
+    return buffer.array() == bytes;
+  }
+
+  private static List<ChangelogBatch> projectFile(
+      byte[] file, List<ColumnDefinition> columns, BitSet selectedBuckets, BitSet skippedRows) {
+    List<ChangelogBatch> batches = new ArrayList<>();
+    for (int index = 0; index < ChangelogProjection.countSegments(file.length); index++) {
+      var projection =
+          new ChangelogProjection(9, file.length, index, columns, selectedBuckets, skippedRows);
+      List<ByteBuffer> content =
+          projection.readContent((offset, length) -> ByteBuffer.wrap(file, (int) offset, length));
+      batches.addAll(projection.parseBatches(ByteBuffer.wrap(concatenateBuffers(content))));
+    }
+    return batches;
+  }
+
   private byte[] writeFile() {
-    ChangelogWriter writer = new ChangelogWriter(SCHEMA, 7);
+    return writeFile(7);
+  }
+
+  private byte[] writeFile(long snapshotId) {
+    ChangelogWriter writer = new ChangelogWriter(SCHEMA, snapshotId);
     for (int from = 0; from < CHANGE_COUNT; from += 777) {
       int to = Math.min(CHANGE_COUNT, from + 777);
       writer.appendChanges(

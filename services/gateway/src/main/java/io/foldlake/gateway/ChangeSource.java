@@ -13,13 +13,13 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
+import io.foldlake.gateway.ChangelogCache.Loader;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +68,6 @@ final class ChangeSource implements MessageSource {
 
   private final ChangeFilter filter;
   private final List<ColumnDefinition> columns;
-  private final BitSet buckets = new BitSet();
   private final FileSelection files;
   private final boolean allowsCompression;
   private final long endSnapshotId;
@@ -79,8 +78,6 @@ final class ChangeSource implements MessageSource {
   private @Nullable CompletableFuture<Long> newerSnapshot;
   private long latestSnapshotId;
   private long listedSnapshotId;
-  private long requestedSnapshotId;
-  private long readAheadBytes;
   private int nextBatchIndex;
   private boolean isDecoding;
 
@@ -113,11 +110,11 @@ final class ChangeSource implements MessageSource {
     TableDefinition naming =
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, requestedEnd);
     TableDefinition latest = table.getDefinition();
-    request.getBuckets(latest.bucketCount()).forEach(buckets::set);
-    this.files = FileSelection.parseSelection(request, latest.bucketCount(), buckets);
     this.binding = new ColumnBinding(naming, request);
     this.schemaSnapshotId = Math.max(afterSnapshotId, naming.getSchemaSnapshotId());
     this.filter = createFilter(latest.revertColumnsTo(schemaSnapshotId).schema());
+    this.files =
+        FileSelection.parseSelection(request, latest.bucketCount(), filter.listUsedColumns());
     this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
     this.sender =
         new BatchSender(
@@ -132,7 +129,6 @@ final class ChangeSource implements MessageSource {
     if (allowsCompression) {
       sender.enableCompression();
     }
-    context.changelogCache().addReaders(1);
   }
 
   private ChangeFilter createFilter(TableSchema schema) {
@@ -162,7 +158,6 @@ final class ChangeSource implements MessageSource {
 
   @Override
   public void close() {
-    context.changelogCache().addReaders(-1);
     if (isDecoding) {
       context.changelogCache().getDecodedColumns().addReaders(-1);
     }
@@ -192,12 +187,14 @@ final class ChangeSource implements MessageSource {
               .changelogCache()
               .acquireEntry(
                   new ListingKey(table.getTableId(), snapshotId, files),
-                  ENTRY_OVERHEAD_BYTES,
                   isLive(snapshotId),
-                  // Commits and lookups share the manifests that a listing loads.
-                  WorkClass.INTERACTIVE,
-                  () -> listChanges(snapshotId),
-                  _ -> {});
+                  new Loader<>(
+                      // Commits and lookups share the manifests that a listing loads.
+                      WorkClass.INTERACTIVE,
+                      ENTRY_OVERHEAD_BYTES,
+                      () -> listChanges(snapshotId),
+                      _ -> ENTRY_OVERHEAD_BYTES,
+                      _ -> {}));
       listings.addLast(new Listing(snapshotId, changes));
     }
   }
@@ -216,51 +213,64 @@ final class ChangeSource implements MessageSource {
   }
 
   private void requestSegments() {
-    while (readAheadBytes < context.changelogCache().getReadAheadBytes()
-        && deliveries.size() < READ_AHEAD_SEGMENT_COUNT) {
-      TableSchema newSchema = null;
-      if (unrequestedSegments.isEmpty()) {
-        if (listings.isEmpty()
-            || listings.getFirst().changes().getValue().state() != Future.State.SUCCESS) {
+    while (deliveries.size() < READ_AHEAD_SEGMENT_COUNT) {
+      if (!unrequestedSegments.isEmpty()) {
+        if (!deliveries.isEmpty() && !canReadAhead(unrequestedSegments.getFirst())) {
           return;
         }
+        ChangelogSegment segment = unrequestedSegments.removeFirst();
+        deliveries.addLast(
+            new Delivery(
+                segment.snapshotId(),
+                unrequestedSegments.isEmpty(),
+                segment.file().getFirstBucket(),
+                null,
+                acquireContent(segment)));
+      } else if (!listings.isEmpty()
+          && listings.getFirst().changes().getValue().state() == Future.State.SUCCESS) {
         Listing listing = listings.removeFirst();
-        newSchema = listing.changes().getValue().resultNow().newSchema();
-        unrequestedSegments.addAll(listing.changes().getValue().resultNow().segments());
+        SnapshotChanges changes = listing.changes().getValue().resultNow();
         listing.changes().releaseEntry();
-        requestedSnapshotId = listing.snapshotId();
+        unrequestedSegments.addAll(changes.segments());
+        if (changes.segments().isEmpty()) {
+          deliveries.addLast(
+              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null));
+        }
+      } else {
+        return;
       }
-      ChangelogSegment segment = unrequestedSegments.pollFirst();
-      Entry<ChangelogSegment.Content> content = segment == null ? null : acquireContent(segment);
-      deliveries.addLast(
-          new Delivery(
-              requestedSnapshotId,
-              unrequestedSegments.isEmpty(),
-              segment == null ? 0 : segment.fileFirstBucket(),
-              newSchema,
-              content));
     }
   }
 
+  private boolean canReadAhead(ChangelogSegment segment) {
+    long heldBytes = (long) segment.estimateSizeBytes() + ENTRY_OVERHEAD_BYTES;
+    for (Delivery delivery : deliveries) {
+      heldBytes += delivery.content() == null ? 0 : delivery.content().getSizeBytes();
+    }
+    return heldBytes <= context.changelogCache().getReadAheadBytes(isLive(segment.snapshotId()));
+  }
+
   private Entry<ChangelogSegment.Content> acquireContent(ChangelogSegment segment) {
-    boolean isLive = isLive(requestedSnapshotId);
-    Entry<ChangelogSegment.Content> content =
-        context
-            .changelogCache()
-            .acquireEntry(
-                segment.key(),
-                (long) segment.sizeBytes() + ENTRY_OVERHEAD_BYTES,
-                isLive,
+    boolean isLive = isLive(segment.snapshotId());
+    return context
+        .changelogCache()
+        .acquireEntry(
+            segment.key(),
+            isLive,
+            new Loader<>(
                 isLive ? WorkClass.INTERACTIVE : WorkClass.BULK,
-                () -> {
-                  if (!isLive) {
-                    context.scheduler().getCommitGate().awaitTurn();
-                  }
-                  context.counters().fetchedChangelogBytes.add(segment.sizeBytes());
-                  return segment.loadContent(context.memory());
-                },
-                loaded -> loaded.memory().release());
-    readAheadBytes += content.getSizeBytes();
+                (long) segment.estimateSizeBytes() + ENTRY_OVERHEAD_BYTES,
+                () -> loadContent(segment, isLive),
+                content -> (long) content.memory().capacity() + ENTRY_OVERHEAD_BYTES,
+                content -> content.memory().release()));
+  }
+
+  private ChangelogSegment.Content loadContent(ChangelogSegment segment, boolean isLive) {
+    if (!isLive) {
+      context.scheduler().getCommitGate().awaitTurn();
+    }
+    ChangelogSegment.Content content = segment.loadContent(context.memory());
+    context.counters().fetchedChangelogBytes.add(content.memory().capacity());
     return content;
   }
 
@@ -330,7 +340,7 @@ final class ChangeSource implements MessageSource {
       sendNextRows(unsentChanges, delivery, endsSnapshot);
       return true;
     }
-    int rowCount = batch.getBucketRanges().countRows(buckets);
+    int rowCount = batch.getBucketRanges().countRows(files.buckets());
     ChangeFilter.Selection selection = null;
     if (rowCount > 0 && !filter.isEmpty()) {
       NonBlocking.checkBlockingAllowed();
@@ -384,12 +394,11 @@ final class ChangeSource implements MessageSource {
     return filter.selectChanges(
         batch,
         column -> decodedColumns.decodeColumn(batch, column),
-        batch.getBucketRanges().selectRows(buckets));
+        batch.getBucketRanges().selectRows(files.buckets()));
   }
 
   private void releaseDelivery(Delivery delivery) {
     if (delivery.content() != null) {
-      readAheadBytes -= delivery.content().getSizeBytes();
       delivery.content().releaseEntry();
     }
   }

@@ -2,60 +2,74 @@ package io.foldlake.gateway;
 
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
- * Shares what is loaded from changelog files among the readers of a gateway. Live and lagging
- * readers find each other's entries, but add to separate first-in, first-out queues, so that a
- * lagging reader never evicts what live readers need. Thread-safe.
+ * Shares what is loaded from changelog files among the readers of a gateway, and bounds their
+ * read-ahead. Live and lagging readers find each other's entries, but add to separate regions, so
+ * that a lagging reader never evicts what live readers need. An entry counts against its region
+ * until it is freed. Thread-safe.
  */
 final class ChangelogCache {
-  private static final int MIN_READ_AHEAD_BYTES = 4 << 20;
   private static final int MAX_READ_AHEAD_BYTES = 32 << 20;
 
-  private final AtomicInteger readerCount = new AtomicInteger();
+  /**
+   * How a missing entry is loaded.
+   *
+   * @param estimatedBytes the entry's size until {@code weigher} can measure it
+   * @param disposer frees the value after its last use
+   */
+  record Loader<T>(
+      WorkClass workClass,
+      long estimatedBytes,
+      Supplier<T> supplier,
+      ToLongFunction<T> weigher,
+      Consumer<T> disposer) {}
+
   private final Scheduler scheduler;
   private final GatewayCounters counters;
   private final Map<Object, Entry<?>> entries = new HashMap<>();
-  private final EvictionQueue liveQueue;
-  private final EvictionQueue laggingQueue;
+  private final Region liveRegion = new Region();
+  private final Region laggingRegion = new Region();
+  private final long maxRegionBytes;
   private final DecodedColumnCache decodedColumns;
 
   ChangelogCache(Scheduler scheduler, long maxBytes, GatewayCounters counters) {
     this.scheduler = scheduler;
     this.counters = counters;
     this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
-    this.laggingQueue = new EvictionQueue(maxBytes / 4);
-    this.liveQueue = new EvictionQueue(maxBytes - maxBytes / 4);
+    this.maxRegionBytes = maxBytes / 2;
   }
 
   /**
    * Returns the entry of {@code key}, which the caller must release, and starts {@code loader} if
-   * there is none or its load has failed. {@code disposer} frees the value after its last use.
+   * there is none or its load has failed.
    */
   @SuppressWarnings("unchecked") // Equal keys have the same type of value.
-  synchronized <T> Entry<T> acquireEntry(
-      Object key,
-      long sizeBytes,
-      boolean isLive,
-      WorkClass workClass,
-      Supplier<T> loader,
-      Consumer<T> disposer) {
-    Entry<T> entry = (Entry<T>) entries.get(key);
-    if (entry != null && !entry.value.isCompletedExceptionally()) {
-      entry.referenceCount.incrementAndGet();
-      return entry;
+  synchronized <T> Entry<T> acquireEntry(Object key, boolean isLive, Loader<T> loader) {
+    Entry<T> existing = (Entry<T>) entries.get(key);
+    if (existing != null && !existing.value.isCompletedExceptionally()) {
+      existing.addReader();
+      return existing;
     }
-    entry = new Entry<>(key, sizeBytes, scheduler.submit(workClass, loader), disposer);
+    Entry<T> entry =
+        new Entry<>(
+            this,
+            key,
+            isLive ? liveRegion : laggingRegion,
+            scheduler.submit(loader.workClass(), loader.supplier()),
+            loader.disposer());
     entries.put(key, entry);
-    (isLive ? liveQueue : laggingQueue).addEntry(entry);
+    entry.setSizeBytes(loader.estimatedBytes());
+    var _ =
+        entry.value.thenAccept(value -> entry.setSizeBytes(loader.weigher().applyAsLong(value)));
     return entry;
   }
 
@@ -63,40 +77,42 @@ final class ChangelogCache {
     return decodedColumns;
   }
 
-  void addReaders(int count) {
-    readerCount.addAndGet(count);
-  }
-
   /**
-   * Returns how much one reader may fetch ahead. One storage node delivers a segment far slower
-   * than a reader takes it, so several must be under way.
+   * Returns how much one reader may hold if it reads ahead: as much as no reader holds. That gives
+   * each of n readers with different entries 1/(n + 1) of the region.
    */
-  int getReadAheadBytes() {
-    return Math.clamp(
-        2 * laggingQueue.maxBytes / Math.max(1, readerCount.get()),
-        MIN_READ_AHEAD_BYTES,
-        MAX_READ_AHEAD_BYTES);
+  synchronized long getReadAheadBytes(boolean isLive) {
+    Region region = isLive ? liveRegion : laggingRegion;
+    return Math.min(MAX_READ_AHEAD_BYTES, maxRegionBytes - region.heldBytes);
   }
 
   /** Drops all entries; those in use are freed after their last use. */
   synchronized void clearEntries() {
-    liveQueue.evictEntries(0);
-    laggingQueue.evictEntries(0);
+    entries.clear();
+    liveRegion.evictEntries(0);
+    laggingRegion.evictEntries(0);
   }
 
-  /** A value that is loaded or loading. */
+  /** A value that is loaded or loading. The cache's monitor guards its state. */
   static final class Entry<T> {
+    private final ChangelogCache cache;
     private final Object key;
-    private final long sizeBytes;
+    private final Region region;
     private final CompletableFuture<T> value;
     private final Consumer<T> disposer;
+    private volatile long sizeBytes;
+    private int readerCount = 1;
+    private boolean isFreed;
 
-    /** Starts with the references of the cache and of the first reader. */
-    private final AtomicInteger referenceCount = new AtomicInteger(2);
-
-    private Entry(Object key, long sizeBytes, CompletableFuture<T> value, Consumer<T> disposer) {
+    private Entry(
+        ChangelogCache cache,
+        Object key,
+        Region region,
+        CompletableFuture<T> value,
+        Consumer<T> disposer) {
+      this.cache = cache;
       this.key = key;
-      this.sizeBytes = sizeBytes;
+      this.region = region;
       this.value = value;
       this.disposer = disposer;
     }
@@ -110,37 +126,63 @@ final class ChangelogCache {
     }
 
     void releaseEntry() {
-      if (referenceCount.decrementAndGet() == 0) {
-        var _ = value.thenAccept(disposer);
+      synchronized (cache) {
+        if (--readerCount > 0) {
+          return;
+        }
+        region.heldBytes -= sizeBytes;
+        if (equals(cache.entries.get(key))) {
+          region.idleEntries.addLast(this);
+          region.evictEntries(cache.maxRegionBytes);
+        } else {
+          freeEntry();
+        }
       }
+    }
+
+    private void addReader() {
+      if (readerCount++ == 0) {
+        region.idleEntries.remove(this);
+        region.heldBytes += sizeBytes;
+      }
+    }
+
+    private void setSizeBytes(long newSizeBytes) {
+      synchronized (cache) {
+        if (!isFreed) {
+          long addedBytes = newSizeBytes - sizeBytes;
+          sizeBytes = newSizeBytes;
+          region.heldBytes += readerCount > 0 ? addedBytes : 0;
+          region.addBytes(addedBytes);
+          region.evictEntries(cache.maxRegionBytes);
+        }
+      }
+    }
+
+    private void freeEntry() {
+      isFreed = true;
+      cache.entries.remove(key, this);
+      region.addBytes(-sizeBytes);
+      var _ = value.thenAccept(disposer);
     }
   }
 
-  private final class EvictionQueue {
-    private final Deque<Entry<?>> queued = new ArrayDeque<>();
-    private final long maxBytes;
+  private final class Region {
+    /** The entries without a reader, the least recently used first. */
+    private final SequencedSet<Entry<?>> idleEntries = new LinkedHashSet<>();
+
     private long sizeBytes;
 
-    EvictionQueue(long maxBytes) {
-      this.maxBytes = maxBytes;
-    }
-
-    void addEntry(Entry<?> entry) {
-      queued.addLast(entry);
-      addBytes(entry.sizeBytes);
-      evictEntries(maxBytes);
-    }
+    /** The part of {@code sizeBytes} in entries that have a reader. */
+    private long heldBytes;
 
     void evictEntries(long keptBytes) {
-      while (sizeBytes > keptBytes) {
-        Entry<?> evicted = queued.removeFirst();
-        entries.remove(evicted.key, evicted);
-        addBytes(-evicted.sizeBytes);
-        evicted.releaseEntry();
+      while (sizeBytes > keptBytes && !idleEntries.isEmpty()) {
+        idleEntries.removeFirst().freeEntry();
       }
     }
 
-    private void addBytes(long count) {
+    void addBytes(long count) {
       sizeBytes += count;
       counters.cachedChangelogBytes.add(count);
     }

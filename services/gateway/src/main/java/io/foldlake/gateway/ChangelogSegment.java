@@ -1,106 +1,103 @@
 package io.foldlake.gateway;
 
 import io.foldlake.changelog.ChangelogBatch;
-import io.foldlake.changelog.ChangelogReader;
-import io.foldlake.changelog.EarlyChangelog;
-import io.foldlake.format.RangeReader;
+import io.foldlake.changelog.ChangelogProjection;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.runtime.LoadingCache;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
- * The unit in which changelog files are fetched and cached: a small file, or one batch of a large
- * one.
- *
- * @param parser returns the batches in a copy of the segment's bytes
+ * The unit in which changelog files are fetched and cached: a small file, or about 2 MiB of a large
+ * one. From another node it has only the selected columns and buckets. From this node it has all,
+ * so that readers with any selection share one read. See journal/single-stream.md.
  */
 record ChangelogSegment(
-    Key key,
-    int sizeBytes,
-    int fileFirstBucket,
-    Supplier<ByteBuffer> fetcher,
-    Function<ByteBuffer, List<ChangelogBatch>> parser) {
-  private static final int MAX_WHOLE_FILE_BYTES = 4 << 20;
-
-  /** Identifies a segment among those of all tables. */
-  record Key(String tableId, long fileId, int firstBatchIndex) {}
+    TableHandle table, long snapshotId, ChangelogFile file, Key key, Supplier<BitSet> skippedRows) {
+  /** Identifies the content of a segment among those of all tables. */
+  record Key(
+      String tableId,
+      long fileId,
+      int segmentIndex,
+      List<ColumnDefinition> columns,
+      BitSet buckets) {}
 
   /** The batches of a segment, which are views of {@code memory}. */
   record Content(ByteBuf memory, List<ChangelogBatch> batches) {}
 
   /**
    * Returns the selected segments of a snapshot, in the order in which its changes are sent.
-   * Blocks.
+   * Blocks, but reads no changelog file.
    */
   static List<ChangelogSegment> listSegments(
       TableHandle table, long snapshotId, FileSelection selection) {
+    List<ChangelogFile> files = table.getChangelogFiles(snapshotId);
+    List<ColumnDefinition> allColumns =
+        table.getDefinition().revertColumnsTo(snapshotId).schema().columns();
+    List<ColumnDefinition> selectedColumns = selection.selectColumns(allColumns);
+    LoadingCache<ChangelogFile, BitSet> skippedRowsByFile = new LoadingCache<>(1, _ -> 0);
     List<ChangelogSegment> segments = new ArrayList<>();
-    for (ChangelogFile file : table.getChangelogFiles(snapshotId)) {
+    for (ChangelogFile file : files) {
       if (!selection.includesFile(file)) {
         continue;
       }
-      int fileBytes = file.file().sizeBytes();
-      RangeReader bytes = table.openChangelogFile(snapshotId, file);
-      boolean isEarly = file.skippedRows() != null;
-      if (fileBytes <= MAX_WHOLE_FILE_BYTES && !isEarly) {
-        segments.add(
-            new ChangelogSegment(
-                new Key(table.getTableId(), file.file().id(), 0),
-                fileBytes,
-                file.getFirstBucket(),
-                () -> bytes.readRange(0, fileBytes),
-                ChangelogSegment::parseFile));
-        continue;
-      }
-      ChangelogReader reader = new ChangelogReader(bytes, fileBytes);
-      for (int index = 0; index < reader.getBatchCount(); index++) {
-        int batchIndex = index;
-        int[] buckets = reader.getBucketRanges(index).buckets();
-        if (!selection.intersectsRange(buckets[0], buckets[buckets.length - 1])) {
-          continue;
-        }
-        segments.add(
-            new ChangelogSegment(
-                new Key(table.getTableId(), file.file().id(), index),
-                reader.getBatchBytes(index),
-                file.getFirstBucket(),
-                isEarly
-                    ? () ->
-                        EarlyChangelog.rewriteBatch(
-                            reader,
-                            batchIndex,
-                            table.readSkippedRows(snapshotId, file),
-                            table.getDefinition().revertColumnsTo(snapshotId).schema(),
-                            snapshotId)
-                    : () -> reader.readBatchBytes(batchIndex),
-                isEarly
-                    ? ChangelogSegment::parseFile
-                    : copy -> List.of(reader.wrapBatch(batchIndex, copy))));
+      boolean isLocal = table.isChangelogLocal(file);
+      List<ColumnDefinition> columns = isLocal ? allColumns : selectedColumns;
+      BitSet buckets = isLocal ? file.buckets() : selection.selectBuckets(file);
+      Supplier<BitSet> skippedRows =
+          file.skippedRows() == null
+              ? BitSet::new
+              : () ->
+                  skippedRowsByFile.getValue(file, () -> table.readSkippedRows(snapshotId, file));
+      int segmentCount = ChangelogProjection.countSegments(file.file().sizeBytes());
+      for (int index = 0; index < segmentCount; index++) {
+        Key key = new Key(table.getTableId(), file.file().id(), index, columns, buckets);
+        segments.add(new ChangelogSegment(table, snapshotId, file, key, skippedRows));
       }
     }
     return segments;
   }
 
+  /** Returns the expected size of the content with all columns and buckets. */
+  int estimateSizeBytes() {
+    return ChangelogProjection.computeSegmentBytes(file.file().sizeBytes());
+  }
+
   /** Fetches the segment into direct memory, from which sockets send it. Blocks. */
   Content loadContent(DirectMemory pool) {
-    ByteBuffer fetched = fetcher.get();
-    ByteBuf memory = pool.allocateBuffer(fetched.remaining());
+    return loadContent(pool::allocateBuffer);
+  }
+
+  /** Fetches the segment to the heap. Blocks. */
+  List<ChangelogBatch> readBatches() {
+    return loadContent(sizeBytes -> Unpooled.wrappedBuffer(new byte[sizeBytes]).clear()).batches();
+  }
+
+  private Content loadContent(IntFunction<ByteBuf> allocator) {
+    ChangelogProjection projection =
+        new ChangelogProjection(
+            snapshotId,
+            file.file().sizeBytes(),
+            key.segmentIndex(),
+            key.columns(),
+            key.buckets(),
+            skippedRows.get());
+    List<ByteBuffer> parts = table.readChangelog(file, projection);
+    ByteBuf memory = allocator.apply(parts.stream().mapToInt(ByteBuffer::remaining).sum());
     try {
-      return new Content(memory, parser.apply(memory.writeBytes(fetched.duplicate()).nioBuffer()));
+      parts.forEach(memory::writeBytes);
+      return new Content(memory, projection.parseBatches(memory.nioBuffer()));
     } catch (RuntimeException e) {
       memory.release();
       throw e;
     }
-  }
-
-  private static List<ChangelogBatch> parseFile(ByteBuffer content) {
-    ChangelogReader reader = ChangelogReader.wrapFile(content);
-    return IntStream.range(0, reader.getBatchCount()).mapToObj(reader::readBatch).toList();
   }
 }

@@ -1,32 +1,35 @@
 package io.foldlake.gateway;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changelog files that one stream reads.
+ * The changelog files that one stream reads, and their buckets and columns that it needs.
  *
  * @param firstBuckets for one partition of a reader, the first buckets of its files; else null.
  *     Disjoint sets divide the files of every snapshot, whoever owned their buckets at the time
  */
-record FileSelection(BitSet buckets, @Nullable BitSet firstBuckets) {
-  static FileSelection parseSelection(JsonRequest request, int bucketCount, BitSet buckets) {
-    List<Integer> listed = request.findBuckets("first_buckets", bucketCount);
-    if (listed == null) {
-      return new FileSelection(buckets, null);
-    }
-    BitSet firstBuckets = new BitSet();
-    listed.forEach(firstBuckets::set);
-    return new FileSelection(buckets, firstBuckets);
+record FileSelection(BitSet buckets, @Nullable BitSet firstBuckets, Set<Integer> fieldIds) {
+  static FileSelection parseSelection(
+      JsonRequest request, int bucketCount, List<ColumnDefinition> columns) {
+    List<Integer> firstBuckets = request.findBuckets("first_buckets", bucketCount);
+    return new FileSelection(
+        toBitSet(request.getBuckets(bucketCount)),
+        firstBuckets == null ? null : toBitSet(firstBuckets),
+        getFieldIds(columns));
   }
 
-  static FileSelection selectAllFiles() {
+  static FileSelection selectAllFiles(List<ColumnDefinition> columns) {
     BitSet buckets = new BitSet();
     buckets.set(0, TableDefinition.MAX_BUCKET_COUNT);
-    return new FileSelection(buckets, null);
+    return new FileSelection(buckets, null, getFieldIds(columns));
   }
 
   boolean isPartition() {
@@ -38,9 +41,23 @@ record FileSelection(BitSet buckets, @Nullable BitSet firstBuckets) {
         && buckets.intersects(file.buckets());
   }
 
-  /** Returns whether a bucket from {@code firstBucket} to {@code lastBucket} is selected. */
-  boolean intersectsRange(int firstBucket, int lastBucket) {
-    int bucket = buckets.nextSetBit(firstBucket);
-    return bucket >= 0 && bucket <= lastBucket;
+  BitSet selectBuckets(ChangelogFile file) {
+    BitSet selected = buckets.get(0, file.getLastBucket() + 1);
+    selected.and(file.buckets());
+    return selected;
+  }
+
+  List<ColumnDefinition> selectColumns(List<ColumnDefinition> columns) {
+    return columns.stream().filter(column -> fieldIds.contains(column.fieldId())).toList();
+  }
+
+  private static Set<Integer> getFieldIds(List<ColumnDefinition> columns) {
+    return columns.stream().map(ColumnDefinition::fieldId).collect(toUnmodifiableSet());
+  }
+
+  private static BitSet toBitSet(List<Integer> buckets) {
+    BitSet bits = new BitSet();
+    buckets.forEach(bits::set);
+    return bits;
   }
 }

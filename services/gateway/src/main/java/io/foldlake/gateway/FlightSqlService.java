@@ -56,8 +56,9 @@ final class FlightSqlService {
   /** Implements {@link ChangelogAccess}, without the cache that live readers depend on. */
   static Iterator<RowBatch> readChanges(
       TableHandle table, long snapshotId, List<ColumnDefinition> columns) {
-    return ChangelogSegment.listSegments(table, snapshotId, FileSelection.selectAllFiles()).stream()
-        .flatMap(segment -> segment.parser().apply(segment.fetcher().get()).stream())
+    return ChangelogSegment.listSegments(table, snapshotId, FileSelection.selectAllFiles(columns))
+        .stream()
+        .flatMap(segment -> segment.readBatches().stream())
         .map(batch -> batch.decodeRows(columns))
         .iterator();
   }

@@ -2,13 +2,13 @@ package io.foldlake.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.changelog.ChangelogProjection;
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
-import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
@@ -63,6 +63,7 @@ final class FakeTable {
   final AtomicInteger scannedBatchCount = new AtomicInteger();
   final AtomicLong readBytes = new AtomicLong();
   final List<CompletableFuture<Long>> waiters = new CopyOnWriteArrayList<>();
+  volatile boolean isLocal = true;
   private final Map<Long, BitSet> skippedRows = new ConcurrentHashMap<>();
   private final List<ByteBuffer> changelogFiles = new CopyOnWriteArrayList<>();
 
@@ -134,8 +135,10 @@ final class FakeTable {
                 arguments -> List.of(describeFile((Long) arguments[0])),
                 "readSkippedRows",
                 arguments -> skippedRows.get((Long) arguments[0]),
-                "openChangelogFile",
-                arguments -> openFile((Long) arguments[0])));
+                "isChangelogLocal",
+                _ -> isLocal,
+                "readChangelog",
+                arguments -> readChangelog((ChangelogProjection) arguments[1])));
     return createStub(TableService.class, Map.of("openTable", _ -> handle));
   }
 
@@ -180,11 +183,11 @@ final class FakeTable {
         : file;
   }
 
-  private RangeReader openFile(long snapshotId) {
-    return (offset, length) -> {
+  private List<ByteBuffer> readChangelog(ChangelogProjection projection) {
+    return projection.readContent((offset, length) -> {
       readBytes.addAndGet(length);
-      return changelogFiles.get((int) snapshotId - 1).slice((int) offset, length);
-    };
+      return changelogFiles.get((int) projection.snapshotId() - 1).slice((int) offset, length);
+    });
   }
 
   /** Returns a snapshot whose buckets never end. */

@@ -149,7 +149,7 @@ class FlightGatewayTest {
       readers.add(openStream("{'op':'changes','table':'t','after_snapshot_id':0" + fields + "}"));
     }
     long fileBytes = 0;
-    for (int rowCount : new int[] {4000, 0, 8}) {
+    for (int rowCount : new int[] {3000, 0, 8}) {
       fileBytes += table.publishSnapshot(FakeTable.generateRows(rowCount, 800));
       List<Long> ids = LongStream.range(0, rowCount).boxed().toList();
       for (FlightStream reader : readers) {
@@ -163,6 +163,48 @@ class FlightGatewayTest {
     assertThat(table.readBytes).hasValue(fileBytes);
     for (FlightStream reader : readers) {
       reader.close();
+    }
+  }
+
+  @Test
+  void sharesFetchesFromOtherNodesAmongEqualSelections() throws Exception {
+    table.isLocal = false;
+    int fileBytes = table.publishSnapshot(FakeTable.generateRows(1000, 800));
+    String ticket = "{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':1,%s}";
+    assertThat(countRows(ticket.formatted("'columns':['id','value']"))).isEqualTo(1000);
+    assertThat(countRows(ticket.formatted("'columns':['value','id']"))).isEqualTo(1000);
+    assertThat(table.readBytes).hasValue(fileBytes);
+    assertThat(countRows(ticket.formatted("'columns':['id']"))).isEqualTo(1000);
+    assertThat(countRows(ticket.formatted("'buckets':[2]"))).isEqualTo(250);
+    assertThat(gateway.getCounters().get("gateway_fetched_changelog_bytes"))
+        .isLessThan(fileBytes * 13L / 10);
+  }
+
+  @Test
+  void keepsReadAheadOfLaggingPartitionStreamsWithinTheCacheSize() throws Exception {
+    RowBatch rows = FakeTable.generateRows(200, 1000);
+    int streamCount = 40;
+    int snapshotsPerStream = 30;
+    for (int snapshot = 0; snapshot < (streamCount + 2) * snapshotsPerStream; snapshot++) {
+      table.publishSnapshot(rows);
+    }
+    List<FlightStream> streams = new ArrayList<>();
+    for (int index = 0; index < streamCount; index++) {
+      streams.add(
+          openStream(
+              "{'op':'changes','table':'t','first_buckets':[0],'after_snapshot_id':%d}"
+                  .formatted(index * snapshotsPerStream)));
+    }
+    waitUntilStable(table.readBytes::get);
+    Map<String, Long> counters = gateway.getCounters();
+    assertThat(counters.get("gateway_fetched_changelog_bytes") - counters.get("gateway_sent_bytes"))
+        .isLessThan(MEMORY_BYTES / 4);
+    for (FlightStream stream : streams) {
+      for (int snapshot = 0; snapshot < snapshotsPerStream; snapshot++) {
+        assertThat(readSnapshotIds(stream)).hasSize(200);
+      }
+      stream.cancel("end of test", null);
+      stream.close();
     }
   }
 

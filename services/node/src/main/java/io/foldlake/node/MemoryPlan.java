@@ -38,7 +38,7 @@ record MemoryPlan(
             ? Math.clamp(limitBytes * 15 / 100, 128 * MIB, 4096 * MIB)
             : 0;
     // Without buckets to cache, memory serves stream readers: each one that falls out of the
-    // changelog cache fetches every file again. See journal/fan-out.md.
+    // changelog cache fetches its selection again. See journal/fan-out.md.
     long extraCacheBytes =
         roles.contains(NodeRole.GATEWAY) && !roles.contains(NodeRole.WORKER)
             ? (limitBytes - minLimitBytes) / 5

@@ -22,6 +22,7 @@ import io.foldlake.security.TokenService;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
+import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.sql.ProcessMemory;
@@ -135,7 +136,11 @@ public final class Node implements AutoCloseable {
       storageNode =
           addComponent(
               new StorageNode(
-                  scheduler, transport, startedMembership, SpannedDisk.spanRoots(roots)));
+                  scheduler,
+                  transport,
+                  startedMembership,
+                  SpannedDisk.spanRoots(roots),
+                  new ChangelogProjector()));
       storageNode.start();
     }
     if (config.getMemoryPlan().hasTableRole()) {

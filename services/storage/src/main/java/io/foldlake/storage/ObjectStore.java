@@ -39,6 +39,17 @@ public interface ObjectStore {
   ByteBuffer readObject(String name);
 
   /**
+   * Returns the result of {@code projector} for an object. A store with nodes evaluates it on a
+   * holder, with the projector that this holder has. Throws DATA_UNAVAILABLE.
+   *
+   * @param costBytes the size of a range read that takes as long
+   */
+  default List<ByteBuffer> readProjection(
+      String name, ObjectProjector projector, byte[] projection, int costBytes) {
+    return projector.projectObject((offset, length) -> readRange(name, offset, length), projection);
+  }
+
+  /**
    * Deletes the reachable copies. A copy on an unreachable node can reappear in a later listing.
    */
   void delete(Collection<String> names);

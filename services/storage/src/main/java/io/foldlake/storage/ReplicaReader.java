@@ -8,9 +8,11 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ReadRequest;
 import io.foldlake.storage.StorageProtocol.ReadResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
@@ -62,6 +64,16 @@ final class ReplicaReader {
         return range;
       }
     }
+    return readObject(new ReadRequest(name, offset, maxLength, null), extraHolderId);
+  }
+
+  /** Implements {@link ObjectStore#readProjection}. */
+  ByteBuffer readProjection(String name, byte[] projection, int costBytes) {
+    return readObject(new ReadRequest(name, 0, costBytes, projection), null).content();
+  }
+
+  private ObjectRange readObject(ReadRequest request, @Nullable String extraHolderId) {
+    String name = request.name();
     int groupIndex = ObjectName.parseName(name).computeGroupIndex();
     Map<String, Throwable> failures = new TreeMap<>();
     // A second round covers a stale map, and a copy that moved between two requests of the first.
@@ -72,19 +84,15 @@ final class ReplicaReader {
       PlacementGroup group = cluster.getPlacement().getGroup(groupIndex);
       List<String> holderIds = new ArrayList<>(group.holderIds());
       // Many nodes read a new manifest or changelog file at once, so each starts at its own
-      // replica.
+      // replica. Projections of one file are spread too, since they take the holder's CPU.
       Collections.rotate(
-          holderIds.subList(0, group.replicas().size()), cluster.getLocalNodeId().hashCode());
+          holderIds.subList(0, group.replicas().size()),
+          cluster.getLocalNodeId().hashCode() + Arrays.hashCode(request.projection()));
       if (extraHolderId != null && !holderIds.contains(extraHolderId)) {
         holderIds.add(extraHolderId);
       }
       holderIds.removeIf(nodeId -> failures.containsKey(nodeId) && !cluster.isAlive(nodeId));
-      ObjectRange range =
-          readFromHolders(
-              new ReadRequest(name, offset, maxLength),
-              group,
-              orderHolders(holderIds, group),
-              failures);
+      ObjectRange range = readFromHolders(request, group, orderHolders(holderIds, group), failures);
       if (range != null) {
         return range;
       }
@@ -95,7 +103,7 @@ final class ReplicaReader {
     throw new FoldlakeException(
         ErrorCode.DATA_UNAVAILABLE,
         "No intact copy of object %s is reachable at offset=%d; %s"
-            .formatted(name, offset, causes));
+            .formatted(name, request.offset(), causes));
   }
 
   /** The local node is first unless it is a spare, which rarely has a copy. */
@@ -125,7 +133,9 @@ final class ReplicaReader {
       PlacementGroup group,
       Deque<String> holderIds,
       Map<String, Throwable> failures) {
-    if (localObjects != null && cluster.getLocalNodeId().equals(holderIds.peekFirst())) {
+    if (localObjects != null
+        && request.projection() == null
+        && cluster.getLocalNodeId().equals(holderIds.peekFirst())) {
       String nodeId = holderIds.removeFirst();
       try {
         return localObjects.readRange(request.name(), request.offset(), request.maxLength());
@@ -137,7 +147,9 @@ final class ReplicaReader {
         Duration.ofNanos(
             StorageProtocol.computeHedgeDelayNanos(
                 HEDGE_DELAY_NANOS,
-                Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES),
+                request.projection() == null
+                    ? Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES)
+                    : request.maxLength(),
                 scheduler.getWorkClass()));
     List<Attempt> attempts = new ArrayList<>();
     while (!attempts.isEmpty() || !holderIds.isEmpty()) {

@@ -135,6 +135,12 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<ByteBuffer> readProjection(
+      String name, ObjectProjector projector, byte[] projection, int costBytes) {
+    return List.of(reader.readProjection(name, projection, costBytes));
+  }
+
+  @Override
   public void delete(Collection<String> names) {
     Placement placement = cluster.getPlacement();
     Map<String, List<String>> namesByNodeId = new TreeMap<>();

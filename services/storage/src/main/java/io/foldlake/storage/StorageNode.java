@@ -41,11 +41,13 @@ public final class StorageNode implements AutoCloseable {
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MAX_CONCURRENT_READ_COUNT = 48;
+  private static final int MAX_CONCURRENT_PROJECTION_COUNT = 8;
   private static final int MAX_CONCURRENT_PROBE_COUNT = 8;
   private static final String PROBE_PATH = "probe";
 
   private final Scheduler scheduler;
   private final Membership membership;
+  private final ObjectProjector projector;
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final DiskSpace space;
@@ -53,6 +55,7 @@ public final class StorageNode implements AutoCloseable {
   private final CopyFetcher fetcher;
   private final RepairLoop repairLoop;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READ_COUNT);
+  private final Semaphore projectionPermits = new Semaphore(MAX_CONCURRENT_PROJECTION_COUNT);
   private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
@@ -61,7 +64,13 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Opens the disk, which no other node may use, and registers the handlers. */
-  public StorageNode(Scheduler scheduler, Transport transport, Membership membership, Disk disk) {
+  public StorageNode(
+      Scheduler scheduler,
+      Transport transport,
+      Membership membership,
+      Disk disk,
+      ObjectProjector projector) {
+    this.projector = projector;
     this.scheduler = scheduler;
     this.membership = membership;
     cluster = new StorageCluster(scheduler, transport, membership);
@@ -167,6 +176,9 @@ public final class StorageNode implements AutoCloseable {
           "offset=%d and maxLength=%d must not be negative"
               .formatted(request.offset(), request.maxLength()));
     }
+    if (request.projection() != null) {
+      return handleProjection(request.name(), request.projection());
+    }
     int maxLength = Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES);
     ObjectRange range;
     // Bounds the response buffers that are allocated while the disk is slow.
@@ -178,6 +190,31 @@ public final class StorageNode implements AutoCloseable {
     }
     return new ReadResponse(
         range.objectSizeBytes(), range.content(), ObjectFormat.computeChecksum(range.content()));
+  }
+
+  private ReadResponse handleProjection(String name, byte[] projection) {
+    // Bounds the memory of decoded batches.
+    projectionPermits.acquireUninterruptibly();
+    try {
+      List<ByteBuffer> parts =
+          projector.projectObject(
+              (offset, length) -> readExactRange(name, offset, length), projection);
+      ByteBuffer content = ByteBuffer.allocate(ObjectStore.computeSizeBytes(name, parts));
+      parts.forEach(content::put);
+      content.flip();
+      return new ReadResponse(content.remaining(), content, ObjectFormat.computeChecksum(content));
+    } finally {
+      projectionPermits.release();
+    }
+  }
+
+  private ByteBuffer readExactRange(String name, long offset, int length) {
+    ObjectRange range = objects.readRange(name, offset, length);
+    if (range.content().remaining() != length) {
+      throw ObjectRange.createRangeError(
+          name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
+    }
+    return range.content();
   }
 
   private Empty handleDelete(Names request) throws IOException {

@@ -5,6 +5,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that a storage node serves. Each is idempotent. */
 final class StorageProtocol {
@@ -74,7 +75,11 @@ final class StorageProtocol {
   /** With {@code isFenced}, the request's generation is superseded and the copy does not count. */
   record WriteResponse(boolean isFenced, boolean isBelowReserve) {}
 
-  record ReadRequest(String name, long offset, int maxLength) {}
+  /**
+   * @param projection if not null, the response is the result of the holder's {@link
+   *     ObjectProjector}, and {@code maxLength} only estimates the cost
+   */
+  record ReadRequest(String name, long offset, int maxLength, byte @Nullable [] projection) {}
 
   /** {@code checksum} is the CRC32C of {@code content}. */
   record ReadResponse(int objectSizeBytes, ByteBuffer content, int checksum) {}

@@ -219,6 +219,22 @@ class ReplicatedObjectStoreTest {
   }
 
   @Test
+  void evaluatesProjectionOnAnyHolderWithIntactCopy() throws Exception {
+    try (var cluster = new StorageTestCluster(directory, 4, 3)) {
+      List<TestNode> replicas = cluster.getReplicas(NAME);
+      replicas.getFirst().store.put(NAME, CONTENT);
+      cluster.waitForReplication(List.of(NAME));
+      Files.write(replicas.get(0).getFile(NAME), new byte[SIZE_BYTES]);
+      Files.write(replicas.get(1).getFile(NAME), new byte[SIZE_BYTES]);
+
+      for (TestNode node : cluster.nodes.values()) {
+        assertThat(node.store.readProjection(NAME, TestNode.PROJECTOR, new byte[] {5, 100}, 1))
+            .containsExactly(CONTENT.getFirst().slice(5, 100));
+      }
+    }
+  }
+
+  @Test
   void hedgesToSpareWhileReplicaIsStalledAndReturnsCopyAfterwards() {
     try (var cluster = new StorageTestCluster(directory, 4, 3)) {
       TestNode stalled = cluster.getReplicas(NAME).get(1);

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage node and a client on a real socket and disk, with a view that the test controls. */
 final class TestNode implements Membership, AutoCloseable {
+  /** A projection is an offset and a length of one byte each. */
+  static final ObjectProjector PROJECTOR =
+      (object, projection) -> List.of(object.readRange(projection[0], projection[1]));
+
   final String nodeId;
   final Path directory;
   final SystemScheduler scheduler = new SystemScheduler();
@@ -39,7 +43,7 @@ final class TestNode implements Membership, AutoCloseable {
     this.failureDomain = failureDomain;
     this.directory = directory;
     disk = new FaultyDisk(directory);
-    storage = new StorageNode(scheduler, transport, this, disk);
+    storage = new StorageNode(scheduler, transport, this, disk, PROJECTOR);
     store = new ReplicatedObjectStore(scheduler, transport, this, storage);
   }
 

@@ -2,10 +2,10 @@ package io.foldlake.server.access;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.changelog.ChangelogProjection;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.ClockSteps;
@@ -25,6 +25,7 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.prepare.EarlyCommit;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -202,11 +203,22 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
-  public RangeReader openChangelogFile(long snapshotId, ChangelogFile file) {
+  public boolean isChangelogLocal(ChangelogFile file) {
+    List<String> replicaIds =
+        context.store().getReplicaNodeIds(table.tableId(), file.file().placementKey());
+    return replicaIds.isEmpty() || replicaIds.contains(context.getLocalNodeId());
+  }
+
+  @Override
+  public List<ByteBuffer> readChangelog(ChangelogFile file, ChangelogProjection projection) {
     String name = file.file().getName(table.tableId());
-    return (offset, length) ->
-        resolver.readChangelogFiles(
-            snapshotId - 1, () -> context.store().readRange(name, offset, length));
+    return resolver.readChangelogFiles(
+        projection.snapshotId() - 1,
+        () ->
+            isChangelogLocal(file)
+                ? projection.readContent(
+                    (offset, length) -> context.store().readRange(name, offset, length))
+                : ChangelogProjector.readProjection(context.store(), name, file, projection));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.foldlake.server.api;
 
+import io.foldlake.changelog.ChangelogProjection;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.ClockSteps;
@@ -12,6 +12,7 @@ import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,8 +110,14 @@ public interface TableHandle {
    */
   List<ChangelogFile> getChangelogFiles(long snapshotId);
 
-  /** Returns a reader of a changelog file of that snapshot. */
-  RangeReader openChangelogFile(long snapshotId, ChangelogFile file);
+  /** Returns whether this node reads a changelog file without calling another node. */
+  boolean isChangelogLocal(ChangelogFile file);
+
+  /**
+   * Returns the result of {@link ChangelogProjection#readContent}. Nothing else of the file crosses
+   * the network, in one round trip.
+   */
+  List<ByteBuffer> readChangelog(ChangelogFile file, ChangelogProjection projection);
 
   /** Reads the rows that {@link ChangelogFile#skippedRows} lists, which must not be null. */
   BitSet readSkippedRows(long snapshotId, ChangelogFile file);

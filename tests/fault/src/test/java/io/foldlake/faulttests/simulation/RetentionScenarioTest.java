@@ -8,18 +8,22 @@ import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.changelog.ChangelogProjection;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.format.RangeReader;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.ChangelogFile;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Races of expiry and orphan collection with readers and commits. */
@@ -101,12 +105,16 @@ class RetentionScenarioTest {
             scenario.commitRows(put(index, "a"));
           }
           SimulatedNode gateway = scenario.findOtherNode(scenario.findCommitter());
-          RangeReader openFile =
+          Supplier<List<ByteBuffer>> fileRead =
               scenario.callTable(
                   gateway,
                   table -> {
                     table.readHead();
-                    return table.openChangelogFile(1, table.getChangelogFiles(1).getFirst());
+                    ChangelogFile file = table.getChangelogFiles(1).getFirst();
+                    var projection =
+                        new ChangelogProjection(
+                            1, file.file().sizeBytes(), 0, List.of(), file.buckets(), new BitSet());
+                    return () -> table.readChangelog(file, projection);
                   });
           scenario.callCoordinator(
               (coordinator, tableId) -> coordinator.setConsumer(tableId, "reader", 5));
@@ -114,7 +122,7 @@ class RetentionScenarioTest {
 
           assertFailure(
               ErrorCode.SNAPSHOT_EXPIRED,
-              () -> scenario.cluster.callGateway(gateway, _ -> openFile.readRange(0, 1)));
+              () -> scenario.cluster.callGateway(gateway, _ -> fileRead.get()));
           assertFailure(ErrorCode.SNAPSHOT_EXPIRED, () -> scenario.readSnapshotChanges(3));
           assertFailure(
               ErrorCode.SNAPSHOT_EXPIRED,

@@ -11,6 +11,7 @@ import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
+import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
@@ -162,7 +163,8 @@ final class SimulatedNode {
     List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
     ServedClusters.startRecording(started, transport, roots, coordinator::getClusterId);
     StorageNode storage =
-        new StorageNode(started, transport, membership, SpannedDisk.spanRoots(roots));
+        new StorageNode(
+            started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
     storage.start();
     store = new ReplicatedObjectStore(started, transport, membership, storage);
     var context = new ServerContext(started, transport, membership, coordinator, store);

@@ -2,12 +2,14 @@ package io.foldlake.faulttests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.changelog.ChangeColumns;
 import io.foldlake.changelog.ChangelogBatch;
-import io.foldlake.changelog.ChangelogReader;
-import io.foldlake.changelog.EarlyChangelog;
+import io.foldlake.changelog.ChangelogProjection;
+import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
@@ -22,6 +24,7 @@ import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.metadata.WriteMode;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -257,26 +260,20 @@ final class SimulatedTable {
 
   private List<ChangelogBatch> readBatches(
       TableHandle table, long snapshotId, TableSchema schema, ChangelogFile file) {
-    ChangelogReader stored =
-        new ChangelogReader(table.openChangelogFile(snapshotId, file), file.file().sizeBytes());
-    List<ChangelogReader> readers =
-        file.skippedRows() == null
-            ? List.of(stored)
-            : IntStream.range(0, stored.getBatchCount())
-                .mapToObj(index ->
-                    ChangelogReader.wrapFile(
-                        EarlyChangelog.rewriteBatch(
-                            stored,
-                            index,
-                            readSkippedRows(table, snapshotId, file),
-                            schema,
-                            snapshotId)))
-                .toList();
+    BitSet skippedRows =
+        file.skippedRows() == null ? new BitSet() : readSkippedRows(table, snapshotId, file);
+    int fileBytes = file.file().sizeBytes();
     List<ChangelogBatch> batches = new ArrayList<>();
-    for (ChangelogReader reader : readers) {
-      assertThat(reader.getSnapshotId()).isEqualTo(snapshotId);
-      IntStream.range(0, reader.getBatchCount())
-          .forEach(index -> batches.add(reader.readBatch(index)));
+    for (int index = 0; index < ChangelogProjection.countSegments(fileBytes); index++) {
+      var projection =
+          new ChangelogProjection(
+              snapshotId, fileBytes, index, schema.columns(), file.buckets(), skippedRows);
+      byte[] content = ByteRange.wrapBuffers(table.readChangelog(file, projection)).copyToArray();
+      batches.addAll(projection.parseBatches(ByteBuffer.wrap(content)));
+    }
+    for (ChangelogBatch batch : batches) {
+      assertThat(((LongColumn) batch.decodeColumn(ChangeColumns.SNAPSHOT_ID)).values())
+          .containsOnly(snapshotId);
     }
     return batches;
   }
