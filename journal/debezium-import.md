@@ -23,3 +23,16 @@ in parallel too took 300,000 events from 8.2, 9.4 and 9.5 s to 6.5, 8.1 and 8.1 
 100 on 32 cores. CPU time stayed at about 35 s, over 100 µs an event with warm-up, so this is far from any limit. The next
 step would be to decode from the token stream into Arrow, without a tree and without text. It is not done, and no run on
 an idle machine exists.
+
+## Truncates across imports
+
+A truncate deleted the rows that an earlier import had merged in from another source table. The table must remember its sources.
+A table option would need the right `admin`. A commit of its own would leave an empty table behind a failed first import. So the
+first batch of a source goes through the writer `debezium-import`, whose position names the source, or says that there are several.
+That happens at most twice for a table. Imports by releases without this record left no trace, so their sources stay unknown.
+
+## Decimals without a schema
+
+`"BNI="` is 1234 unscaled, whatever the source's scale, so no value can confirm the column's scale. A column with another
+scale was wrong by a power of ten. The import now refuses base64 without a schema until `--decimal-mode precise` states the scale,
+and the error shows the number that it would store.

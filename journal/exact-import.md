@@ -61,3 +61,17 @@ The whole command, creating its table on one local node, alternately on 4 shared
 | 400,000 of them as JSON Lines | 5.14, 4.16, 5.03 | 4.87, 4.09, 4.03 |
 | 240,000 change events with schemas | 4.44, 4.19, 4.62 | 3.98, 4.14, 4.05 |
 | Export of the million rows to Parquet | 3.49, 3.86, 4.09 | 3.78, 4.10, 4.43 |
+
+## Apostrophes before formulas
+
+An export writes `=1` as `'=1`, and the import removed that apostrophe from every CSV file, also where it was data.
+
+| Option | Result |
+|---|---|
+| Keep it unless the file is marked | Earlier exports, and exports that a spreadsheet has saved, would silently gain apostrophes |
+| An invisible character after each apostrophe | Survives a spreadsheet, but every other consumer gets it too |
+| A byte-order mark, a comment line or an escaped first name | Changes the header for other parsers |
+| **Needless quotes around one name, and a refusal without them** | Parsers read the same header. Only a file with an escape is marked, which costs one copy of it |
+
+A header of one column is then wholly quoted, like that of a program that quotes all strings. There only an unquoted value
+proves an export, and a quoted one needs the option.

@@ -51,6 +51,8 @@ class DebeziumImportTest extends RunningClusterTest {
             "debezium-json",
             "--primary-key",
             "id",
+            "--decimal-mode",
+            "precise",
             "--source-table",
             "public.parcels")
         .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -145,6 +147,7 @@ class DebeziumImportTest extends RunningClusterTest {
       {"{\"id\":2}", "line=2 is not a Debezium change event"},
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"new\":1}}", "line=2 has column=new"},
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"amount\":\"1234\"}}", "give --decimal-mode"},
+      {"{\"op\":\"c\",\"after\":{\"id\":2,\"amount\":\"BNI=\"}}", "scale=0, which makes it 1234"},
       {"{\"op\":\"c\",\"after\":{\"id\":2,\"at\":1799316000123}}", "an unlikely time"},
       {"{\"op\":\"t\",\"source\":{\"table\":\"other\"}}", "choose with --source-table"}
     };

@@ -9,6 +9,7 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableSummary;
 import io.foldlake.transfer.DebeziumOptions;
+import io.foldlake.transfer.FileExport;
 import io.foldlake.transfer.FileFormat;
 import io.foldlake.transfer.FileImport;
 import io.foldlake.transfer.ImportOptions;
@@ -19,6 +20,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -65,7 +70,7 @@ class ImportValuesTest extends RunningClusterTest {
       throws IOException {
     FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
     var options =
-        new ImportOptions(file, format, UTF_8, List.of("id"), null, null, Map.of(), debezium);
+        new ImportOptions(file, format, UTF_8, List.of("id"), null, null, null, Map.of(), debezium);
     return new FileImport(client, table, options, (_, _) -> {}).runImport();
   }
 
@@ -224,6 +229,65 @@ class ImportValuesTest extends RunningClusterTest {
                 buildTableEvent('t', "east", "old", 0)))
         .hasMessageContaining("line=3 truncates source_table=east.dbo.old");
     assertThat(readColumn("merged", "id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void refusesATruncateOfATableThatAnotherImportMergedInto() throws IOException {
+    createTable("separate", ArrowType.Utf8.INSTANCE);
+    String truncate = buildTableEvent('t', "east", "crates", 0);
+    importLines("separate", ALL_EVENTS, buildTableEvent('c', "east", "crates", 1));
+    importLines("separate", ALL_EVENTS, truncate, buildTableEvent('c', "east", "crates", 2));
+    assertThatThrownBy(
+            () -> importLines("separate", ALL_EVENTS, buildTableEvent('t', "west", "crates", 0)))
+        .hasMessageContaining("has imported rows of source_table=east.dbo.crates");
+    importLines("separate", ALL_EVENTS, buildTableEvent('c', "west", "crates", 3));
+    assertThatThrownBy(() -> importLines("separate", ALL_EVENTS, truncate))
+        .hasMessageContaining("has imported rows of several source tables");
+
+    assertThat(readColumn("separate", "id")).containsExactly("2", "3");
+  }
+
+  @Test
+  void registersTheSourceAfterAConcurrentImport() throws Exception {
+    createTable("concurrent", ArrowType.Utf8.INSTANCE);
+    List<Callable<FileImport.Result>> imports = new ArrayList<>();
+    for (int id = 0; id < 4; id++) {
+      String event = buildTableEvent('c', "db" + id, "crates", id);
+      imports.add(() -> importLines("concurrent", ALL_EVENTS, event));
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<FileImport.Result> result : executor.invokeAll(imports)) {
+        assertThat(result.get().rowCount()).isOne();
+      }
+    }
+    assertThat(readColumn("concurrent", "id")).containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void removesLeadingApostrophesOnlyFromAnExport() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("apostrophes.csv"), "id,-value\n'=1,\"+2,3\"\n");
+    String foreignFile = file.toString();
+    assertThat(
+            cluster.tryCommand("import", "kept", foreignFile, "--primary-key", "id").errorOutput())
+        .contains("line=2 has value='=1", "--leading-apostrophe", "No row was committed");
+    cluster.runCommand(
+        "import", "kept", foreignFile, "--primary-key=id", "--leading-apostrophe=keep");
+    cluster.runCommand(
+        "import", "removed", foreignFile, "--primary-key=id", "--leading-apostrophe=remove");
+    assertThat(readColumn("kept", "id")).containsExactly("'=1");
+    assertThat(readColumn("removed", "id")).containsExactly("=1");
+
+    for (List<String> columns : List.of(List.of("id"), List.of("id", "-value"))) {
+      ScanRequest request = ScanRequest.ALL_ROWS.withColumns(columns);
+      try (TableScanner scanner = client.openTable("kept").openScanner(request)) {
+        new FileExport(scanner, 1, (_, _) -> {}).runExport(file, FileFormat.CSV);
+      }
+      importFile("copy" + columns.size(), file, null);
+      assertThat(readColumn("copy" + columns.size(), "id")).containsExactly("'=1");
+    }
+    assertThat(file).hasContent("\"id\",'-value\n''=1,\"'+2,3\"");
+    assertThat(readColumn("copy2", "-value")).containsExactly("+2,3");
   }
 
   @Test

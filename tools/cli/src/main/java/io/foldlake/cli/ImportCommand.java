@@ -88,6 +88,12 @@ final class ImportCommand extends ClientCommand {
   ImportOptions.@Nullable DecimalMark decimalMark;
 
   @Option(
+      names = "--leading-apostrophe",
+      paramLabel = "ACTION",
+      description = "keep or remove, for CSV values such as '=1 in a file that is not an export.")
+  ImportOptions.@Nullable LeadingApostrophe leadingApostrophe;
+
+  @Option(
       names = "--source-table",
       split = ",",
       paramLabel = "TABLE",
@@ -98,7 +104,8 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--decimal-mode",
       paramLabel = "MODE",
-      description = "precise or string, for decimals in change events without a schema.")
+      description =
+          "For decimals in change events without a schema: string, or precise if each column has the source's scale.")
   DebeziumOptions.@Nullable DecimalMode decimalMode;
 
   private boolean isDebezium;
@@ -143,6 +150,7 @@ final class ImportCommand extends ClientCommand {
             primaryKey,
             dateOrder,
             decimalMark,
+            leadingApostrophe,
             tableOptions,
             isDebezium ? new DebeziumOptions(sourceTables, decimalMode) : null);
     ProgressBar progress = new ProgressBar();

@@ -16,7 +16,13 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
   private final TextRecord.Builder values = new TextRecord.Builder();
   private final long firstLineNumber;
   private final boolean isPadded;
+  private final Unescaper unescaper;
   private long lineNumber;
+
+  /** Returns the value of a field that starts with an apostrophe. */
+  interface Unescaper {
+    String unescapeField(String text, boolean isQuoted, long lineNumber);
+  }
 
   /** The text is not CSV, at least with this delimiter. */
   static final class MalformedRowException extends FoldlakeException {
@@ -28,7 +34,8 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
     }
   }
 
-  private CsvRowParser(long firstLineNumber, boolean isPadded) {
+  private CsvRowParser(long firstLineNumber, boolean isPadded, Unescaper unescaper) {
+    this.unescaper = unescaper;
     this.firstLineNumber = firstLineNumber;
     this.isPadded = isPadded;
     lineNumber = firstLineNumber;
@@ -39,8 +46,9 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
    *
    * @param isPadded whether spaces around a field are layout, and not part of its value
    */
-  static List<TextRecord> parseRows(CsvSplitter.Text text, char delimiter, boolean isPadded) {
-    var parser = new CsvRowParser(text.lineNumber(), isPadded);
+  static List<TextRecord> parseRows(
+      CsvSplitter.Text text, char delimiter, boolean isPadded, Unescaper unescaper) {
+    var parser = new CsvRowParser(text.lineNumber(), isPadded, unescaper);
     List<TextRecord> records = new ArrayList<>();
     try {
       for (TextRecord record :
@@ -59,6 +67,9 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
         }
       }
     } catch (CsvParseException e) {
+      if (e.getCause() instanceof FoldlakeException refusal) {
+        throw refusal;
+      }
       throw new MalformedRowException(
           parser.lineNumber, Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
@@ -84,7 +95,8 @@ final class CsvRowParser extends AbstractBaseCsvCallbackHandler<TextRecord> {
     if (start == end && !isQuoted) {
       values.addValue(null);
     } else if (start < end && buffer[start] == '\'') {
-      values.addValue(SpreadsheetText.unescapeText(new String(buffer, start, end - start)));
+      values.addValue(
+          unescaper.unescapeField(new String(buffer, start, end - start), isQuoted, lineNumber));
     } else {
       values.addValue(buffer, start, end - start);
     }

@@ -3,7 +3,10 @@ package io.foldlake.transfer;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.CsvExportFormat.EscapedFields;
+import io.foldlake.transfer.ImportOptions.LeadingApostrophe;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,14 +24,17 @@ final class CsvSource implements TextSource {
   private final TextFile file;
   private final char delimiter;
   private final CsvSplitter splitter;
+  private final @Nullable LeadingApostrophe leadingApostrophe;
   private List<String> columnNames = List.of();
   private int[] fieldIndexes = {};
   private int[] keyFieldIndexes = {};
   private int fieldCount;
   private boolean isPadded;
+  private EscapedFields escapedFields = EscapedFields.NONE;
 
   private CsvSource(ImportOptions options, char delimiter) throws IOException {
     this.delimiter = delimiter;
+    leadingApostrophe = options.leadingApostrophe();
     file = new TextFile(options);
     splitter = new CsvSplitter(file, delimiter);
   }
@@ -72,7 +78,7 @@ final class CsvSource implements TextSource {
               .toArray();
       columnNames =
           Arrays.stream(fieldIndexes)
-              .mapToObj(index -> requireNonNull(record.getValue(index)).strip())
+              .mapToObj(index -> unescapeName(requireNonNull(record.getValue(index))).strip())
               .toList();
       fieldCount = record.getValueCount();
       if (keyNames.stream().allMatch(name -> ColumnNames.findName(name, columnNames).isPresent())) {
@@ -87,17 +93,46 @@ final class CsvSource implements TextSource {
     return false;
   }
 
-  /** Returns the next row that is not blank, and notes whether a space follows each delimiter. */
+  private String unescapeName(String name) {
+    boolean isEscaped =
+        leadingApostrophe == null
+            ? escapedFields != EscapedFields.NONE
+            : leadingApostrophe == LeadingApostrophe.REMOVE;
+    return isEscaped ? SpreadsheetText.unescapeText(name) : name;
+  }
+
+  /** An export that has lost its mark cannot be told from a file whose values start like that. */
+  private String unescapeField(String text, boolean isQuoted, long lineNumber) {
+    String unescaped = SpreadsheetText.unescapeText(text);
+    if (leadingApostrophe == LeadingApostrophe.KEEP || unescaped.equals(text)) {
+      return text;
+    }
+    if (leadingApostrophe == null
+        && (escapedFields == EscapedFields.NONE
+            || (escapedFields == EscapedFields.UNQUOTED && isQuoted))) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d has value=%.60s, whose apostrophe can be text or the escape of a formula;"
+              + " give --leading-apostrophe keep or remove",
+          lineNumber, text);
+    }
+    return unescaped;
+  }
+
+  /** Returns the next row that is not blank, and notes its padding and an export's mark. */
   private @Nullable TextRecord readHeaderCandidate() throws IOException {
     for (CsvSplitter.Text text; (text = splitter.readRows(1, true)) != null; ) {
       String line = new String(text.characters());
       for (TextRecord record :
-          CsvRowParser.parseRows(text, delimiter, line.contains(delimiter + " "))) {
+          CsvRowParser.parseRows(
+              text, delimiter, line.contains(delimiter + " "), (field, _, _) -> field)) {
         if (!record.getText().isBlank()) {
           long paddedCount = countPaddedDelimiters(line);
+          List<@Nullable String> names = new ArrayList<>();
+          IntStream.range(0, record.getValueCount())
+              .forEach(index -> names.add(record.getValue(index)));
+          escapedFields = CsvExportFormat.findEscapedFields(line.stripTrailing(), names);
           long quotedCount =
-              IntStream.range(0, record.getValueCount())
-                  .mapToObj(record::getValue)
+              names.stream()
                   .mapToLong(value -> value == null ? 0 : countPaddedDelimiters(value))
                   .sum();
           isPadded =
@@ -121,7 +156,7 @@ final class CsvSource implements TextSource {
     return text == null
         ? null
         : () ->
-            CsvRowParser.parseRows(text, delimiter, isPadded).stream()
+            CsvRowParser.parseRows(text, delimiter, isPadded, this::unescapeField).stream()
                 .filter(record -> !isBlankRow(record))
                 .map(this::selectNamedFields)
                 .toList();

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -34,6 +36,11 @@ final class DebeziumImport {
   private final Map<String, Integer> indexesByField = new ConcurrentHashMap<>();
   private final UnavailableValues unavailableValues;
   private final List<DebeziumChange> changes = new ArrayList<>();
+  private final SourceRegistry sourceRegistry;
+
+  /** The source tables of the upserts in {@link #changes}. */
+  private final Set<String> sourceTables = new HashSet<>();
+
   private @Nullable DebeziumEvent previousEvent;
 
   DebeziumImport(
@@ -45,6 +52,7 @@ final class DebeziumImport {
     this.table = table;
     this.commits = commits;
     this.allocator = allocator;
+    sourceRegistry = new SourceRegistry(table, commits);
     converter =
         new TextConverter(
             table,
@@ -103,7 +111,7 @@ final class DebeziumImport {
 
   private void applyEvent(DebeziumEvent event, @Nullable String @Nullable [] newRow) {
     if (event.operation() == 't') {
-      truncateTable(event.lineNumber());
+      truncateTable(event);
     } else if (event.operation() == 'd') {
       changes.add(new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false));
     } else {
@@ -129,6 +137,7 @@ final class DebeziumImport {
         }
       }
       changes.add(upsert);
+      sourceTables.add(event.sourceTable());
     }
   }
 
@@ -186,8 +195,9 @@ final class DebeziumImport {
     changes.clear();
     unavailableValues.fillValues(taken);
     try (VectorSchemaRoot batch = convertChanges(taken)) {
-      commits.commitBatch(batch, taken.getLast().lineNumber());
+      sourceRegistry.commitBatch(batch, taken.getLast().lineNumber(), sourceTables);
     }
+    sourceTables.clear();
   }
 
   private VectorSchemaRoot convertChanges(List<DebeziumChange> converted) {
@@ -211,13 +221,18 @@ final class DebeziumImport {
     }
   }
 
-  private void truncateTable(long lineNumber) {
+  private void truncateTable(DebeziumEvent event) {
     commitChanges();
     commits.awaitCommits();
-    commits.beginStep(lineNumber);
     try (TableScanner scanner =
         table.openScanner(ScanRequest.ALL_ROWS.withColumns(table.getPrimaryKey()))) {
-      for (var keys = scanner.readBatch(); keys != null; keys = scanner.readBatch()) {
+      VectorSchemaRoot keys = scanner.readBatch();
+      // Read after the scan has begun, the registration covers every row of its snapshot.
+      if (keys != null) {
+        sourceRegistry.checkTruncate(event);
+      }
+      commits.beginStep(event.lineNumber());
+      for (; keys != null; keys = scanner.readBatch()) {
         commitDeletes(keys);
       }
     }

@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
  * How change events are read.
  *
  * @param sourceTables the tables whose events are imported; empty if the input has only one
- * @param decimalMode null to take it from the schema, or from other values of the column
+ * @param decimalMode for events without a schema; null accepts only unambiguous decimal text
  */
 public record DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
   /** The values of Debezium's {@code decimal.handling.mode} that give JSON strings. */
   public enum DecimalMode {
+    /** Base64 without a scale. It states that each column has the scale of its source. */
     PRECISE,
     STRING
   }

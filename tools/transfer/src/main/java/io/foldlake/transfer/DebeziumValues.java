@@ -131,13 +131,17 @@ final class DebeziumValues {
 
   private String decodeUntypedDecimal(String text, int scale) {
     if (decimalMode == null) {
-      boolean isNumber = DECIMAL_TEXT.matcher(text).matches();
-      if (isNumber && text.length() % 4 == 0 && text.chars().allMatch(Character::isDigit)) {
+      if (!DECIMAL_TEXT.matcher(text).matches()) {
+        throw new IllegalArgumentException(
+            ("base64 has no scale; send events with schemas, or give --decimal-mode precise if the"
+                    + " source has the column's scale=%d, which makes it %s")
+                .formatted(scale, decodeDecimal(text, scale)));
+      }
+      if (text.length() % 4 == 0 && text.chars().allMatch(Character::isDigit)) {
         throw new IllegalArgumentException(
             "it can be base64 or a number; give --decimal-mode precise or string");
       }
-
-      decimalMode = isNumber ? DecimalMode.STRING : DecimalMode.PRECISE;
+      decimalMode = DecimalMode.STRING;
     }
     return decimalMode == DecimalMode.STRING ? text : decodeDecimal(text, scale);
   }

@@ -1,23 +1,30 @@
 package io.foldlake.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.TableScanner;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,28 +86,12 @@ public final class FileExport {
   }
 
   private void writeCsv(Path file) throws IOException {
-    // Readers can split on other separators than the comma, and trim unquoted values.
-    de.siegmar.fastcsv.writer.QuoteStrategy quoting =
-        new de.siegmar.fastcsv.writer.QuoteStrategy() {
-          @Override
-          public boolean quoteEmpty(int lineNumber, int fieldIndex) {
-            return true;
-          }
-
-          @Override
-          public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-            return value.strip().length() < value.length()
-                || value.indexOf(';') >= 0
-                || value.indexOf('\t') >= 0
-                || value.indexOf('|') >= 0;
-          }
-        };
-    try (CsvWriter csv =
-        CsvWriter.builder().quoteStrategy(quoting).lineDelimiter(LineDelimiter.LF).build(file)) {
-      csv.writeRecord(
-          scanner.getSchema().getFields().stream()
-              .map(field -> SpreadsheetText.escapeText(field.getName()))
-              .toList());
+    List<String> names = scanner.getSchema().getFields().stream().map(Field::getName).toList();
+    List<@Nullable String> header = new ArrayList<>();
+    names.forEach(name -> header.add(SpreadsheetText.escapeText(name)));
+    boolean hasEscapes = !header.equals(names);
+    try (CsvWriter csv = CsvExportFormat.createWriter(Files.newBufferedWriter(file))) {
+      csv.writeRecord(header);
       @Nullable String[] values = new String[scanner.getSchema().getFields().size()];
       for (VectorSchemaRoot batch = readBatch(); batch != null; batch = readBatch()) {
         for (int row = 0; row < batch.getRowCount(); row++) {
@@ -111,10 +102,30 @@ public final class FileExport {
                 text == null || (value instanceof Number && !text.equals("-Infinity"))
                     ? text
                     : SpreadsheetText.escapeText(text);
+            hasEscapes |= !Objects.equals(values[column], text);
           }
           csv.writeRecord(values);
         }
       }
+    }
+    if (hasEscapes) {
+      markHeader(file, header);
+    }
+  }
+
+  private static void markHeader(Path file, List<@Nullable String> header) throws IOException {
+    Path markedFile = file.resolveSibling(file.getFileName() + ".marked");
+    markedFile.toFile().deleteOnExit();
+    try {
+      try (InputStream input = Files.newInputStream(file);
+          OutputStream output = Files.newOutputStream(markedFile)) {
+        input.skipNBytes(CsvExportFormat.formatHeader(header, false).getBytes(UTF_8).length);
+        output.write(CsvExportFormat.formatHeader(header, true).getBytes(UTF_8));
+        input.transferTo(output);
+      }
+      Files.move(markedFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(markedFile);
     }
   }
 

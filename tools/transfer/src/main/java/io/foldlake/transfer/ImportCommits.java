@@ -48,6 +48,24 @@ final class ImportCommits {
     checkCommits();
   }
 
+  /**
+   * Commits a batch with a position through {@code other}, in file order, and closes that writer.
+   */
+  void commitThrough(TableWriter other, VectorSchemaRoot batch, long end, String position) {
+    try (other) {
+      awaitCommits();
+      commits.add(new Commit(batch.getRowCount(), end, other.commitRowsAsync(batch, position)));
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.SEQUENCE_REUSED) {
+        commits.clear();
+      }
+      throw e;
+    }
+    submittedEnd = end;
+    commits.forEach(commit -> commit.result().join());
+    countCommits();
+  }
+
   /** Begins to apply the file up to {@code end} with several calls of {@link #commitPart}. */
   void beginStep(long end) {
     stepEnd = end;

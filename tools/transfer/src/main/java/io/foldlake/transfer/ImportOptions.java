@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     key
  * @param dateOrder how to read {@code 01/02/2027}; null to take it from other values of the column
  * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
+ * @param leadingApostrophe how to read {@code '=1} in CSV; null to take it from an export's header
  * @param tableOptions of the table to create; else a subset of the table's
  * @param debezium set if the lines of a JSON Lines file or pipe are change events
  */
@@ -23,6 +24,7 @@ public record ImportOptions(
     List<String> primaryKey,
     @Nullable DateOrder dateOrder,
     @Nullable DecimalMark decimalMark,
+    @Nullable LeadingApostrophe leadingApostrophe,
     Map<String, String> tableOptions,
     @Nullable DebeziumOptions debezium) {
   public static final Path STANDARD_INPUT = Path.of("-");
@@ -37,5 +39,11 @@ public record ImportOptions(
   public enum DecimalMark {
     DOT,
     COMMA
+  }
+
+  /** Whether an apostrophe before the start of a formula is part of the value or an escape. */
+  public enum LeadingApostrophe {
+    KEEP,
+    REMOVE
   }
 }

@@ -34,6 +34,7 @@ class TextParsingTest {
         List.of("id"),
         null,
         null,
+        null,
         Map.of(),
         null);
   }
@@ -255,6 +256,19 @@ class TextParsingTest {
                 writeFile(
                     "{\"id\": 1}\n{\"id\": }".getBytes(StandardCharsets.UTF_8), FileFormat.JSONL)))
         .hasMessageContaining("line=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,value\n1,'=1",
+        "\"id\",\"value\"\n1,\"'=1\"",
+        "id,\"a value\"\n1,'=1",
+        "\"id\",\"a,b\"\n1,\"'=1\"",
+        "\"id\";value\n1;'=1"
+      })
+  void refusesAnEscapedFormulaUnderTheHeaderOfAnotherProgram(String content) {
+    assertThatThrownBy(() -> readCsvColumn(content)).hasMessageContaining("--leading-apostrophe");
   }
 
   @ParameterizedTest

@@ -1,0 +1,89 @@
+package io.foldlake.transfer;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The quoting of exported CSV. An export that has {@link SpreadsheetText} escapes marks itself by
+ * quoting exactly one column name that needs no quotes, which changes nothing for a CSV parser.
+ */
+final class CsvExportFormat {
+  /** The fields of a file whose leading apostrophes are known to be escapes. */
+  enum EscapedFields {
+    NONE,
+    /** The marked header has only quoted names, as from a program that quotes every string. */
+    UNQUOTED,
+    ALL
+  }
+
+  private CsvExportFormat() {}
+
+  static CsvWriter createWriter(Writer output) {
+    return createWriter(output, _ -> false);
+  }
+
+  private static CsvWriter createWriter(Writer output, IntPredicate isAlwaysQuoted) {
+    // Readers can split on other separators than the comma, and trim unquoted values.
+    QuoteStrategy quoting =
+        new QuoteStrategy() {
+          @Override
+          public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+            return true;
+          }
+
+          @Override
+          public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+            return isAlwaysQuoted.test(fieldIndex)
+                || value.strip().length() < value.length()
+                || value.indexOf(';') >= 0
+                || value.indexOf('\t') >= 0
+                || value.indexOf('|') >= 0;
+          }
+        };
+    return CsvWriter.builder().quoteStrategy(quoting).lineDelimiter(LineDelimiter.LF).build(output);
+  }
+
+  /** Returns the header line, without its line ending. */
+  static String formatHeader(List<@Nullable String> names, boolean isMarked) throws IOException {
+    List<String> unquotedNames = new ArrayList<>();
+    for (String name : names) {
+      if (isMarked && name != null && formatLine(List.of(name), _ -> false).equals(name)) {
+        unquotedNames.add(name);
+      }
+    }
+    // Some programs quote every name that has a space.
+    int markedIndex =
+        unquotedNames.stream()
+            .min(Comparator.comparing(name -> name.contains(" ")))
+            .map(names::indexOf)
+            .orElse(-1);
+    return formatLine(names, index -> index == markedIndex);
+  }
+
+  /** Examines the header {@code line}, without its line ending, whose fields are {@code names}. */
+  static EscapedFields findEscapedFields(String line, List<@Nullable String> names)
+      throws IOException {
+    if (!line.equals(formatHeader(names, true)) || line.equals(formatHeader(names, false))) {
+      return EscapedFields.NONE;
+    }
+    return line.equals(formatLine(names, _ -> true)) ? EscapedFields.UNQUOTED : EscapedFields.ALL;
+  }
+
+  private static String formatLine(List<@Nullable String> values, IntPredicate isAlwaysQuoted)
+      throws IOException {
+    var line = new StringWriter();
+    try (CsvWriter csv = createWriter(line, isAlwaysQuoted)) {
+      csv.writeRecord(values);
+    }
+    return line.getBuffer().substring(0, line.getBuffer().length() - 1);
+  }
+}

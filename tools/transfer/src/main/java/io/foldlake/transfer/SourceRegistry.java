@@ -1,0 +1,73 @@
+package io.foldlake.transfer;
+
+import io.foldlake.client.Table;
+import io.foldlake.client.WriterDescription;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import java.util.Set;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in a table whether its change events came from one source table or several, across
+ * imports. The record is a writer's source position, so it is atomic with a source's first rows.
+ */
+final class SourceRegistry {
+  private static final String WRITER_ID = "debezium-import";
+  private static final String SEVERAL_SOURCES = "several source tables";
+
+  private final Table table;
+  private final ImportCommits commits;
+  private WriterDescription registration;
+
+  SourceRegistry(Table table, ImportCommits commits) {
+    this.table = table;
+    this.commits = commits;
+    registration = table.describeWriter(WRITER_ID);
+  }
+
+  /** Commits a batch that has upserts of {@code sourceTables}, and ends at line {@code end}. */
+  void commitBatch(VectorSchemaRoot batch, long end, Set<String> sourceTables) {
+    for (String position; (position = findNewPosition(sourceTables)) != null; ) {
+      long sequence = registration.sequence() + 1;
+      try {
+        commits.commitThrough(table.openWriter(WRITER_ID, sequence), batch, end, position);
+        registration = new WriterDescription(sequence, commits.getSnapshotId(), position);
+        return;
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.SEQUENCE_REUSED) {
+          throw e;
+        }
+        // A concurrent import has registered its source.
+        registration = table.describeWriter(WRITER_ID);
+      }
+    }
+    commits.commitBatch(batch, end);
+  }
+
+  /** Returns null if the stored position covers {@code sourceTables}. */
+  private @Nullable String findNewPosition(Set<String> sourceTables) {
+    String stored = registration.sourcePosition();
+    String position = stored;
+    for (String sourceTable : sourceTables) {
+      String own = formatPosition(sourceTable);
+      position = position == null || position.equals(own) ? own : SEVERAL_SOURCES;
+    }
+    return position == null || position.equals(stored) ? null : position;
+  }
+
+  private static String formatPosition(String sourceTable) {
+    return "source_table=" + sourceTable;
+  }
+
+  /** Throws INVALID_ARGUMENT if the table has had rows of another source than that of the event. */
+  void checkTruncate(DebeziumEvent event) {
+    String stored = table.describeWriter(WRITER_ID).sourcePosition();
+    if (stored != null && !stored.equals(formatPosition(event.sourceTable()))) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d truncates source_table=%s, but table=%s has imported rows of %s;"
+              + " delete the truncated rows, and continue after that line",
+          event.lineNumber(), event.sourceTable(), table.getName(), stored);
+    }
+  }
+}
