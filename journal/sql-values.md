@@ -59,3 +59,25 @@ Abandoning the first execution made `sum` over 5 million rows take 140 to 154 ms
 statement from the schema call brought that to 76 to 93 ms against 73 to 82 ms, at a later and quieter time.
 
 Infinities are refused except in nanoseconds, where the same bits are `pandas.Timestamp.max` and `min`, which tables hold.
+
+## Strings in comparisons
+
+Plain DuckDB 2.0.0 converts a string to the other operand's type. All of these were true: a `TIMESTAMP_S` of midnight
+`= '... 00:00:00.4'`, the same for milliseconds and microseconds, a date `= '... 12:00'`, 2 `= '1.5'`, and 1.50 `= '1.499'`.
+Exposing seconds as microseconds would fix two of the six, and change result types. So a compared string that has a fraction or a
+time of day is bound as a parameter, which tells its target type, and gets a wider cast if that type would round it. Other
+statements pay one regular expression.
+
+## Digits that the driver drops
+
+We called the driver's binder for each declarable type. No type is exact for all of the setters that it accepts, except those that refuse
+the ordinary setter too:
+
+| Values that give the same bytes | Under | The only exact type |
+|---|---|---|
+| `setTimestamp` with 0 and 400 µs | Every unit: the setter converts to milliseconds before a type is consulted | A string, which refuses every `setTimestamp` |
+| `setLong(1)`, `setDouble(1.5)` | `BIGINT` | A decimal, which refuses `setLong` |
+| `setDouble(1.5)`, a `BigDecimal` of 1.50000000000000000001 | `DOUBLE` | A decimal, which refuses `setInt`, `setDouble`, and 1.5 for the scale 2 |
+
+A union and a 256-bit decimal accept nothing. A comparison with a decimal column of up to 15 digits is wrong only for a value
+that differs from a stored one after the 15th digit, so it keeps `DOUBLE`. Arithmetic depends on every digit, so there a double of more than 15 digits is refused.

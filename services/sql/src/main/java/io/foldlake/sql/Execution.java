@@ -102,7 +102,8 @@ final class Execution {
         parameters == null
             ? uses.stream().map(use -> QueryParameter.createParameter(use.type(), null)).toList()
             : parameters;
-    try (Session.Result result = ResultCasts.executeQuery(opened, statement, values)) {
+    String exactStatement = ComparedStrings.addCasts(opened, statement, values);
+    try (Session.Result result = ResultCasts.executeQuery(opened, exactStatement, values)) {
       output.sendMessage(
           new ProcessMessage.ResultSchema(
               new ProcessMessage.Bytes(result.getSchema().serializeAsMessage())));

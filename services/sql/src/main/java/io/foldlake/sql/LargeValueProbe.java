@@ -36,10 +36,21 @@ final class LargeValueProbe {
     this.catalog = catalog;
   }
 
-  /** Examines the columns of {@code columnNames}, or all columns if those names are aliases. */
   boolean hasLargeValues(List<String> columnNames) {
+    return findColumns(columnNames).stream()
+        .filter(candidate -> ParameterDeclaration.exceedsDouble(candidate.column().type()))
+        .anyMatch(candidate -> tableResults.computeIfAbsent(candidate, this::probeTable));
+  }
+
+  boolean hasDecimalColumn(List<String> columnNames) {
+    return findColumns(columnNames).stream()
+        .anyMatch(candidate -> candidate.column().type().kind() == ColumnType.Kind.DECIMAL);
+  }
+
+  /** Returns the columns of {@code columnNames}, or all columns if those names are aliases. */
+  private List<TableColumn> findColumns(List<String> columnNames) {
     if (columnNames.isEmpty()) {
-      return false;
+      return List.of();
     }
     List<TableColumn> columns =
         catalog.getReferencedTableNames().stream()
@@ -58,10 +69,7 @@ final class LargeValueProbe {
             .filter(candidate ->
                 columnNames.stream().anyMatch(candidate.column().name()::equalsIgnoreCase))
             .toList();
-    return (namedColumns.isEmpty() ? columns : namedColumns)
-        .stream()
-            .filter(candidate -> ParameterDeclaration.exceedsDouble(candidate.column().type()))
-            .anyMatch(candidate -> tableResults.computeIfAbsent(candidate, this::probeTable));
+    return namedColumns.isEmpty() ? columns : namedColumns;
   }
 
   private boolean probeTable(TableColumn target) {

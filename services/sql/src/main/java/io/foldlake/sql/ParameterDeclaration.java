@@ -7,7 +7,6 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.sql.ParameterUse.Role;
 import java.math.BigDecimal;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param typeName the type that the statement converts the value to
  * @param isSentAsDouble whether the parameter schema has a double in place of that type
  * @param isCompared whether the value is only compared or counts rows
+ * @param isDecimalOperand whether a decimal result can depend on every digit of the value
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY) // A statement handle holds thousands of them.
-public record ParameterDeclaration(String typeName, boolean isSentAsDouble, boolean isCompared) {
+public record ParameterDeclaration(
+    String typeName, boolean isSentAsDouble, boolean isCompared, boolean isDecimalOperand) {
   private static final ColumnType DOUBLE = ColumnType.of(Kind.DOUBLE);
 
   /** Every decimal number of this many digits is the shortest decimal of its nearest double. */
@@ -32,10 +33,8 @@ public record ParameterDeclaration(String typeName, boolean isSentAsDouble, bool
   /**
    * Declares a number as a double, the only type in which the driver accepts every numeric setter
    * and keeps a fraction, unless a double cannot hold the values that the parameter must match.
-   *
-   * @param hasLargeValues whether the columns of {@code use} reach {@link #getExactLimit}
    */
-  static ParameterDeclaration declareParameter(ParameterUse use, BooleanSupplier hasLargeValues) {
+  static ParameterDeclaration declareParameter(ParameterUse use, LargeValueProbe probe) {
     ColumnType type = use.type();
     boolean isNumber =
         switch (type.kind()) {
@@ -46,8 +45,11 @@ public record ParameterDeclaration(String typeName, boolean isSentAsDouble, bool
         SqlTypes.getTypeName(type),
         isNumber
             && (!exceedsDouble(type)
-                || (use.role() != Role.CAST && !hasLargeValues.getAsBoolean())),
-        use.role() == Role.COMPARISON || use.role() == Role.ROW_COUNT);
+                || (use.role() != Role.CAST && !probe.hasLargeValues(use.columnNames()))),
+        use.role() == Role.COMPARISON || use.role() == Role.ROW_COUNT,
+        isNumber
+            && use.role() == Role.OTHER
+            && (type.kind() == Kind.DECIMAL || probe.hasDecimalColumn(use.columnNames())));
   }
 
   /** Returns the type in the parameter schema. */
@@ -104,7 +106,7 @@ public record ParameterDeclaration(String typeName, boolean isSentAsDouble, bool
           : QueryParameter.createParameter(DOUBLE, number);
     }
     checkNotRounded(name, inferredType, number);
-    return createNumericLiteral(number);
+    return createNumericLiteral(name, number);
   }
 
   private void checkNotRounded(String name, ColumnType inferredType, double number) {
@@ -125,7 +127,7 @@ public record ParameterDeclaration(String typeName, boolean isSentAsDouble, bool
     }
   }
 
-  private static QueryParameter createNumericLiteral(double number) {
+  private QueryParameter createNumericLiteral(String name, double number) {
     if (!(Math.abs(number) <= 0x1p63)) {
       return QueryParameter.createParameter(DOUBLE, number);
     }
@@ -137,6 +139,12 @@ public record ParameterDeclaration(String typeName, boolean isSentAsDouble, bool
     if (number == (float) number && decimal.compareTo(new BigDecimal(number)) != 0) {
       // The client has widened a float, such as 4.1 to 4.099999904632568.
       decimal = new BigDecimal(Float.toString((float) number)).stripTrailingZeros();
+    }
+    if (isDecimalOperand && decimal.precision() > DOUBLE_DIGIT_COUNT) {
+      throw FoldlakeException.invalidArgument(
+          "parameter=%s has value=%s, which was sent as a DOUBLE and may be a rounded decimal;"
+              + " write the parameter as ?::DECIMAL(38,scale) or ?::DOUBLE",
+          name, number);
     }
     if (decimal.scale() > MAX_LITERAL_SCALE) {
       return QueryParameter.createParameter(DOUBLE, number);

@@ -1,19 +1,19 @@
 package io.foldlake.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
 import io.foldlake.sql.ParameterUse.Role;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,8 +27,8 @@ final class ParameterInference {
   private static final List<ColumnType> CANDIDATE_TYPES =
       List.of(SqlTypes.STRING, ColumnType.of(ColumnType.Kind.INT32), SqlTypes.INSTANT);
 
-  /** A parameter's token in the UTF-8 text, and the node of the syntax tree that contains it. */
-  private record Occurrence(String name, int offset, int length, JsonNode parent) {
+  /** A parameter's token, and the node of the syntax tree that contains it. */
+  private record Occurrence(String name, TokenSpan span, JsonNode parent) {
     Role getRole() {
       String type = parent.path("type").asText();
       if (type.startsWith("COMPARE_")) {
@@ -91,14 +91,9 @@ final class ParameterInference {
 
   private void collectOccurrences(JsonNode node, JsonNode parent) {
     if (node.path("class").asText().equals("PARAMETER")) {
-      int offset = node.path("query_location").asInt();
+      TokenSpan span = TokenSpan.locateNode(node);
       occurrencesByOffset.put(
-          offset,
-          new Occurrence(
-              node.path("identifier").asText(),
-              offset,
-              node.path("query_location_length").asInt(),
-              parent));
+          span.offset(), new Occurrence(node.path("identifier").asText(), span, parent));
     } else {
       node.forEach(child -> collectOccurrences(child, node.has("type") ? node : parent));
     }
@@ -131,17 +126,12 @@ final class ParameterInference {
 
   /** Returns the query with {@code expression} for {@code selected}, and nulls for the others. */
   private String replaceParameters(List<Occurrence> selected, String expression) {
-    byte[] bytes = query.getBytes(UTF_8);
-    var text = new StringBuilder();
-    int start = 0;
-    for (Occurrence occurrence : occurrencesByOffset.values()) {
-      text.append(new String(bytes, start, occurrence.offset() - start, UTF_8))
-          .append(' ')
-          .append(selected.contains(occurrence) ? expression : "(NULL)")
-          .append(' ');
-      start = occurrence.offset() + occurrence.length();
-    }
-    return text.append(new String(bytes, start, bytes.length - start, UTF_8)).toString();
+    Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>();
+    occurrencesByOffset
+        .values()
+        .forEach(occurrence -> replacements.put(occurrence.span(), _ -> "(NULL)"));
+    selected.forEach(occurrence -> replacements.put(occurrence.span(), _ -> expression));
+    return TokenSpan.replaceSpans(query, replacements);
   }
 
   /** Returns the inferred types by parameter name, or nothing if {@code sql} does not bind. */

@@ -140,9 +140,7 @@ final class Query {
         resultSchema,
         ((ProcessMessage.Completion) lastMessage)
             .parameterUses().stream()
-                .map(use ->
-                    ParameterDeclaration.declareParameter(
-                        use, () -> probe.hasLargeValues(use.columnNames())))
+                .map(use -> ParameterDeclaration.declareParameter(use, probe))
                 .toList());
   }
 

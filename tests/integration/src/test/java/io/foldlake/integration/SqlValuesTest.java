@@ -227,7 +227,6 @@ class SqlValuesTest {
     for (String text :
         List.of("2027-01-02T00:00:00Z", "2027-01-01T00:00:00.001Z", "1969-12-30T23:59:59.999Z")) {
       Instant instant = Instant.parse(text);
-      // As a literal, the text would be rounded to the unit of the column.
       List<String> expected =
           Stream.of("1969-12-31", "2027-01-01", "2027-01-02")
               .filter(day -> !Instant.parse(day + "T00:00:00Z").isBefore(instant))
@@ -242,6 +241,40 @@ class SqlValuesTest {
     }
     compareColumns(assertions, "times", List.of("day"), Date.valueOf("2027-01-02"));
     assertions.assertAll();
+  }
+
+  @Test
+  void comparesStringsWithoutRoundingThemToTheColumnType() throws SQLException {
+    List<String> columns = new ArrayList<>(List.of("day"));
+    for (TimeUnit unit : TimeUnit.values()) {
+      columns.addAll(List.of("local_" + unit, "zoned_" + unit));
+    }
+    var assertions = new SoftAssertions();
+    for (String column : columns) {
+      for (String time : List.of("12:00", "00:00:00.4", "00:00:00.0004Z", "00:00:00.00000040")) {
+        String sql =
+            ("SELECT day FROM at_snapshot('times', ?) WHERE %1$s >= %2$s OR %1$s IN (%2$s, %2$s)"
+                    + " OR %1$s BETWEEN %2$s AND '2027-01-01 23:00'")
+                .formatted(column, "'2027-01-01 " + time + "'");
+        assertions.assertThat(runQuery(sql, 1)).as(sql).containsExactly("2027-01-02");
+      }
+      String sql = "SELECT day FROM times WHERE " + column + " < '2027-01-01T00:00:00.0000004'";
+      assertions.assertThat(runQuery(sql)).as(sql).hasSize(2);
+    }
+    for (String condition :
+        List.of("i32 = '1.5'", "'15e-1' = i64", "n12 = '1.499'", "nullif(i8, '1.5') IS NULL")) {
+      assertions.assertThat(runQuery("FROM numbers WHERE " + condition)).as(condition).isEmpty();
+    }
+    assertions.assertAll();
+    assertThat(
+            runQuery(
+                "SELECT i8 FROM numbers WHERE f = '4.1' AND n12::VARCHAR != '4.1' AND i32 = '300.0'"))
+        .containsExactly("44");
+    assertThat(
+            runQuery("SELECT i32 > '1.5', count(*) FROM numbers GROUP BY i32 > '1.5' ORDER BY 1"))
+        .containsExactly("false, 3", "true, 2");
+    assertThatThrownBy(() -> runQuery("FROM times WHERE day = '2027-01-01 00:00:00.0000000001'"))
+        .hasStackTraceContaining("digits below a nanosecond");
   }
 
   @Test
@@ -294,6 +327,9 @@ class SqlValuesTest {
     assertThatThrownBy(
             () -> runQuery("FROM numbers WHERE n38 = ?", new BigDecimal("12345678901234567.89")))
         .hasStackTraceContaining("?::DECIMAL(38,2)");
+    assertThatThrownBy(
+            () -> runQuery("SELECT n12 * ? FROM numbers", new BigDecimal("0.33333333333333333333")))
+        .hasStackTraceContaining("may be a rounded decimal");
     assertThatThrownBy(() -> runQuery("FROM at_snapshot('numbers', ?)", 1.5))
         .hasStackTraceContaining("at_snapshot");
     assertThatThrownBy(() -> runQuery("SELECT ?::TINYINT", 300)).hasStackTraceContaining("300");
