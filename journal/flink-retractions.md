@@ -59,3 +59,21 @@ held for any error there, such as an unreachable cluster.
 
 A column that is dropped and added again has null before-images for rows that the state has counted with values. The state now has
 the field ids of the columns that it was built from.
+
+## Upsert streams
+
+An upsert stream deleted key 1 of a table that had it before the job, and sent key 3 at version 7 and then 4.
+
+| Table | Deletes | Filter | Key 1 | Cause |
+|---|---|---|---|---|
+| `last_write` | Whole rows | No | Deleted | |
+| `last_write` | Keys | No | Stayed | The sink passed on `keyOnlyDeletes` of the requested mode, which the planner never sets |
+| `last_write` | Either | Yes | Stayed | `ChangelogNormalize` |
+| `version` | Either | Either | Stayed, and key 3 fell to 4 | `ChangelogNormalize` |
+
+The sink now accepts key-only deletes if its other columns are nullable. Elsewhere Flink drops the delete before the sink. That is harmless for
+a table that starts empty, so only a job without state fails, and only if the table has rows. The planner cannot refuse it, since a
+restore after a failover plans the job again. With a version column the stream has two readings, events or a relation, and the hint chooses.
+
+We had assumed that an inner `UNNEST` gets the join's refusal. Flink derives no key for it, so it requires `ON CONFLICT` and sends
+before-images, and the result is right.

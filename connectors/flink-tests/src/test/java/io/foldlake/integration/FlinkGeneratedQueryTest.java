@@ -105,10 +105,12 @@ class FlinkGeneratedQueryTest {
 
   /** Gives each reference to the source a consumer, which shows its progress. */
   private String formatStreamingInsert(String sink, GeneratedQuery query) {
-    return "INSERT INTO %s /*+ OPTIONS('sink.before-images' = '%b') */ (id, label, version, amount) %s %s"
+    return "INSERT INTO %s %s (id, label, version, amount) %s %s"
         .formatted(
             sink,
-            query.sql().contains(GeneratedQuery.FILTERING_JOIN),
+            query.sql().contains(GeneratedQuery.FILTERING_JOIN)
+                ? "/*+ OPTIONS('sink.before-images' = 'true') */"
+                : "",
             SOURCE_REFERENCE
                 .matcher(query.sql())
                 .replaceAll(_ ->

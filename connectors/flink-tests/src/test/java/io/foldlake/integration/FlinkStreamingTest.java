@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -214,6 +215,12 @@ class FlinkStreamingTest {
     tables.getConfig().set("execution.checkpointing.interval", "1 s");
     tables.executeSql(
         "CREATE TABLE ranks (code STRING, row_index BIGINT PRIMARY KEY NOT ENFORCED)");
+    tables.executeSql(
+        """
+        CREATE TABLE events (id INT PRIMARY KEY NOT ENFORCED, status STRING, weight INT, sent_at TIMESTAMP(3))
+        """);
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE timed (WATERMARK FOR sent_at AS sent_at) LIKE events");
     String ranks =
         " FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY weight) AS row_index FROM ranked) WHERE row_index ";
     for (String query :
@@ -226,9 +233,11 @@ class FlinkStreamingTest {
     for (String join :
         List.of(
             "ranked AS a JOIN ranked AS b ON a.id = b.id AND a.weight > b.weight",
-            "(SELECT *, PROCTIME() AS arrival FROM ranked) AS a JOIN ranked FOR SYSTEM_TIME AS OF a.arrival AS b ON a.weight = b.id")) {
-      assertThatThrownBy(() ->
-              tables.explainSql("INSERT INTO ranked SELECT a.id, b.status, a.weight FROM " + join))
+            "(SELECT *, PROCTIME() AS arrival FROM ranked) AS a JOIN ranked FOR SYSTEM_TIME AS OF a.arrival AS b ON a.weight = b.id",
+            "timed AS a JOIN timed FOR SYSTEM_TIME AS OF a.sent_at AS b ON a.id = b.id")) {
+      String query = "SELECT a.id, b.status, a.weight FROM " + join;
+      assertThatThrownBy(() -> tables.explainSql("INSERT INTO ranked " + query))
+          .as(join)
           .hasStackTraceContaining("'sink.before-images' = 'true'");
     }
     for (String insert :
@@ -237,6 +246,33 @@ class FlinkStreamingTest {
             "INSERT INTO ranked SELECT id, status, weight" + ranks + "<= 5")) {
       assertThat(tables.explainSql(insert)).contains("Rank(");
     }
+  }
+
+  /** Flink derives no key for an UNNEST, so it requests before-images and a conflict clause. */
+  @Test
+  void retractsRowThatAnUpdateRemovesFromUnnest() throws Exception {
+    Table table = createTable("nested");
+    createTable("unnested");
+    tables.getConfig().set("execution.checkpointing.interval", "100 ms");
+    String insert =
+        """
+        INSERT INTO unnested SELECT id, part, weight FROM nested /*+ OPTIONS('scan.consumer' = 'job') */
+        CROSS JOIN UNNEST(SPLIT(status, ',')) AS parts(part) WHERE TRUE
+        """;
+    assertThatThrownBy(() -> tables.executeSql(insert))
+        .hasStackTraceContaining("upsert key that differs from the primary key");
+    JobClient job =
+        tables.executeSql(insert + "ON CONFLICT DO DEDUPLICATE").getJobClient().orElseThrow();
+    cluster.commitRows("nested", List.of(1, "a", 1), List.of(2, "b", 2));
+    ProcessCluster.waitUntil(() -> cluster.scanRows("unnested").size() == 2);
+    long snapshotId = cluster.commitRows("nested", Arrays.asList(1, null, 1));
+    ProcessCluster.waitUntil(() ->
+        table
+            .findConsumer("job")
+            .filter(consumer -> consumer.snapshotId() >= snapshotId)
+            .isPresent());
+    cluster.stopWithSavepoint(job);
+    assertThat(cluster.scanRows("unnested")).containsExactly(List.of(2, "b", 2));
   }
 
   /** Returns an insert whose job has read the table and was stopped. The next job restores it. */

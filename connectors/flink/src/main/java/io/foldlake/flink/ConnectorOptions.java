@@ -51,11 +51,12 @@ public final class ConnectorOptions {
 
   /**
    * Makes joins that can drop an updated row exact; the sink refuses them without it. Off by
-   * default, because each update is then two rows, and Flink keeps an upsert stream in state and
-   * drops its deletes of keys that the job has not seen. See journal/flink-retractions.md.
+   * default unless the table has a version column, because each update is then two rows, and Flink
+   * keeps an upsert stream in state and drops its deletes of keys that the job has not seen. See
+   * journal/flink-retractions.md.
    */
   public static final ConfigOption<Boolean> SINK_BEFORE_IMAGES =
-      key("sink.before-images").booleanType().defaultValue(false);
+      key("sink.before-images").booleanType().noDefaultValue();
 
   /** The catalog's name for the bucket count, beside the table's own options. */
   public static final String BUCKET_COUNT = "bucket_count";

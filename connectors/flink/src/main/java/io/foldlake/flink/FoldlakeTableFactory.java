@@ -82,7 +82,7 @@ public final class FoldlakeTableFactory
         table.description(),
         getRowType(context),
         table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY),
-        table.options().get(ConnectorOptions.SINK_BEFORE_IMAGES));
+        table.options().getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null));
   }
 
   private static RowType getRowType(Context context) {

@@ -51,7 +51,7 @@ class FlinkRowConversionTest {
 
   private BatchBuilder createBuilder(RowType rowType) {
     int[] fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
-    return new BatchBuilder(rowType, fieldIndexes, List.of("f0"), false, allocator);
+    return new BatchBuilder(rowType, fieldIndexes, List.of("f0"), null, allocator);
   }
 
   /** Flink compares and hashes rows by their bytes, so equal values are not enough. */

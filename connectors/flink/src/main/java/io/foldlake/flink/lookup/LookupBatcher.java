@@ -59,7 +59,7 @@ final class LookupBatcher {
             keyRowType,
             primaryKey.stream().mapToInt(keyRowType::getFieldIndex).toArray(),
             primaryKey,
-            /* hasOperation= */ false,
+            /* removalOperation= */ null,
             client.getAllocator());
     rowReader = new RowReader(rowType);
     thread.start();

@@ -2,6 +2,7 @@ package io.foldlake.flink.rows;
 
 import com.google.common.base.Utf8;
 import io.foldlake.flink.UnrecoverableException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.arrow.memory.BufferAllocator;
@@ -30,6 +31,7 @@ import org.apache.flink.table.data.util.RowDataUtil;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects Flink rows in a reused Arrow batch. It refuses the values that a gateway would refuse,
@@ -39,7 +41,6 @@ public final class BatchBuilder implements AutoCloseable {
   private static final int MAX_KEY_BYTES = 64 << 10;
   private static final int MAX_ROW_BYTES = 32 << 20;
   private static final byte[] UPSERT = {'U'};
-  private static final byte[] RETRACTION = {'R'};
 
   private interface ValueCopier {
     /** Copies a value that is not null, and returns its length if it has a variable one. */
@@ -50,29 +51,30 @@ public final class BatchBuilder implements AutoCloseable {
   private final int[] fieldIndexes;
   private final boolean[] isKey;
   private final ValueCopier[] copiers;
-  private final boolean hasOperation;
+  private final byte @Nullable [] removalOperation;
   private int rowCount;
   private long byteCount;
 
   /**
    * @param fieldIndexes the fields of {@code rowType} that become columns
-   * @param hasOperation whether a last column {@code _op} has the kind of each row
+   * @param removalOperation the {@code _op} of a delete or before-image; null to omit that column
    */
   public BatchBuilder(
       RowType rowType,
       int[] fieldIndexes,
       List<String> primaryKey,
-      boolean hasOperation,
+      @Nullable String removalOperation,
       BufferAllocator allocator) {
     this.fieldIndexes = fieldIndexes;
-    this.hasOperation = hasOperation;
+    this.removalOperation =
+        removalOperation == null ? null : removalOperation.getBytes(StandardCharsets.UTF_8);
     List<Field> fields = new ArrayList<>();
     for (int fieldIndex : fieldIndexes) {
       String name = rowType.getFieldNames().get(fieldIndex);
       fields.add(
           Field.nullable(name, TypeMapping.toArrowType(name, rowType.getTypeAt(fieldIndex))));
     }
-    if (hasOperation) {
+    if (removalOperation != null) {
       fields.add(Field.notNullable("_op", ArrowType.Utf8.INSTANCE));
     }
     batch = VectorSchemaRoot.create(new Schema(fields), allocator);
@@ -101,9 +103,9 @@ public final class BatchBuilder implements AutoCloseable {
           "A row has key_bytes=%d and row_bytes=%d of strings and binary values; the limits are %d and %d"
               .formatted(keyBytes, rowBytes, MAX_KEY_BYTES, MAX_ROW_BYTES));
     }
-    if (hasOperation) {
+    if (removalOperation != null) {
       ((VarCharVector) batch.getVector(copiers.length))
-          .setSafe(rowCount, RowDataUtil.isRetractMsg(row) ? RETRACTION : UPSERT);
+          .setSafe(rowCount, RowDataUtil.isRetractMsg(row) ? removalOperation : UPSERT);
     }
     rowCount++;
     byteCount += rowBytes + 8L * copiers.length;

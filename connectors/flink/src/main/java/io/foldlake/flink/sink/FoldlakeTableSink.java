@@ -26,6 +26,7 @@ import org.apache.flink.table.connector.sink.abilities.SupportsTargetColumnWriti
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /** A table as the planner writes it. Refuses the plans that could not be written exactly once. */
 public final class FoldlakeTableSink implements DynamicTableSink, SupportsTargetColumnWriting {
@@ -33,7 +34,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   private final TableDescription description;
   private final RowType rowType;
   private final boolean isReplayAllowed;
-  private final boolean requestsBeforeImages;
+  private final @Nullable Boolean requestsBeforeImages;
   private int[] fieldIndexes;
   private boolean isUpdating;
 
@@ -42,7 +43,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       TableDescription description,
       RowType rowType,
       boolean isReplayAllowed,
-      boolean requestsBeforeImages) {
+      @Nullable Boolean requestsBeforeImages) {
     this.table = table;
     this.description = description;
     this.rowType = rowType;
@@ -74,7 +75,20 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
 
   /** Only its before-image lets an update lower the version. */
   private boolean needsBeforeImages() {
-    return requestsBeforeImages || !getVersionColumn().isEmpty();
+    return requestsBeforeImages != null ? requestsBeforeImages : !getVersionColumn().isEmpty();
+  }
+
+  /** Returns whether the input's rows are events, which the version column orders. */
+  private boolean isOrderedByVersion() {
+    return !getVersionColumn().isEmpty() && !needsBeforeImages();
+  }
+
+  /** For a delete with only a key, Flink otherwise needs the row in its state. */
+  private boolean acceptsKeyOnlyDeletes() {
+    return getVersionColumn().isEmpty()
+        && rowType.getFields().stream()
+            .allMatch(field ->
+                field.getType().isNullable() || description.primaryKey().contains(field.getName()));
   }
 
   private List<String> listWrittenColumns() {
@@ -94,7 +108,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     checkRetractableColumns();
     isUpdating |= requestedMode.contains(RowKind.UPDATE_AFTER);
     if (!needsBeforeImages()) {
-      return ChangelogMode.upsert(requestedMode.keyOnlyDeletes());
+      return ChangelogMode.upsert(acceptsKeyOnlyDeletes());
     }
     // Flink compares the query's key with the table's in a call without UPDATE_BEFORE, and only if
     // that call returns an upsert mode.
@@ -132,6 +146,18 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " BY the key ORDER BY the version DESC)")
               .formatted(table.name(), getVersionColumn(), description.primaryKey()));
     }
+    if (!getVersionColumn().isEmpty() && requestsBeforeImages == null && plan.hasNormalizer()) {
+      throw new ValidationException(
+          ("An upsert stream into table=%s needs the hint 'sink.before-images': 'false' orders its"
+                  + " rows by version_column=%s, and 'true' lets the last row of a key win and"
+                  + " ignores deletes of keys that the job has not seen")
+              .formatted(table.name(), getVersionColumn()));
+    }
+    if (isOrderedByVersion() && isUpdating && plan.hasDerivedUpdates()) {
+      throw new ValidationException(
+          "sink.before-images=false needs an upsert stream, since table=%s has version_column=%s"
+              .formatted(table.name(), getVersionColumn()));
+    }
     String join = isUpdating && !needsBeforeImages() ? plan.findFilteringJoin().orElse(null) : null;
     if (join != null) {
       throw new ValidationException(
@@ -167,11 +193,12 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> input) {
+        UpstreamPlan plan = new UpstreamPlan(input.getTransformation());
         if (!context.isBounded()) {
           checkCheckpointing(input);
-          checkPlan(new UpstreamPlan(input.getTransformation()));
+          checkPlan(plan);
         }
-        return addOperators(provider, input);
+        return addOperators(provider, input, plan);
       }
     };
   }
@@ -210,7 +237,8 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     }
   }
 
-  private DataStreamSink<?> addOperators(ProviderContext provider, DataStream<RowData> input) {
+  private DataStreamSink<?> addOperators(
+      ProviderContext provider, DataStream<RowData> input, UpstreamPlan plan) {
     SinkSettings settings =
         new SinkSettings(
             table,
@@ -219,7 +247,11 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             fieldIndexes,
             description.primaryKey(),
             rowType.getFieldNames().indexOf(getVersionColumn()),
-            isReplayAllowed);
+            isReplayAllowed,
+            isOrderedByVersion(),
+            plan.hasNormalizer()
+                && description.rowCount() > 0
+                && !Boolean.TRUE.equals(requestsBeforeImages));
     SingleOutputStreamOperator<Void> writer =
         input.transform(asSummaryString(), Types.VOID, new SinkOperator(settings));
     DataStreamSink<Void> end = writer.sinkTo(new DiscardingSink<>()).name("end");

@@ -39,6 +39,7 @@ import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.types.RowKind;
 import org.apache.flink.util.FileUtils;
 import org.apache.flink.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
                 settings.rowType(),
                 settings.fieldIndexes(),
                 settings.primaryKey(),
-                /* hasOperation= */ true,
+                settings.isOrderedByVersion() ? "D" : "R",
                 client.getAllocator()),
             directory);
   }
@@ -124,6 +125,13 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     SinkRecovery recovery =
         new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
     if (entries.isEmpty()) {
+      if (settings.needsRestoredState()) {
+        throw new UnrecoverableException(
+            ("table=%s has rows, and Flink's ChangelogNormalize would drop the upsert stream's"
+                    + " deletes of keys that this job has not seen. Start with an empty table, or"
+                    + " add the hint 'sink.before-images' = 'true' if the stream has every key")
+                .formatted(table.getName()));
+      }
       history = new SinkHistory(runId, table.getTableId(), Map.of());
     } else {
       history = SinkHistory.decodeEntries(entries);
@@ -153,6 +161,11 @@ final class SinkOperator extends AbstractStreamOperator<Void>
           "A row for table=%s is null in version_column=%s"
               .formatted(
                   settings.table().name(), settings.rowType().getFieldNames().get(versionIndex)));
+    }
+    if (settings.isOrderedByVersion() && row.getRowKind() == RowKind.UPDATE_BEFORE) {
+      throw new UnrecoverableException(
+          "The query into table=%s has before-images; remove the hint sink.before-images=false"
+              .formatted(settings.table().name()));
     }
     buffer.appendRow(row);
   }

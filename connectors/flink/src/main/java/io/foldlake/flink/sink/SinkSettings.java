@@ -11,6 +11,8 @@ import org.apache.flink.table.types.logical.RowType;
  * @param planId random, which tells apart the sinks of a job and the jobs of a fixed job id
  * @param fieldIndexes the fields of {@code rowType} that are written
  * @param versionFieldIndex the field that is the table's version column, or -1
+ * @param isOrderedByVersion whether a delete is an event with a version, and not a retraction
+ * @param needsRestoredState whether a new job would drop its deletes of the table's existing rows
  */
 record SinkSettings(
     TableReference table,
@@ -19,5 +21,7 @@ record SinkSettings(
     int[] fieldIndexes,
     List<String> primaryKey,
     int versionFieldIndex,
-    boolean isReplayAllowed)
+    boolean isReplayAllowed,
+    boolean isOrderedByVersion,
+    boolean needsRestoredState)
     implements Serializable {}

@@ -23,6 +23,8 @@ final class UpstreamPlan {
   private static final Pattern DROPPING_EXPANSION =
       Pattern.compile(
           "^((Lookup|Temporal)Join\\(.*joinType=\\[InnerJoin]|Correlate\\(.*joinType=\\[INNER])");
+  private static final Pattern DERIVED_UPDATES =
+      Pattern.compile("^((Multi)?Join\\(|DropUpdateBefore)");
   private static final Pattern RANK_COLUMN = Pattern.compile("\\bw\\d+\\$o\\d+");
 
   /** From the sink to the sources, without the id that Flink puts before each. */
@@ -44,6 +46,17 @@ final class UpstreamPlan {
   /** Returns whether Flink reduces several rows of a key to one, as for {@code ON CONFLICT}. */
   boolean hasMaterializer() {
     return descriptions.stream().anyMatch(step -> step.startsWith("SinkMaterializer("));
+  }
+
+  /** Returns whether Flink keeps an upsert stream in state, and drops deletes of unknown keys. */
+  boolean hasNormalizer() {
+    return descriptions.stream().anyMatch(step -> step.startsWith("ChangelogNormalize("));
+  }
+
+  /** Returns whether the plan computes updates, or reads a stream that has before-images. */
+  boolean hasDerivedUpdates() {
+    return descriptions.stream()
+        .anyMatch(step -> BOUNDARY.matcher(step).find() || DERIVED_UPDATES.matcher(step).find());
   }
 
   /** Finds a join that can drop an after-image, for which Flink requests no before-image. */

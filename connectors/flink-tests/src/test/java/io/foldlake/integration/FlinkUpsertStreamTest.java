@@ -1,0 +1,102 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.Schema;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.api.bridge.java.internal.StreamTableEnvironmentImpl;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** An upsert stream can delete rows that were in the table before the job. */
+@ExtendWith(FlinkTestCluster.Resolver.class)
+@Timeout(300)
+class FlinkUpsertStreamTest {
+  private static final String VERSION_OPTIONS =
+      "'merge_rule' = 'version', 'version_column' = 'version'";
+
+  private final FlinkTestCluster cluster;
+  private final StreamTableEnvironment tables;
+
+  FlinkUpsertStreamTest(FlinkTestCluster cluster) {
+    this.cluster = cluster;
+    tables = cluster.createEnvironment("streaming", Map.of("restart-strategy.type", "none"));
+  }
+
+  private void createTable(String name, String options) {
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, version INT) WITH (%s)"
+            .formatted(name, options));
+    cluster.commitRows(name, List.of(1, 5), List.of(2, 5));
+  }
+
+  /** Deletes key 1, and has two rows of key 3, whose version falls. */
+  private void writeStream(String target, ChangelogMode mode, String condition) throws Exception {
+    StreamExecutionEnvironment environment = ((StreamTableEnvironmentImpl) tables).execEnv();
+    List<Row> rows =
+        List.of(
+            Row.ofKind(RowKind.DELETE, 1, mode.keyOnlyDeletes() ? null : 6),
+            Row.ofKind(RowKind.UPDATE_AFTER, 3, 7),
+            Row.ofKind(RowKind.UPDATE_AFTER, 3, 4));
+    tables.dropTemporaryView("upserts");
+    tables.createTemporaryView(
+        "upserts",
+        tables.fromChangelogStream(
+            environment.fromData(rows, Types.ROW(Types.INT, Types.INT)).setParallelism(1),
+            Schema.newBuilder()
+                .column("f0", "INT NOT NULL")
+                .column("f1", "INT")
+                .primaryKey("f0")
+                .build(),
+            mode));
+    tables
+        .executeSql("INSERT INTO %s SELECT * FROM upserts WHERE %s".formatted(target, condition))
+        .await();
+  }
+
+  private static String addHint(String table, boolean requestsBeforeImages) {
+    return "%s /*+ OPTIONS('sink.before-images' = '%b') */".formatted(table, requestsBeforeImages);
+  }
+
+  @Test
+  void appliesKeyOnlyDeleteOfEarlierRow() throws Exception {
+    createTable("key_only", "'merge_rule' = 'last_write'");
+    writeStream("key_only", ChangelogMode.upsert(true), "true");
+    assertThat(cluster.scanRows("key_only"))
+        .containsExactlyInAnyOrder(List.of(2, 5), List.of(3, 4));
+  }
+
+  @Test
+  void refusesNewJobThatWouldDropDeleteOfEarlierRow() throws Exception {
+    createTable("normalized", "'merge_rule' = 'last_write'");
+    assertThatThrownBy(() -> writeStream("normalized", ChangelogMode.upsert(false), "f1 > 0"))
+        .hasStackTraceContaining("deletes of keys that this job has not seen");
+    assertThat(cluster.scanRows("normalized")).hasSize(2);
+    writeStream(addHint("normalized", true), ChangelogMode.upsert(false), "f1 > 0");
+    assertThat(cluster.scanRows("normalized")).contains(List.of(3, 4));
+  }
+
+  @Test
+  void ordersUpsertStreamByVersionOnlyOnRequest() throws Exception {
+    createTable("ordered", VERSION_OPTIONS);
+    assertThatThrownBy(() -> writeStream("ordered", ChangelogMode.upsert(false), "true"))
+        .hasStackTraceContaining("needs the hint 'sink.before-images'");
+    writeStream(addHint("ordered", false), ChangelogMode.upsert(false), "true");
+    cluster.commitRows("ordered", List.of(1, 5));
+    assertThat(cluster.scanRows("ordered")).containsExactlyInAnyOrder(List.of(2, 5), List.of(3, 7));
+
+    tables.getConfig().set("execution.checkpointing.interval", "100 ms");
+    String copy = "INSERT INTO " + addHint("ordered", false) + " SELECT * FROM ordered";
+    assertThatThrownBy(() -> tables.explainSql(copy))
+        .hasStackTraceContaining("needs an upsert stream");
+  }
+}
