@@ -74,4 +74,4 @@ An export writes `=1` as `'=1`, and the import removed that apostrophe from ever
 | **Needless quotes around one name, and a refusal without them** | Parsers read the same header. Only a file with an escape is marked, which costs one copy of it |
 
 A header of one column is then wholly quoted, like that of a program that quotes all strings. There only an unquoted value
-proves an export, and a quoted one needs the option.
+proves an export, so a file with a quoted escape also omits its last line ending. One CRLF among LFs was the first idea; DuckDB refuses such a file.

@@ -291,6 +291,17 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
+  void importsAnExportWhoseFieldsAreAllQuoted() throws IOException {
+    importLines("quoted", null, "id", "'=sum(1,2)'");
+    Path file = directory.resolve("quoted.csv");
+    try (TableScanner scanner = client.openTable("quoted").openScanner(ScanRequest.ALL_ROWS)) {
+      new FileExport(scanner, 1, (_, _) -> {}).runExport(file, FileFormat.CSV);
+    }
+    importFile("quoted_copy", file, null);
+    assertThat(readColumn("quoted_copy", "id")).containsExactly("=sum(1,2)");
+  }
+
+  @Test
   void refusesANumberThatAFloatingPointColumnWouldChange() throws IOException {
     createTable("doubles", new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE));
     createTable("floats", new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE));

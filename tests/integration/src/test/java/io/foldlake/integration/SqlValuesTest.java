@@ -253,13 +253,15 @@ class SqlValuesTest {
     for (String column : columns) {
       for (String time : List.of("12:00", "00:00:00.4", "00:00:00.0004Z", "00:00:00.00000040")) {
         String sql =
-            ("SELECT day FROM at_snapshot('times', ?) WHERE %1$s >= %2$s OR %1$s IN (%2$s, %2$s)"
-                    + " OR %1$s BETWEEN %2$s AND '2027-01-01 23:00'")
+            ("SELECT day FROM at_snapshot('times', ?) WHERE %1$s >= %2$s OR %1$s IN (%2$s, %2$s)")
                 .formatted(column, "'2027-01-01 " + time + "'");
         assertions.assertThat(runQuery(sql, 1)).as(sql).containsExactly("2027-01-02");
       }
       String sql = "SELECT day FROM times WHERE " + column + " < '2027-01-01T00:00:00.0000004'";
       assertions.assertThat(runQuery(sql)).as(sql).hasSize(2);
+      sql =
+          "FROM times WHERE " + column + " BETWEEN '2027-01-01 00:00:00.4' AND '2027-01-01 23:00'";
+      assertions.assertThat(runQuery(sql)).as(sql).isEmpty();
     }
     for (String condition :
         List.of("i32 = '1.5'", "'15e-1' = i64", "n12 = '1.499'", "nullif(i8, '1.5') IS NULL")) {

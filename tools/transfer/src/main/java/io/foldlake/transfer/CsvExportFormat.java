@@ -4,9 +4,14 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringWriter;
 import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -20,7 +25,11 @@ final class CsvExportFormat {
   /** The fields of a file whose leading apostrophes are known to be escapes. */
   enum EscapedFields {
     NONE,
-    /** The marked header has only quoted names, as from a program that quotes every string. */
+    /**
+     * The marked header has only quoted names, as from a program that quotes every string. An
+     * export with a quoted escape then also omits its last line ending, which makes it {@link
+     * #ALL}.
+     */
     UNQUOTED,
     ALL
   }
@@ -56,7 +65,7 @@ final class CsvExportFormat {
   static String formatHeader(List<@Nullable String> names, boolean isMarked) throws IOException {
     List<String> unquotedNames = new ArrayList<>();
     for (String name : names) {
-      if (isMarked && name != null && formatLine(List.of(name), _ -> false).equals(name)) {
+      if (isMarked && name != null && !needsQuotes(name)) {
         unquotedNames.add(name);
       }
     }
@@ -76,6 +85,18 @@ final class CsvExportFormat {
       return EscapedFields.NONE;
     }
     return line.equals(formatLine(names, _ -> true)) ? EscapedFields.UNQUOTED : EscapedFields.ALL;
+  }
+
+  static boolean needsQuotes(String value) throws IOException {
+    return !formatLine(List.of(value), _ -> false).equals(value);
+  }
+
+  /** Returns whether {@code file} ends with {@code suffix}, which is ASCII and not longer. */
+  static boolean hasSuffix(Path file, String suffix) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      input.skipNBytes(Files.size(file) - suffix.length());
+      return Arrays.equals(input.readAllBytes(), suffix.getBytes(StandardCharsets.US_ASCII));
+    }
   }
 
   private static String formatLine(List<@Nullable String> values, IntPredicate isAlwaysQuoted)

@@ -57,6 +57,10 @@ final class CsvSource implements TextSource {
           "none of the first %d rows of file=%s is a header with the key columns=%s",
           MAX_HEADER_ROW_COUNT, options.file(), keyNames);
     }
+    if (best.escapedFields == EscapedFields.UNQUOTED
+        && !CsvExportFormat.hasSuffix(options.file(), "\n")) {
+      best.escapedFields = EscapedFields.ALL;
+    }
     return best;
   }
 

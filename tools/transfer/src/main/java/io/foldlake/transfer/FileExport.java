@@ -12,15 +12,16 @@ import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -90,6 +91,10 @@ public final class FileExport {
     List<@Nullable String> header = new ArrayList<>();
     names.forEach(name -> header.add(SpreadsheetText.escapeText(name)));
     boolean hasEscapes = !header.equals(names);
+    boolean isHeaderAmbiguous =
+        CsvExportFormat.findEscapedFields(CsvExportFormat.formatHeader(header, true), header)
+            == CsvExportFormat.EscapedFields.UNQUOTED;
+    boolean omitsLineEnding = false;
     try (CsvWriter csv = CsvExportFormat.createWriter(Files.newBufferedWriter(file))) {
       csv.writeRecord(header);
       @Nullable String[] values = new String[scanner.getSchema().getFields().size()];
@@ -102,7 +107,10 @@ public final class FileExport {
                 text == null || (value instanceof Number && !text.equals("-Infinity"))
                     ? text
                     : SpreadsheetText.escapeText(text);
-            hasEscapes |= !Objects.equals(values[column], text);
+            if (text != null && !text.equals(values[column])) {
+              hasEscapes = true;
+              omitsLineEnding |= isHeaderAmbiguous && CsvExportFormat.needsQuotes("'" + text);
+            }
           }
           csv.writeRecord(values);
         }
@@ -110,6 +118,12 @@ public final class FileExport {
     }
     if (hasEscapes) {
       markHeader(file, header);
+    }
+    // An empty last line is a null, which needs its line ending.
+    if (omitsLineEnding && !CsvExportFormat.hasSuffix(file, "\n\n")) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.truncate(channel.size() - 1);
+      }
     }
   }
 

@@ -264,7 +264,7 @@ class TextParsingTest {
         "id,value\n1,'=1",
         "\"id\",\"value\"\n1,\"'=1\"",
         "id,\"a value\"\n1,'=1",
-        "\"id\",\"a,b\"\n1,\"'=1\"",
+        "\"id\",\"a,b\"\n1,\"'=1\"\n",
         "\"id\";value\n1;'=1"
       })
   void refusesAnEscapedFormulaUnderTheHeaderOfAnotherProgram(String content) {
