@@ -1,6 +1,7 @@
 package io.foldlake.sql;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
@@ -148,15 +149,13 @@ final class ComparedStrings {
     }
     if (value.group("number") != null) {
       BigDecimal number = new BigDecimal(value.group("number")).stripTrailingZeros();
+      // DuckDB needs room for the digits before it applies an exponent.
+      int precision = Math.min(ArrowTypes.MAX_DECIMAL_PRECISION, text.length() + number.scale());
       return switch (type.kind()) {
         case INT8, INT16, INT32, INT64, DECIMAL ->
             number.scale() <= type.scale()
                 ? null
-                : new ColumnType(
-                    Kind.DECIMAL,
-                    Math.max(number.precision(), number.scale()),
-                    number.scale(),
-                    null);
+                : new ColumnType(Kind.DECIMAL, precision, number.scale(), null);
         default -> null;
       };
     }
@@ -168,9 +167,12 @@ final class ComparedStrings {
     if (!isRounded) {
       return null;
     }
-    if (scale > NANOSECOND_SCALE) {
+    // DuckDB does not compare TIMESTAMPTZ with TIMESTAMPTZ_NS.
+    int maxScale = type.timeZone() == null ? NANOSECOND_SCALE : type.scale();
+    if (scale > maxScale) {
       throw FoldlakeException.invalidArgument(
-          "timestamp value='%.100s' has digits below a nanosecond", value.group());
+          "value='%.100s' has %d fractional digits, but a comparison with type=%s keeps only %d",
+          text, scale, SqlTypes.getTypeName(type), maxScale);
     }
     return new ColumnType(
         Kind.TIMESTAMP,

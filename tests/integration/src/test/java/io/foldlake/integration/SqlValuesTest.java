@@ -251,15 +251,13 @@ class SqlValuesTest {
     }
     var assertions = new SoftAssertions();
     for (String column : columns) {
-      for (String time : List.of("12:00", "00:00:00.4", "00:00:00.0004Z", "00:00:00.00000040")) {
+      for (String time : List.of("12:00", "00:00:00.4", "00:00:00.0004Z", "00:00:00.00000400")) {
         String sql =
-            ("SELECT day FROM at_snapshot('times', ?) WHERE %1$s >= %2$s OR %1$s IN (%2$s, %2$s)")
+            "SELECT day FROM at_snapshot('times', ?) WHERE %1$s >= %2$s OR %1$s IN (%2$s, %2$s)"
                 .formatted(column, "'2027-01-01 " + time + "'");
         assertions.assertThat(runQuery(sql, 1)).as(sql).containsExactly("2027-01-02");
       }
-      String sql = "SELECT day FROM times WHERE " + column + " < '2027-01-01T00:00:00.0000004'";
-      assertions.assertThat(runQuery(sql)).as(sql).hasSize(2);
-      sql =
+      String sql =
           "FROM times WHERE " + column + " BETWEEN '2027-01-01 00:00:00.4' AND '2027-01-01 23:00'";
       assertions.assertThat(runQuery(sql)).as(sql).isEmpty();
     }
@@ -275,8 +273,11 @@ class SqlValuesTest {
     assertThat(
             runQuery("SELECT i32 > '1.5', count(*) FROM numbers GROUP BY i32 > '1.5' ORDER BY 1"))
         .containsExactly("false, 3", "true, 2");
-    assertThatThrownBy(() -> runQuery("FROM times WHERE day = '2027-01-01 00:00:00.0000000001'"))
-        .hasStackTraceContaining("digits below a nanosecond");
+    assertThat(runQuery("FROM times WHERE local_microsecond < '2027-01-01T00:00:00.0000004'"))
+        .hasSize(2);
+    assertThatThrownBy(
+            () -> runQuery("FROM times WHERE zoned_second < '2027-01-01T00:00:00.0000004'"))
+        .hasStackTraceContaining("has 7 fractional digits");
   }
 
   @Test
