@@ -140,6 +140,11 @@ public final class PageCache {
     rowFiles = new RowFileCache(this, disk, scheduler);
   }
 
+  /** Returns the capacity that a whole file takes, with the hash tables of its keys. */
+  public static long computeCachedBytes(long fileBytes, long rowCount) {
+    return fileBytes + KeyGroup.BYTES_PER_ROW * rowCount;
+  }
+
   public synchronized long getCapacityBytes() {
     return capacityBytes;
   }

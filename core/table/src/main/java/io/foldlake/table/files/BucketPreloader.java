@@ -2,6 +2,7 @@ package io.foldlake.table.files;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
+import io.foldlake.format.parquet.PageCache;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
@@ -34,11 +35,13 @@ public final class BucketPreloader {
   public void preloadBuckets(TableSchema schema, Collection<BucketState> buckets) {
     Map<ObjectRef, Boolean> files = classifyFiles(schema, buckets);
     for (boolean isRarelyRead : List.of(false, true)) {
-      files.forEach((file, isRare) -> {
-        if (isRare == isRarelyRead && !isRare.equals(preloadedFiles.get(file))) {
-          preloadFile(file, isRare);
-        }
-      });
+      // The next call retries a file that is removed here.
+      files
+          .entrySet()
+          .removeIf(entry ->
+              entry.getValue() == isRarelyRead
+                  && !entry.getValue().equals(preloadedFiles.get(entry.getKey()))
+                  && !tryPreloadFile(entry.getKey(), isRarelyRead));
     }
     preloadedFiles = files;
   }
@@ -50,7 +53,7 @@ public final class BucketPreloader {
     long totalBytes =
         buckets.stream()
             .flatMap(bucket -> bucket.runs().stream())
-            .mapToLong(BucketPreloader::sumFileBytes)
+            .mapToLong(BucketPreloader::sumCachedBytes)
             .sum();
     // The page cache loads files into three quarters of its capacity.
     long bucketBudgetBytes =
@@ -59,7 +62,7 @@ public final class BucketPreloader {
     for (BucketState bucket : buckets) {
       long youngerBytes = 0;
       for (SortedRun run : bucket.runs().reversed()) {
-        youngerBytes += sumFileBytes(run);
+        youngerBytes += sumCachedBytes(run);
         for (Slice slice : run.slices()) {
           if (isWholeFile(slice) && store.findResidentFile(schema, slice) == null) {
             files.put(slice.file(), youngerBytes > bucketBudgetBytes);
@@ -74,20 +77,23 @@ public final class BucketPreloader {
     return slice.rowCount() == slice.fileRowCount();
   }
 
-  private static long sumFileBytes(SortedRun run) {
+  private static long sumCachedBytes(SortedRun run) {
     return run.slices().stream()
         .filter(BucketPreloader::isWholeFile)
-        .mapToLong(slice -> slice.file().sizeBytes())
+        .mapToLong(
+            slice -> PageCache.computeCachedBytes(slice.file().sizeBytes(), slice.rowCount()))
         .sum();
   }
 
-  private void preloadFile(ObjectRef file, boolean isRarelyRead) {
+  private boolean tryPreloadFile(ObjectRef file, boolean isRarelyRead) {
     store.getScheduler().getCommitGate().awaitTurn();
     try {
       store.openFile(file).preloadContent(isRarelyRead);
+      return true;
     } catch (FoldlakeException e) {
       // A file that was merged meanwhile can have expired. Readers report any other cause.
       LOG.debug("Cannot preload file={}", file, e);
+      return false;
     }
   }
 }
