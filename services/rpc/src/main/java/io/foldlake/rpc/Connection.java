@@ -177,7 +177,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
       if (channel.isOpen()) {
         reader.readFrames(input);
       }
-      counters.getTraffic(workClass).receivedBytes().add(sizeBytes);
+      counters.getTraffic(reader.workClass).receivedBytes().add(sizeBytes);
     } finally {
       input.release();
     }

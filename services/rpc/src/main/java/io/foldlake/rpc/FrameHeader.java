@@ -4,7 +4,6 @@ import io.foldlake.runtime.WorkClass;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /** The header of a frame, which carries a part of a message. See docs/formats/transport.md. */
@@ -46,12 +45,18 @@ record FrameHeader(
       throw new CorruptedFrameException("frame header checksum mismatch");
     }
     OutboundMessage.Kind kind = KINDS.get(input.get());
-    int classAndLane = input.get();
+    int classAndLane = Byte.toUnsignedInt(input.get());
+    int classIndex = classAndLane >> CLASS_SHIFT;
+    int lane = classAndLane & ((1 << CLASS_SHIFT) - 1);
+    if (classIndex >= CLASSES.size() || lane >= OutboundMessage.LANE_COUNT) {
+      throw new CorruptedFrameException(
+          "unsupported frame: class=%d lane=%d".formatted(classIndex, lane));
+    }
     var header =
         new FrameHeader(
             kind,
-            CLASSES.get(classAndLane >> CLASS_SHIFT),
-            Objects.checkIndex(classAndLane & ((1 << CLASS_SHIFT) - 1), OutboundMessage.LANE_COUNT),
+            CLASSES.get(classIndex),
+            lane,
             input.getLong(),
             input.getInt(),
             input.getInt(),

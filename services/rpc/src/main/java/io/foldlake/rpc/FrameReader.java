@@ -2,6 +2,7 @@ package io.foldlake.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.runtime.WorkClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,9 @@ final class FrameReader {
   private final @Nullable ByteBuffer[] messagesByLane = new ByteBuffer[OutboundMessage.LANE_COUNT];
   private @Nullable FrameHeader header;
 
+  /** The class of the latest frame, which is known before its message is complete. */
+  WorkClass workClass = WorkClass.COMMIT;
+
   FrameReader(ReceiveQuota quota, BiConsumer<FrameHeader, byte[]> messageConsumer) {
     this.quota = quota;
     this.messageConsumer = messageConsumer;
@@ -31,6 +35,7 @@ final class FrameReader {
           return;
         }
         header = FrameHeader.decodeHeader(headerBuffer.clear().array());
+        workClass = header.workClass();
         startFrame(header);
       }
       FrameHeader frame = header;

@@ -34,8 +34,12 @@ final class TransportCounters {
   }
 
   Calls getCalls(String methodName) {
-    return callsByMethod.computeIfAbsent(
-        methodName, _ -> new Calls(new LongAdder(), new LongAdder()));
+    // Unlike computeIfAbsent, get never locks.
+    Calls calls = callsByMethod.get(methodName);
+    return calls != null
+        ? calls
+        : callsByMethod.computeIfAbsent(
+            methodName, _ -> new Calls(new LongAdder(), new LongAdder()));
   }
 
   void recordCall(String methodName, int requestBytes) {
