@@ -2,15 +2,21 @@ package io.foldlake.server.owner;
 
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.OwnerProtocol;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * Measures the stages of one prepare, from its construction. Its chunks can record concurrently.
  */
 final class PrepareTimer {
+  private record Interval(long fromNanos, long toNanos) {}
+
   private final Scheduler scheduler;
   private final long startNanos;
-  private final AtomicLong maxFetchNanos = new AtomicLong();
+
+  /** The disjoint intervals in which any chunk was fetching, relative to {@link #startNanos}. */
+  private final Deque<Interval> fetches = new ArrayDeque<>();
+
   private long storeStartNanos;
 
   PrepareTimer(Scheduler scheduler) {
@@ -18,18 +24,24 @@ final class PrepareTimer {
     startNanos = scheduler.getNanoTime();
   }
 
-  void recordFetch(long fetchStartNanos) {
-    maxFetchNanos.accumulateAndGet(scheduler.getNanoTime() - fetchStartNanos, Math::max);
+  synchronized void recordFetch(long fetchStartNanos) {
+    long fromNanos = fetchStartNanos - startNanos;
+    while (!fetches.isEmpty() && fetches.getLast().toNanos() >= fromNanos) {
+      fromNanos = Math.min(fromNanos, fetches.removeLast().fromNanos());
+    }
+    fetches.addLast(new Interval(fromNanos, scheduler.getNanoTime() - startNanos));
   }
 
   void startStoring() {
     storeStartNanos = scheduler.getNanoTime();
   }
 
-  OwnerProtocol.StageTimes finishStages() {
+  synchronized OwnerProtocol.StageTimes finishStages() {
+    long fetchNanos =
+        fetches.stream().mapToLong(fetch -> fetch.toNanos() - fetch.fromNanos()).sum();
     return new OwnerProtocol.StageTimes(
-        maxFetchNanos.get() / 1000,
-        (storeStartNanos - startNanos - maxFetchNanos.get()) / 1000,
+        fetchNanos / 1000,
+        (storeStartNanos - startNanos - fetchNanos) / 1000,
         (scheduler.getNanoTime() - storeStartNanos) / 1000);
   }
 }

@@ -90,7 +90,7 @@ public final class OwnerProtocol {
   /**
    * Where the time of a prepare went, on the clock of its owner.
    *
-   * @param fetchMicros the wait for the rows from their gateways, of the slowest chunk
+   * @param fetchMicros the time in which any chunk waited for its rows from their gateways
    * @param applyMicros finding the old rows and encoding the files, and any wait for memory
    * @param storeMicros the rest of the wait until the files are durable
    */
