@@ -143,6 +143,63 @@ test("draws the heat map and the rates of real commits", { timeout: TIMEOUT_MILL
   }),
 );
 
+test("shows the stages of real rounds, and the cause of a slow one", () =>
+  checkPage("rounds", {}, async (page) => {
+    const detail = await (await page.request.get("/console/api/table?name=expiring")).json();
+    await page.route("**/api/table*", (route) => route.fulfill({ json: detail }));
+    await page.goto("/console/#table=expiring");
+    await waitForText(page, "#round-stages", /on average over the latest \d+ round/);
+    assert.deepEqual(
+      (await page.locator("#round-stages .legend > *").allTextContents()).map(
+        (text) => text.split(" ")[0],
+      ),
+      ["call", "fetch", "apply", "store", "manifest", "head_update"],
+    );
+
+    detail.rounds.slow_rounds = [
+      {
+        snapshot_id: 41,
+        time_millis: 0,
+        total_micros: 1_500_000,
+        slowest_owner: "n2",
+        slowest_stage: "store",
+        micros_by_stage: { call: 0, fetch: 0, apply: 300_000, store: 1_200_000 },
+      },
+    ];
+    await waitForText(page, "#slow-rounds tbody tr", /^41.*n2store 1\.2 s1\.5 s$/);
+    assert.equal(
+      await page.locator("#slow-rounds .shares").getAttribute("title"),
+      "apply: 300 ms\nstore: 1.2 s",
+    );
+    await assertNoHorizontalOverflow(page);
+    detail.rounds = null;
+    await waitForText(page, "#round-stages", "The committer does not answer");
+  }));
+
+test("shows the work by class of all nodes and of a selected one", () =>
+  checkPage("usage", {}, async (page) => {
+    await page.goto("/");
+    await waitForText(page, "#usage tbody tr:nth-child(2)", /^Sent[1-9]/);
+    const { activity } = (await serveFixedReply(page)).cluster;
+    const bulkIndex = activity.classes.indexOf("bulk");
+    for (const [nodeId, usage] of Object.entries(activity.usage)) {
+      usage.sent_byte_rates.fill(0)[bulkIndex] = nodeId === "n1" ? 3 << 20 : 0;
+    }
+    activity.usage.n0.sent_byte_rates[bulkIndex] = 1 << 20;
+    const bulkCell = `#usage tbody tr:nth-child(2) td:nth-child(${bulkIndex + 3})`;
+    await waitForText(page, bulkCell, "4.0 MiB/s");
+
+    const button = page.locator("#nodes button", { hasText: "n1" });
+    await button.click();
+    await waitForText(page, bulkCell, "3.0 MiB/s");
+    activity.usage.n1.sent_byte_rates[bulkIndex] = 5 << 20;
+    await waitForText(page, bulkCell, "5.0 MiB/s");
+    assert.equal(await page.evaluate(() => document.activeElement.textContent), "n1");
+    assert.equal(await page.locator('#nodes [data-key="n1"] [title="bulk: 5.0 MiB/s"]').count(), 1);
+    await button.click();
+    await waitForText(page, bulkCell, "6.0 MiB/s");
+  }));
+
 test("shows a token only its tables, and nothing without a token", async () => {
   const token = await cluster.createToken("limited", "expiring");
   await checkPage("limited", { token }, async (page) => {

@@ -26,9 +26,18 @@ public final class LocalDisk implements Disk {
 
   private final Path root;
   private final FileStore fileStore;
+  private final WorkClassCounter writtenBytes;
 
   /** Opens {@code root}, creating it if it is missing. */
   public LocalDisk(Path root) {
+    this(root, new WorkClassCounter());
+  }
+
+  /**
+   * Also adds what is written to files to {@code writtenBytes}, in the class of the writing task.
+   */
+  public LocalDisk(Path root, WorkClassCounter writtenBytes) {
+    this.writtenBytes = writtenBytes;
     this.root = root.toAbsolutePath().normalize();
     try {
       createDirectoriesDurably(this.root);
@@ -206,11 +215,19 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record ChannelFile(FileChannel channel) implements InputFile, OutputFile {
+  private final class ChannelFile implements InputFile, OutputFile {
+    private final FileChannel channel;
+
+    ChannelFile(FileChannel channel) {
+      this.channel = channel;
+    }
+
     @Override
     public void write(ByteBuffer source) throws IOException {
       while (source.hasRemaining()) {
-        source.position(source.position() + channel.write(sliceTransfer(source)));
+        int sizeBytes = channel.write(sliceTransfer(source));
+        source.position(source.position() + sizeBytes);
+        writtenBytes.addCount(WorkerThread.getCurrentClass(), sizeBytes);
       }
     }
 

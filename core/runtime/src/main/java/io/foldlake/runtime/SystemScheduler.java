@@ -101,9 +101,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public WorkClass getWorkClass() {
-    return Thread.currentThread() instanceof WorkerThread worker
-        ? worker.workClass
-        : WorkClass.COMMIT;
+    return WorkerThread.getCurrentClass();
   }
 
   @Override

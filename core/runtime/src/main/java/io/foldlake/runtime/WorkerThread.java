@@ -27,6 +27,11 @@ final class WorkerThread extends Thread {
     this.workClass = workClass;
   }
 
+  /** Returns the class of the calling thread; one outside the scheduler has {@code COMMIT}. */
+  static WorkClass getCurrentClass() {
+    return currentThread() instanceof WorkerThread worker ? worker.workClass : WorkClass.COMMIT;
+  }
+
   @SuppressWarnings({"restricted", "ThreadPriorityCheck"})
   private static void lowerPriority() {
     if (!System.getProperty("os.name", "").equals("Linux")) {

@@ -59,6 +59,7 @@ final class ChangeSource implements MessageSource {
       @Nullable Entry<ChangelogSegment.Content> content) {}
 
   private final GatewayContext context;
+  private final FlightCall call;
   private final TableHandle table;
   private final ColumnBinding binding;
   private final boolean skipsUnchangedUpdates;
@@ -98,6 +99,8 @@ final class ChangeSource implements MessageSource {
     long afterSnapshotId = request.getSnapshotId("after_snapshot_id");
     Long requestedEnd = request.findLong("end_snapshot_id", afterSnapshotId, Long.MAX_VALUE);
     this.context = context;
+    this.call = call;
+    call.setWorkClass(WorkClass.INTERACTIVE);
     this.table = context.openTable(request);
     this.skipsUnchangedUpdates = request.getFlag("skip_unchanged_updates");
     this.allowsCompression = !request.getFlag("uncompressed");
@@ -143,6 +146,7 @@ final class ChangeSource implements MessageSource {
     requestSegments();
     Delivery delivery = deliveries.peekFirst();
     if (delivery != null) {
+      call.setWorkClass(isLive(delivery.snapshotId()) ? WorkClass.INTERACTIVE : WorkClass.BULK);
       return sendDelivery(delivery);
     }
     if (listings.isEmpty()) {

@@ -7,6 +7,7 @@ import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
 import io.grpc.Grpc;
 import io.grpc.HasByteBuffer;
@@ -47,6 +48,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private final BiFunction<FlightCall, ByteRange, CallListener> starter;
   private final InboundMemory.CallAccount memory = InboundMemory.getCurrentAccount();
   private volatile @Nullable CallListener listener;
+  private volatile WorkClass workClass = WorkClass.COMMIT;
   private volatile boolean isClosed;
   private volatile boolean isProcessing;
   private final AtomicLong sentBytes = new AtomicLong();
@@ -127,6 +129,11 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
         memory.getHeldBytes() > InboundMemory.GUARANTEED_BYTES);
   }
 
+  /** Sets the class in which the following messages are counted. */
+  void setWorkClass(WorkClass newClass) {
+    workClass = newClass;
+  }
+
   boolean isReady() {
     return call.isReady();
   }
@@ -200,7 +207,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       sendHeaders(new Metadata());
     }
     call.sendMessage(message);
-    counters.sentBytes.add(sizeBytes);
+    counters.sentBytes.addCount(workClass, sizeBytes);
     sentBytes.addAndGet(sizeBytes);
   }
 
@@ -233,7 +240,6 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       abortCall(e);
       return;
     }
-    counters.receivedBytes.add(message.getLength());
     if (isOnEventLoop() && !(deferredEvents.isDone() && getListener().canHandleInline(message))) {
       ByteRange copy = ByteRange.wrapBuffer(ByteBuffer.wrap(message.copyToArray()));
       deferEvent(() -> handleMessage(copy));
@@ -272,6 +278,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
       if (!isClosed && listener == null) {
         listener = caller.bindAsCurrent().call(() -> starter.apply(this, message));
       }
+      counters.receivedBytes.addCount(workClass, sizeBytes);
       if (!isClosed) {
         getListener().onMessage(message);
       }

@@ -7,6 +7,7 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
@@ -116,6 +117,7 @@ final class FlightRouter {
   }
 
   private CallListener startGet(FlightCall call, ByteRange message) {
+    call.setWorkClass(WorkClass.BULK);
     ByteString ticket = parseProtobuf(Flight.Ticket.parser(), message).getTicket();
     context.memory().checkAdmission();
     if (FlightSqlService.isSqlCommand(ticket)) {
@@ -134,6 +136,7 @@ final class FlightRouter {
   }
 
   private CallListener startExchange(FlightCall call, ByteRange message) {
+    call.setWorkClass(WorkClass.INTERACTIVE);
     JsonRequest request =
         parseRequest(call, readCommand(FlightData.parseMessage(message).descriptor()));
     OperationRights.authorizeChoice(request, "lookup");

@@ -3,6 +3,7 @@ package io.foldlake.gateway;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClassCounter;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,8 +18,8 @@ final class GatewayCounters {
   final LongAdder backpressureCalls = addCounter("gateway_backpressure_calls");
   final LongAdder capacityRefusals = addCounter("gateway_capacity_refusals");
   final LongAdder stalledCalls = addCounter("gateway_ended_stalled_calls");
-  final LongAdder receivedBytes = addCounter("gateway_received_bytes");
-  final LongAdder sentBytes = addCounter("gateway_sent_bytes");
+  final WorkClassCounter receivedBytes = new WorkClassCounter();
+  final WorkClassCounter sentBytes = new WorkClassCounter();
   final LongAdder scannedRows = addCounter("gateway_scanned_rows");
   final LongAdder lookedUpKeys = addCounter("gateway_looked_up_keys");
   final LongAdder sentChanges = addCounter("gateway_sent_changes");
@@ -36,6 +37,8 @@ final class GatewayCounters {
   SortedMap<String, Long> getValues() {
     SortedMap<String, Long> values = new TreeMap<>();
     counters.forEach((name, counter) -> values.put(name, counter.sum()));
+    values.putAll(receivedBytes.getValues("gateway", "received_bytes"));
+    values.putAll(sentBytes.getValues("gateway", "sent_bytes"));
     return values;
   }
 

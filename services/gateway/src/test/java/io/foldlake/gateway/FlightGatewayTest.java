@@ -246,6 +246,20 @@ class FlightGatewayTest {
   }
 
   @Test
+  void countsLiveAndLaggingReadersInTheirClasses() throws Exception {
+    for (int snapshot = 1; snapshot <= 40; snapshot++) {
+      table.publishSnapshot(FakeTable.generateRows(10, 1000));
+    }
+    countRows("{'op':'changes','table':'t','after_snapshot_id':38,'end_snapshot_id':40}");
+    long liveBytes = gateway.getCounters().get("gateway_interactive_sent_bytes");
+    assertThat(gateway.getCounters()).containsEntry("gateway_sent_bytes", liveBytes);
+    assertThat(gateway.getCounters().get("gateway_interactive_received_bytes")).isPositive();
+    countRows("{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':8}");
+    assertThat(gateway.getCounters().get("gateway_bulk_sent_bytes")).isGreaterThan(2 * liveBytes);
+    assertThat(gateway.getCounters()).containsEntry("gateway_commit_sent_bytes", 0L);
+  }
+
+  @Test
   void stopsReadingChangesForClientThatDoesNotRead() throws Exception {
     RowBatch rows = FakeTable.generateRows(1000, 1000);
     for (int snapshot = 0; snapshot < 100; snapshot++) {

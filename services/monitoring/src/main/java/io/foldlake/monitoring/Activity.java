@@ -8,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  * The recent work of the whole cluster.
  *
  * @param points oldest first
+ * @param classes the names for the arrays of {@code usage}
  * @param usage by node id, in the latest interval
  */
-record Activity(long intervalMillis, List<Point> points, Map<String, NodeUsage> usage) {
-  static final Activity EMPTY = new Activity(0, List.of(), Map.of());
+record Activity(
+    long intervalMillis, List<Point> points, List<String> classes, Map<String, NodeUsage> usage) {
+  static final Activity EMPTY = new Activity(0, List.of(), NodeUsage.CLASSES, Map.of());
 
   /** The interval that ends at {@code timeMillis}. Rates are per second. */
   record Point(
@@ -26,6 +28,4 @@ record Activity(long intervalMillis, List<Point> points, Map<String, NodeUsage> 
       @Nullable Quantiles lookupLatency) {}
 
   record Quantiles(double p50Millis, double p99Millis) {}
-
-  record NodeUsage(double cpuCores, long residentBytes) {}
 }

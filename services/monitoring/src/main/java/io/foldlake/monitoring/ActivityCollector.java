@@ -4,10 +4,12 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.RoundHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the cluster's {@link Activity} on one node, the live gateway with the lowest id. It samples
@@ -50,7 +53,7 @@ public final class ActivityCollector implements AutoCloseable {
     this.scheduler = scheduler;
     this.transport = transport;
     this.membership = membership;
-    transport.register(SAMPLE, _ -> localSample.get());
+    transport.register(SAMPLE, _ -> ActivityHistory.trimSample(localSample.get()));
     if (membership.getLocalNode().roles().contains(NodeRole.GATEWAY)) {
       transport.register(GET_ACTIVITY, _ -> history.getActivity());
       scheduleRound();
@@ -72,6 +75,17 @@ public final class ActivityCollector implements AutoCloseable {
     return transport
         .call(address, SAMPLE, new Empty(), CALL_TIMEOUT)
         .handle((_, failure) -> failure == null);
+  }
+
+  /** Completes with a table's latest rounds, or with null if its committer does not answer. */
+  CompletableFuture<RoundHistory.@Nullable Summary> fetchRounds(TableState table) {
+    String committerId = table.committerNodeId();
+    NodeInfo committer = committerId == null ? null : membership.getView().nodes().get(committerId);
+    return committer == null
+        ? CompletableFuture.completedFuture(null)
+        : transport
+            .call(committer.address(), RoundHistory.SUMMARIZE, table.tableId(), CALL_TIMEOUT)
+            .exceptionally(_ -> null);
   }
 
   private static Optional<NodeInfo> findCollector(ClusterView view) {

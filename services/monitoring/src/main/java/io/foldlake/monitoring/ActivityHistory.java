@@ -7,12 +7,34 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns rounds of cumulative node samples into a bounded series of cluster rates. Thread-safe. */
 final class ActivityHistory {
   static final int MAX_POINT_COUNT = 300;
+
+  private static final String COMMITTED_ROWS = "committed_rows";
+  private static final String COMMITS = "acknowledged_commits";
+  private static final String SENT_CHANGES = "gateway_sent_changes";
+  private static final String LOOKED_UP_KEYS = "gateway_looked_up_keys";
+  private static final String SCANNED_ROWS = "gateway_scanned_rows";
+  private static final String BACKPRESSURE_CALLS = "gateway_backpressure_calls";
+  private static final Set<String> USED_COUNTERS =
+      Stream.concat(
+              NodeUsage.listUsedCounters().stream(),
+              Stream.of(
+                  COMMITTED_ROWS,
+                  COMMITS,
+                  SENT_CHANGES,
+                  LOOKED_UP_KEYS,
+                  SCANNED_ROWS,
+                  BACKPRESSURE_CALLS))
+          .collect(Collectors.toSet());
 
   /** A sample and the collector's monotonic time at its arrival. */
   record TimedSample(long arrivalNanos, NodeSample sample) {}
@@ -23,6 +45,10 @@ final class ActivityHistory {
       return Math.max(
           0,
           after.counters().getOrDefault(counter, 0L) - before.counters().getOrDefault(counter, 0L));
+    }
+
+    double getRate(String counter) {
+      return getIncrease(counter) / seconds;
     }
 
     long getLatencyIncrease(String operation, int bucket) {
@@ -37,6 +63,16 @@ final class ActivityHistory {
   private final Deque<Activity.Point> points = new ArrayDeque<>();
   private final Map<String, TimedSample> previousSamples = new HashMap<>();
   private Activity activity = Activity.EMPTY;
+
+  /** Returns {@code sample} without the counters that are 0 or that no rate needs. */
+  static NodeSample trimSample(NodeSample sample) {
+    SortedMap<String, Long> counters = new TreeMap<>(sample.counters());
+    counters
+        .entrySet()
+        .removeIf(entry -> entry.getValue() == 0 || !USED_COUNTERS.contains(entry.getKey()));
+    return new NodeSample(
+        sample.pid(), sample.cpuMillis(), sample.residentBytes(), counters, sample.latencies());
+  }
 
   synchronized Activity getActivity() {
     return activity;
@@ -75,30 +111,27 @@ final class ActivityHistory {
     points.addLast(
         new Activity.Point(
             timeMillis,
-            sumRates(deltas, "committed_rows"),
-            sumRates(deltas, "acknowledged_commits"),
-            sumRates(deltas, "gateway_sent_changes"),
-            sumRates(deltas, "gateway_looked_up_keys"),
-            sumRates(deltas, "gateway_scanned_rows"),
-            deltas.stream()
-                .mapToLong(delta -> delta.getIncrease("gateway_backpressure_calls"))
-                .sum(),
+            sumRates(deltas, COMMITTED_ROWS),
+            sumRates(deltas, COMMITS),
+            sumRates(deltas, SENT_CHANGES),
+            sumRates(deltas, LOOKED_UP_KEYS),
+            sumRates(deltas, SCANNED_ROWS),
+            deltas.stream().mapToLong(delta -> delta.getIncrease(BACKPRESSURE_CALLS)).sum(),
             computeQuantiles(deltas, "commit"),
             computeQuantiles(deltas, "lookup")));
-    Map<String, Activity.NodeUsage> usage = new TreeMap<>();
+    Map<String, NodeUsage> usage = new TreeMap<>();
     for (Delta delta : deltas) {
       double cpuSeconds = (delta.after().cpuMillis() - delta.before().cpuMillis()) / 1e3;
       usage.put(
           delta.nodeId(),
-          new Activity.NodeUsage(
-              roundValue(cpuSeconds / delta.seconds()), delta.after().residentBytes()));
+          NodeUsage.computeUsage(
+              cpuSeconds / delta.seconds(), delta.after().residentBytes(), delta::getRate));
     }
-    activity = new Activity(intervalMillis, List.copyOf(points), usage);
+    activity = new Activity(intervalMillis, List.copyOf(points), NodeUsage.CLASSES, usage);
   }
 
   private static double sumRates(List<Delta> deltas, String counter) {
-    return roundValue(
-        deltas.stream().mapToDouble(delta -> delta.getIncrease(counter) / delta.seconds()).sum());
+    return roundValue(deltas.stream().mapToDouble(delta -> delta.getRate(counter)).sum());
   }
 
   private static Activity.@Nullable Quantiles computeQuantiles(

@@ -92,7 +92,7 @@ public final class ClusterInspector {
   }
 
   TableDetail readTableDetail(String tableName) {
-    return TableDetail.readDetail(tables.openTable(tableName, null));
+    return TableDetail.readDetail(tables.openTable(tableName, null), collector);
   }
 
   private ClusterReport getReport(Duration maxAge) {

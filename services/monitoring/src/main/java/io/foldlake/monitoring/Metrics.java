@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -28,8 +29,13 @@ final class Metrics {
   private static final Pattern GAUGE_NAME =
       Pattern.compile("_(used|capacity|open|cached)_|^row_file_bytes$");
 
+  /** The members of a {@link CounterFamily} that are also metrics of their own. */
+  private static final Set<String> UNLABELLED_NAMES =
+      Set.of("compiler_cpu_ms", "sql_process_cpu_ms");
+
   private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
   private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
 
   private Metrics() {}
 
@@ -132,21 +138,37 @@ final class Metrics {
         .dataPoint(new GaugeSnapshot.GaugeDataPointSnapshot(value, labels, null));
   }
 
-  /** Adds a counter of {@code describe_node}, with times converted to seconds. */
+  /** Adds a counter of {@code describe_node}, to its family if it has one. */
   private void addCounter(String name, long value) {
+    for (CounterFamily family : CounterFamily.ALL) {
+      Labels labels = family.parseLabels(name);
+      if (!labels.isEmpty()) {
+        addCounter(family.name(), family.help(), labels, value);
+        if (!UNLABELLED_NAMES.contains(name)) {
+          return;
+        }
+      }
+    }
     String help = name + " of describe_node";
     if (GAUGE_NAME.matcher(name).find()) {
       addGauge(name, help, Labels.EMPTY, value);
-      return;
+    } else {
+      addCounter(name, help, Labels.EMPTY, value);
     }
+  }
+
+  /** Converts a time to seconds. */
+  private void addCounter(String name, String help, Labels labels, long value) {
     double divisor = name.endsWith("_ms") ? 1e3 : name.endsWith("_us") ? 1e6 : 1;
-    snapshots.metricSnapshot(
-        CounterSnapshot.builder()
-            .name(PREFIX + name.replaceFirst("_[mu]s$", "_seconds").replaceFirst("_count$", ""))
-            .help(help)
-            .dataPoint(
-                CounterSnapshot.CounterDataPointSnapshot.builder().value(value / divisor).build())
-            .build());
+    counters
+        .computeIfAbsent(
+            name.replaceFirst("_[mu]s$", "_seconds").replaceFirst("_count$", ""),
+            metricName -> CounterSnapshot.builder().name(PREFIX + metricName).help(help))
+        .dataPoint(
+            CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value(value / divisor)
+                .build());
   }
 
   private void addHistogram(String operation, LatencyHistogram.Counts counts) {
@@ -171,6 +193,7 @@ final class Metrics {
 
   private Response encodeResponse() throws IOException {
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
     var output = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(output, snapshots.build());
     return Response.createContent(PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());

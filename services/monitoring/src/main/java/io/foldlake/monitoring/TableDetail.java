@@ -3,12 +3,15 @@ package io.foldlake.monitoring;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.RoundHistory;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the console shows of the selected table.
@@ -16,6 +19,7 @@ import java.util.Map;
  * @param sortedRunCounts by bucket
  * @param snapshots the latest ones, newest first
  * @param tags snapshot ids by tag name
+ * @param rounds with wall-clock times; null if the committer does not answer
  */
 record TableDetail(
     String name,
@@ -24,15 +28,17 @@ record TableDetail(
     int sortedRunLimit,
     int[] sortedRunCounts,
     List<RecentSnapshot> snapshots,
-    Map<String, Long> tags) {
+    Map<String, Long> tags,
+    RoundHistory.@Nullable Summary rounds) {
   private static final int SNAPSHOT_COUNT = 8;
 
   record Column(String name, String type, boolean isKey) {}
 
   record RecentSnapshot(long id, long timeMillis, long changelogBytes) {}
 
-  static TableDetail readDetail(TableHandle table) {
+  static TableDetail readDetail(TableHandle table, ActivityCollector collector) {
     TableHandle.TableHead head = table.readHead();
+    RoundHistory.Summary rounds = Futures.join(collector.fetchRounds(head.state()));
     TableDefinition definition = head.snapshot().getDefinition();
     return new TableDetail(
         table.getTableName(),
@@ -47,7 +53,19 @@ record TableDetail(
         definition.options().maxSortedRuns(),
         head.snapshot().getBuckets().stream().mapToInt(bucket -> bucket.runs().size()).toArray(),
         readRecentSnapshots(table, head),
-        head.state().tags());
+        head.state().tags(),
+        rounds == null ? null : convertToWallTime(table, rounds));
+  }
+
+  private static RoundHistory.Summary convertToWallTime(
+      TableHandle table, RoundHistory.Summary rounds) {
+    return new RoundHistory.Summary(
+        rounds.roundCount(),
+        rounds.microsByStage(),
+        rounds.slowRounds().stream()
+            .map(round ->
+                round.withTimeMillis(table.getClockSteps().convertToWallTime(round.timeMillis())))
+            .toList());
   }
 
   private static List<RecentSnapshot> readRecentSnapshots(

@@ -68,6 +68,45 @@ class ActivityHistoryTest {
         .containsExactly(10.0);
   }
 
+  private static TimedSample createTrimmedSample(long seconds, Map<String, Long> counters) {
+    return new TimedSample(
+        seconds * 1_000_000_000,
+        ActivityHistory.trimSample(
+            new NodeSample(1, 500 * seconds, 0, new TreeMap<>(counters), new TreeMap<>())));
+  }
+
+  @Test
+  void dividesTheUsageOfANodeIntoClasses() {
+    TimedSample sample =
+        createTrimmedSample(
+            2,
+            Map.of(
+                "commit_cpu_ms", 700L,
+                "gc_cpu_ms", 100L,
+                "sql_process_cpu_ms", 2000L,
+                "transport_bulk_sent_bytes", 200L,
+                "gateway_bulk_sent_bytes", 40L,
+                "gateway_commit_received_bytes", 8L,
+                "disk_rows_background_written_bytes", 6L,
+                "disk_storage_background_written_bytes", 60L,
+                "call_storage_write_bytes", 1000L,
+                "bulk_cpu_ms", 0L));
+    history.addRound(0, 2000, Map.of("a", createTrimmedSample(0, Map.of("commit_cpu_ms", 100L))));
+    history.addRound(2000, 2000, Map.of("a", sample));
+
+    assertThat(sample.sample().counters())
+        .doesNotContainKeys("call_storage_write_bytes", "bulk_cpu_ms");
+    NodeUsage usage = history.getActivity().usage().get("a");
+    assertThat(String.join(" ", history.getActivity().classes()))
+        .isEqualTo(
+            "control commit interactive bulk background transport flight sql sql_process gc compiler other");
+    assertThat(usage.cpuCores()).isEqualTo(1.5);
+    assertThat(usage.classCpuCores()).containsExactly(0, 0.3, 0, 0, 0, 0, 0, 0, 1, 0.05, 0, 0.15);
+    assertThat(usage.sentByteRates()).containsExactly(0, 0, 0, 120, 0);
+    assertThat(usage.receivedByteRates()).containsExactly(0, 4, 0, 0, 0);
+    assertThat(usage.writtenByteRates()).containsExactly(0, 0, 0, 0, 33);
+  }
+
   @Test
   void keepsOnlyTheLatestPoints() {
     var latency = new LatencyHistogram();

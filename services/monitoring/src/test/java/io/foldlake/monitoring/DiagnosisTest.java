@@ -66,7 +66,7 @@ class DiagnosisTest {
         underReplicatedCount,
         nodes,
         tables,
-        new Activity(2000, points, Map.of()));
+        new Activity(2000, points, NodeUsage.CLASSES, Map.of()));
   }
 
   private List<Problem> findProblems() {

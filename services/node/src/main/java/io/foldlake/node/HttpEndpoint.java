@@ -42,11 +42,12 @@ final class HttpEndpoint implements AutoCloseable {
   }
 
   private final HttpServer server;
+  private final HttpRequestExecutor executor;
   private final HttpAccessFilter accessFilter;
   private final String url;
 
   HttpEndpoint(String host, int port, Scheduler scheduler, @Nullable GatewaySecurity security) {
-    var executor = new HttpRequestExecutor(scheduler);
+    executor = new HttpRequestExecutor(scheduler);
     accessFilter =
         new HttpAccessFilter(host, executor, security == null ? null : security.tokens());
     url =
@@ -73,6 +74,11 @@ final class HttpEndpoint implements AutoCloseable {
     HttpsServer created = HttpsServer.create(address, BACKLOG);
     created.setHttpsConfigurator(configurator);
     return created;
+  }
+
+  /** Nearly all of the bytes are the files that Iceberg readers scan. */
+  Map<String, Long> getCounters() {
+    return Map.of("http_bulk_sent_bytes", executor.sentBytes.sum());
   }
 
   String getUrl() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Runs the requests of the JDK's HTTP server, which gives each a thread from its first byte, and
@@ -30,6 +31,9 @@ final class HttpRequestExecutor implements Executor {
   private interface SocketWrite {
     void writeBytes() throws IOException;
   }
+
+  /** The bytes of response bodies. */
+  final LongAdder sentBytes = new LongAdder();
 
   private final Scheduler scheduler;
 
@@ -82,6 +86,7 @@ final class HttpRequestExecutor implements Executor {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         runWrite(() -> body.write(bytes, offset, length));
+        sentBytes.add(length);
       }
 
       @Override

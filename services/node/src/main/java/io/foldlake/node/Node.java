@@ -15,6 +15,7 @@ import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.WorkClassCounter;
 import io.foldlake.s3.S3Files;
 import io.foldlake.s3.S3Location;
 import io.foldlake.security.NodeCredentials;
@@ -123,15 +124,17 @@ public final class Node implements AutoCloseable {
     var statistics = new NodeStatistics(transport, startedMembership);
     statistics.addCounters(transport::getCounters);
     statistics.addCounters(scheduler::getCounters);
+    statistics.addCounters(new ThreadCpuMeter()::getCounters);
     HttpEndpoint http =
         addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), scheduler, security));
+    statistics.addCounters(http::getCounters);
     NodeMonitoring monitoring =
         addComponent(
             new NodeMonitoring(
                 scheduler, transport, startedMembership, hasRecovered, statistics, http));
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
-      List<Disk> roots = openRoots("storage");
+      List<Disk> roots = openRoots("storage", statistics);
       ServedClusters.startRecording(scheduler, transport, roots, coordinator::getClusterId);
       storageNode =
           addComponent(
@@ -161,7 +164,9 @@ public final class Node implements AutoCloseable {
     try {
       var store =
           new RemoteObjectStore(
-              addComponent(S3Files.connectTo(location, scheduler)), scheduler, openDisk("cache"));
+              addComponent(S3Files.connectTo(location, scheduler)),
+              scheduler,
+              openDisk("cache", statistics));
       statistics.addCounters(store::getCounters);
       return store;
     } catch (IOException e) {
@@ -183,7 +188,10 @@ public final class Node implements AutoCloseable {
     TableServer tableServer =
         addComponent(
             new TableServer(
-                context, openDisk("spill"), SpannedDisk.spanRoots(openRoots("rows")), settings));
+                context,
+                openDisk("spill", statistics),
+                SpannedDisk.spanRoots(openRoots("rows", statistics)),
+                settings));
     statistics.addCounters(tableServer::getCounters);
     heapGovernorStart =
         () -> {
@@ -240,14 +248,24 @@ public final class Node implements AutoCloseable {
     return config.roles().contains(role);
   }
 
-  private Disk openDisk(String directoryName) {
-    return new LocalDisk(config.dataDirectory().resolve(directoryName));
+  private Disk openDisk(String directoryName, NodeStatistics statistics) {
+    return new LocalDisk(
+        config.dataDirectory().resolve(directoryName),
+        createDiskCounter(directoryName, statistics));
+  }
+
+  private static WorkClassCounter createDiskCounter(
+      String directoryName, NodeStatistics statistics) {
+    var writtenBytes = new WorkClassCounter();
+    statistics.addCounters(() -> writtenBytes.getValues("disk_" + directoryName, "written_bytes"));
+    return writtenBytes;
   }
 
   /** Opens {@code directoryName} in every data directory. */
-  private List<Disk> openRoots(String directoryName) {
+  private List<Disk> openRoots(String directoryName, NodeStatistics statistics) {
+    WorkClassCounter writtenBytes = createDiskCounter(directoryName, statistics);
     return config.listDataDirectories().stream()
-        .<Disk>map(directory -> new LocalDisk(directory.resolve(directoryName)))
+        .<Disk>map(directory -> new LocalDisk(directory.resolve(directoryName), writtenBytes))
         .toList();
   }
 

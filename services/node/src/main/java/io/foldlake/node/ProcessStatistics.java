@@ -1,12 +1,13 @@
 package io.foldlake.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,7 +16,14 @@ import java.util.stream.Stream;
 /** The resource use of this process. Values that need Linux's {@code /proc} are 0 elsewhere. */
 final class ProcessStatistics {
   /** {@link JvmOptions} keeps these threads alive for the life of the process. */
-  private static final List<Path> COMPILER_THREAD_DIRECTORIES = findCompilerThreads();
+  private static final Pattern COMPILER_THREAD_NAME = Pattern.compile("C[12] CompilerThre");
+
+  /** These start on demand and never end. The serial collector runs in the VM thread. */
+  private static final Pattern COLLECTOR_THREAD_NAME =
+      Pattern.compile("GC Thread#\\d+|G1 .+|VM Thread");
+
+  /** By directory in {@code /proc}, so that a sample reads only the names of new threads. */
+  private static Map<Path, String> namesByThread = Map.of();
 
   private ProcessStatistics() {}
 
@@ -34,34 +42,40 @@ final class ProcessStatistics {
       pauseMillis += collector.getCollectionTime();
       pauseCount += collector.getCollectionCount();
     }
-    return Map.of(
-        "disk_written_bytes",
-        readProcField("io", "write_bytes"),
-        "disk_read_bytes",
-        readProcField("io", "read_bytes"),
-        "compiler_cpu_ms",
-        getCompilerCpuMillis(),
-        "gc_pause_ms",
-        pauseMillis,
-        "gc_pause_count",
-        pauseCount);
+    Map<String, Long> counters = new HashMap<>(measureJvmThreads());
+    counters.put("disk_written_bytes", readProcField("io", "write_bytes"));
+    counters.put("disk_read_bytes", readProcField("io", "read_bytes"));
+    counters.put("gc_pause_ms", pauseMillis);
+    counters.put("gc_pause_count", pauseCount);
+    return counters;
   }
 
-  private static List<Path> findCompilerThreads() {
+  /** Returns the CPU time of the JVM's own threads, by counter name. */
+  private static synchronized Map<String, Long> measureJvmThreads() {
+    Map<Path, String> threadNames = new HashMap<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      return threads
-          .filter(thread -> readText(thread.resolve("comm")).contains("CompilerThre"))
-          .toList();
-    } catch (IOException e) {
-      return List.of();
+      threads.forEach(thread -> threadNames.put(thread, getThreadName(thread)));
+    } catch (IOException | UncheckedIOException e) {
+      threadNames.putAll(namesByThread);
     }
+    namesByThread = threadNames;
+    return Map.of(
+        "compiler_cpu_ms", sumCpuMillis(COMPILER_THREAD_NAME),
+        "gc_cpu_ms", sumCpuMillis(COLLECTOR_THREAD_NAME));
   }
 
-  private static long getCompilerCpuMillis() {
+  private static String getThreadName(Path thread) {
+    String name = namesByThread.get(thread);
+    return name != null ? name : readText(thread.resolve("comm")).strip();
+  }
+
+  private static long sumCpuMillis(Pattern threadName) {
     long nanos = 0;
-    for (Path thread : COMPILER_THREAD_DIRECTORIES) {
-      String times = readText(thread.resolve("schedstat"));
-      nanos += times.isEmpty() ? 0 : Long.parseLong(times.substring(0, times.indexOf(' ')));
+    for (Map.Entry<Path, String> thread : namesByThread.entrySet()) {
+      if (threadName.matcher(thread.getValue()).matches()) {
+        String times = readText(thread.getKey().resolve("schedstat"));
+        nanos += times.isEmpty() ? 0 : Long.parseLong(times.substring(0, times.indexOf(' ')));
+      }
     }
     return nanos / 1_000_000;
   }

@@ -11,6 +11,7 @@ public final class ServerCounters {
   private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
   private final LatencyHistogram commitLatency = new LatencyHistogram();
   private final LatencyHistogram lookupLatency = new LatencyHistogram();
+  private final RoundHistory rounds = new RoundHistory();
   private final LongAdder acknowledgedCommits = getCounter("acknowledged_commits");
   private final LongAdder committedRows = getCounter("committed_rows");
 
@@ -30,6 +31,10 @@ public final class ServerCounters {
   public SortedMap<String, LatencyHistogram.Counts> getLatencies() {
     return new TreeMap<>(
         Map.of("commit", commitLatency.getCounts(), "lookup", lookupLatency.getCounts()));
+  }
+
+  public RoundHistory getRounds() {
+    return rounds;
   }
 
   public void addCount(String name, long count) {

@@ -36,6 +36,7 @@ public final class TableServer implements AutoCloseable {
     boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
+    context.transport().register(RoundHistory.SUMMARIZE, counters.getRounds()::summarizeRounds);
     cleanupTask =
         new PeriodicTask(
             context.scheduler(),
@@ -67,6 +68,7 @@ public final class TableServer implements AutoCloseable {
   private void releaseDroppedTables() {
     for (String tableId : registry.releaseDroppedTables()) {
       tableService.releaseTable(tableId);
+      counters.getRounds().releaseTable(tableId);
       if (owner != null) {
         owner.releaseTable(tableId);
       }

@@ -95,6 +95,24 @@ class MonitoringTest extends RunningClusterTest {
     assertThat(sumMetric("foldlake_committed_rows_total")).isGreaterThanOrEqualTo(2);
     assertThat(sumMetric("foldlake_commit_duration_seconds_sum")).isPositive();
     assertThat(sumMetric("foldlake_cpu_seconds_total")).isPositive();
+    for (String metric :
+        List.of(
+            "class_cpu_seconds_total{class=\"commit\"}",
+            "class_cpu_seconds_total{class=\"transport\"}",
+            "class_cpu_seconds_total{class=\"flight\"}",
+            "class_cpu_seconds_total{class=\"gc\"}",
+            "class_cpu_seconds_total{class=\"compiler\"}",
+            "class_gateway_received_bytes_total{class=\"commit\"}",
+            "class_gateway_sent_bytes_total{class=\"interactive\"}",
+            "class_disk_written_bytes_total{class=\"commit\",directory=\"storage\"}",
+            "round_stage_seconds_total{stage=\"store\"}")) {
+      assertThat(sumMetric("foldlake_" + metric)).as(metric).isPositive();
+    }
+    assertThat(
+            fetchJson(2, "/console/api/table?name=measured")
+                .at("/rounds/micros_by_stage/store")
+                .asLong())
+        .isPositive();
   }
 
   @Test

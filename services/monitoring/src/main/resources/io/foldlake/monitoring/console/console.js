@@ -5,6 +5,7 @@ import { createProblemPanel, renderSummary } from "./overview.js";
 import { createPlots } from "./plots.js";
 import { createDetailPanel } from "./table-detail.js";
 import { createConsumerPanel, createTablePanel, sortTables } from "./tables.js";
+import { createUsagePanel } from "./usage.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const CLUSTER_TIMEOUT_MILLIS = 30_000;
@@ -19,7 +20,7 @@ const setDetail = createDetailPanel(getElement("detail"));
 const clusterViews = [
   createPlots(getElement("plots")),
   createConsumerPanel(getElement("consumers")),
-  createNodePanel(getElement("nodes")),
+  createNodePanel(getElement("nodes"), createUsagePanel(getElement("usage"))),
 ];
 let latestCluster;
 let pendingDetail;

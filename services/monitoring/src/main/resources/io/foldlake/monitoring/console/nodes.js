@@ -1,9 +1,12 @@
 import { createBadge, createElement, createMeter, createName } from "./dom.js";
 import { formatBytes, formatInteger, MISSING_VALUE } from "./format.js";
 import { createListPanel } from "./list-panel.js";
+import { createShareBar, sumValues } from "./shares.js";
+import { RESOURCES } from "./usage.js";
 
 /** From this count, a map of all nodes precedes the list. */
 const MIN_MAPPED_NODE_COUNT = 9;
+const ROLE_COUNT = 4;
 
 /** The states in the order of the list; a node has the first that applies. */
 const STATES = [
@@ -27,7 +30,7 @@ function createNumberColumn(title, source, formatValue) {
   return {
     title,
     isNumber: true,
-    renderCell: (node) => (node[source] ? formatValue(node[source]) : MISSING_VALUE),
+    renderCell: (node) => (node[source] ? formatValue(node[source], node) : MISSING_VALUE),
   };
 }
 
@@ -35,16 +38,28 @@ const COLUMNS = [
   {
     title: "Node",
     renderCell: (node) => [
-      createName(node.id),
+      createElement(
+        "button",
+        { type: "button", value: node.id, "aria-pressed": node.isSelected },
+        createName(node.id),
+      ),
       " ",
       node.isLeader ? createBadge("leader", "info") : "",
     ],
   },
   { title: "State", renderCell: ({ state }) => createBadge(state.name, state.severity) },
-  { title: "Roles", renderCell: (node) => node.roles.join(", ") },
+  {
+    title: "Roles",
+    renderCell: ({ roles }) => (roles.length === ROLE_COUNT ? "all" : roles.join(", ")),
+  },
   { title: "Address", renderCell: (node) => createName(node.address) },
   { title: "Failure domain", renderCell: (node) => createName(node.failure_domain) },
-  createNumberColumn("CPU cores", "usage", (usage) => usage.cpu_cores.toFixed(2)),
+  ...RESOURCES.map(({ title, field, formatValue }) =>
+    createNumberColumn(title, "usage", (usage, node) => [
+      formatValue(sumValues(usage[field])),
+      createShareBar(node.classes, usage[field], formatValue),
+    ]),
+  ),
   createNumberColumn("Memory", "usage", (usage) => formatBytes(usage.resident_bytes)),
   createNumberColumn("Objects", "storage", (storage) => formatInteger(storage.object_count)),
   createNumberColumn("Stored", "storage", (storage) => formatBytes(storage.used_bytes)),
@@ -61,8 +76,11 @@ function createNodeMap(nodes) {
   return createElement("div", { class: "node-map" }, cells);
 }
 
-/** Fills `section` with the list of nodes, and returns the function that sets the cluster. */
-export function createNodePanel(section) {
+/**
+ * Fills `section` with the list of nodes, and returns the function that sets the cluster.
+ * `setUsage` receives the activity and the id of the selected node.
+ */
+export function createNodePanel(section, setUsage) {
   const setRows = createListPanel(section, {
     title: "Nodes",
     columns: COLUMNS,
@@ -71,13 +89,21 @@ export function createNodePanel(section) {
       [node.id, node.state.name, node.address, node.failure_domain, ...node.roles].join(" "),
   });
   const collator = new Intl.Collator("en", { numeric: true });
-  return (cluster) => {
+  let latestCluster;
+  let selectedId;
+
+  function setCluster(cluster) {
+    latestCluster = cluster;
+    selectedId = cluster.nodes.find((node) => node.id === selectedId)?.id;
+    setUsage(cluster.activity, selectedId);
     const usageByNodeId = new Map(Object.entries(cluster.activity.usage));
     const nodes = cluster.nodes
       .map((node) => ({
         ...node,
         state: STATES.find((state) => state.matchesNode(node)),
         usage: usageByNodeId.get(node.id),
+        classes: cluster.activity.classes,
+        isSelected: node.id === selectedId,
         isLeader: node.id === cluster.leader,
       }))
       .sort((first, second) => collator.compare(first.id, second.id));
@@ -85,5 +111,14 @@ export function createNodePanel(section) {
       nodes.toSorted((first, second) => STATES.indexOf(first.state) - STATES.indexOf(second.state)),
       nodes.length >= MIN_MAPPED_NODE_COUNT ? createNodeMap(nodes) : "",
     );
-  };
+  }
+
+  section.addEventListener("click", ({ target }) => {
+    const button = target.closest("td button");
+    if (button) {
+      selectedId = button.value === selectedId ? undefined : button.value;
+      setCluster(latestCluster);
+    }
+  });
+  return setCluster;
 }

@@ -1,6 +1,7 @@
 import { createBadge, createElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger, MISSING_VALUE } from "./format.js";
 import { createListPanel } from "./list-panel.js";
+import { sumValues } from "./shares.js";
 import { updateContent } from "./update.js";
 
 const PROBLEM_COLUMNS = [
@@ -21,7 +22,7 @@ const PROBLEM_COLUMNS = [
 ];
 
 function computeSum(items, getValue) {
-  return items.reduce((sum, item) => sum + (getValue(item) ?? 0), 0);
+  return sumValues(items.map((item) => getValue(item) ?? 0));
 }
 
 function createCard(title, value, note, severity = "") {

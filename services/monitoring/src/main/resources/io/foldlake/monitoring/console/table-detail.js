@@ -1,10 +1,11 @@
 import { createElement, createName, createTable } from "./dom.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
+import { createRoundStages, createSlowRounds } from "./rounds.js";
 import { updateContent } from "./update.js";
 
 /** Up to this many buckets, a cell has room for its number of runs. */
 const MAX_LABELLED_BUCKET_COUNT = 256;
-const HEAT_MAP_HEIGHT = 208;
+const HEAT_MAP_HEIGHT = 176;
 
 const SNAPSHOT_COLUMNS = [
   { title: "Snapshot", renderCell: (snapshot) => String(snapshot.id) },
@@ -91,6 +92,8 @@ export function createDetailPanel(section) {
   const heatMap = createElement("div");
   const snapshots = createElement("div", { class: "scroll" });
   const schema = createElement("div", { class: "scroll" });
+  const roundStages = createElement("div", { id: "round-stages" });
+  const slowRounds = createElement("div", { id: "slow-rounds", class: "scroll" });
   const createPart = (title, content) =>
     createElement("div", {}, createElement("h3", {}, title), content);
   const grid = createElement(
@@ -99,6 +102,8 @@ export function createDetailPanel(section) {
     createPart("Sorted runs per bucket", heatMap),
     createPart("Latest snapshots", snapshots),
     createPart("Schema", schema),
+    createPart("Time of a round", roundStages),
+    createPart("Latest rounds over 1 s", slowRounds),
   );
   section.append(heading, grid);
   return (table, detail) => {
@@ -116,6 +121,8 @@ export function createDetailPanel(section) {
     updateContent(heading, createElement("h2", {}, table.name), note);
     grid.style.display = detail.error ? "none" : "";
     if (!detail.error) {
+      updateContent(roundStages, createRoundStages(detail.rounds));
+      updateContent(slowRounds, createSlowRounds(detail.rounds));
       updateContent(heatMap, createHeatMap(detail), createPairs("Tags", detail.tags));
       updateContent(
         snapshots,

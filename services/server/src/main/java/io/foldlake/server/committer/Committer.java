@@ -447,7 +447,12 @@ final class Committer {
 
       counters.addCount("commits", commits.size());
       timer.finishStage(RoundTimer.Stage.HEAD_UPDATE);
-      timer.reportRound(counters, table.tableName(), written.snapshot().getSnapshotId());
+      timer.reportRound(
+          counters,
+          table.tableId(),
+          table.tableName(),
+          written.snapshot().getSnapshotId(),
+          written.snapshot().getTimestampMillis());
     }
   }
 

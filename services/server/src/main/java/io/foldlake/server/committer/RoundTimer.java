@@ -1,10 +1,12 @@
 package io.foldlake.server.committer;
 
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.RoundHistory;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.protocol.OwnerProtocol;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -15,7 +17,6 @@ import org.slf4j.event.Level;
 /** Divides the time of one attempt, from the close of its group to the head update, into stages. */
 final class RoundTimer {
   private static final Logger LOG = LoggerFactory.getLogger(RoundTimer.class);
-  private static final long SLOW_ROUND_MICROS = 1_000_000;
 
   /** The first four are those of the owner that answered last. */
   enum Stage {
@@ -69,31 +70,48 @@ final class RoundTimer {
   /**
    * Counts the stages of a published snapshot, and logs a round of over a second with its cause.
    */
-  void reportRound(ServerCounters counters, String tableName, long snapshotId) {
-    long totalMicros = microsByStage.values().stream().mapToLong(Long::longValue).sum();
+  void reportRound(
+      ServerCounters counters, String tableId, String tableName, long snapshotId, long timeMillis) {
+    RoundHistory.Round round = describeRound(snapshotId, timeMillis);
+    boolean isSlow = round.exceedsThreshold();
+    counters.getRounds().addRound(tableId, round);
     counters.addCount("snapshots", 1);
-    counters.addCount("snapshot_us", totalMicros);
-    microsByStage.forEach(
-        (stage, micros) -> counters.addCount("round_" + stage.getLabel() + "_us", micros));
-    boolean isSlow = totalMicros > SLOW_ROUND_MICROS;
-    if (!isSlow && !LOG.isDebugEnabled()) {
-      return;
+    counters.addCount("snapshot_us", round.totalMicros());
+    round
+        .microsByStage()
+        .forEach((stage, micros) -> {
+          counters.addCount("round_" + stage + "_us", micros);
+          // A counter that starts at 0 lets a scraper see its first increase.
+          counters.addCount(
+              "slow_" + stage + "_rounds", isSlow && stage.equals(round.slowestStage()) ? 1 : 0);
+        });
+    LOG.atLevel(isSlow ? Level.INFO : Level.DEBUG).log(() -> formatRound(tableName, round));
+  }
+
+  private RoundHistory.Round describeRound(long snapshotId, long timeMillis) {
+    Map<String, Long> microsByLabel = new LinkedHashMap<>();
+    for (Stage stage : Stage.values()) {
+      microsByLabel.put(stage.getLabel(), microsByStage.getOrDefault(stage, 0L));
     }
-    Stage slowestStage =
-        Collections.max(microsByStage.entrySet(), Map.Entry.comparingByValue()).getKey();
-    if (isSlow) {
-      counters.addCount("slow_" + slowestStage.getLabel() + "_rounds", 1);
-    }
-    LOG.atLevel(isSlow ? Level.INFO : Level.DEBUG)
-        .log(
-            "table={} snapshot_id={} took round_ms={}: slowest_stage={} slowest_owner={} {}",
+    return new RoundHistory.Round(
+        snapshotId,
+        timeMillis,
+        microsByLabel.values().stream().mapToLong(Long::longValue).sum(),
+        slowestOwner,
+        Collections.max(microsByLabel.entrySet(), Map.Entry.comparingByValue()).getKey(),
+        microsByLabel);
+  }
+
+  static String formatRound(String tableName, RoundHistory.Round round) {
+    return "table=%s snapshot_id=%d took round_ms=%d: slowest_stage=%s slowest_owner=%s %s"
+        .formatted(
             tableName,
-            snapshotId,
-            totalMicros / 1000,
-            slowestStage.getLabel(),
-            slowestOwner,
-            microsByStage.entrySet().stream()
-                .map(entry -> entry.getKey().getLabel() + "_ms=" + entry.getValue() / 1000)
+            round.snapshotId(),
+            round.totalMicros() / 1000,
+            round.slowestStage(),
+            round.slowestOwner(),
+            round.microsByStage().entrySet().stream()
+                .map(entry -> entry.getKey() + "_ms=" + entry.getValue() / 1000)
                 .collect(Collectors.joining(" ")));
   }
 }
