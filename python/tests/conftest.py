@@ -1,5 +1,6 @@
 """A cluster of three node processes that all tests share."""
 
+import atexit
 import json
 import os
 import signal
@@ -17,23 +18,27 @@ PROJECT_ROOT = Path(__file__).resolve().parents[2]
 PORT_COUNT = 30
 
 
-def find_base_port():
-    """Return free ports below the ephemeral range, so that no outgoing connection takes one of them."""
+def reserve_ports():
+    """Return the first of `PORT_COUNT` free ports, and a socket that keeps concurrent test runs off them.
+
+    They are below the ephemeral range, so that no outgoing connection takes one. No node binds the last one.
+    """
     for base_port in range(18000, 19000, PORT_COUNT):
         with ExitStack() as stack:
             try:
                 for port in range(base_port, base_port + PORT_COUNT):
-                    stack.enter_context(socket.create_server(("127.0.0.1", port)))
+                    server = stack.enter_context(socket.create_server(("127.0.0.1", port)))
             except OSError:
                 continue
-            return base_port
+            return base_port, server.dup()
     raise RuntimeError("no free ports from 18000 to 19000")
 
 
 class Cluster:
     def __init__(self, directory):
         self.directory = directory
-        self.base_port = find_base_port()
+        self.base_port, reservation = reserve_ports()
+        atexit.register(reservation.close)
 
     def run_command(self, *arguments):
         command = [PROJECT_ROOT / "bin/foldlake", "cluster", *arguments, "--data-dir", self.directory]

@@ -39,7 +39,10 @@ final class StoredCluster implements AutoCloseable {
   private ServerSocket portReservation;
 
   StoredCluster(Path directory) throws InterruptedException {
-    ProcessCluster.waitUntil(this::reservePorts);
+    // Another checkout can hold the port for all its tests. The caller's timeout bounds the wait.
+    while (!reservePorts()) {
+      Thread.sleep(50);
+    }
     node =
         new Node(
             NodeConfig.parseArguments(
