@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +60,19 @@ public interface ObjectStore {
 
   /**
    * @param nodeIds the storage nodes that answered, or null for a store without nodes
-   * @param damagedNames those of {@code names} of which every listed copy is known to be damaged
+   * @param damagedCopyCounts the number of copies of each of {@code names} of which every listed
+   *     copy is known to be damaged
    */
-  record Listing(List<String> names, @Nullable Set<String> nodeIds, Set<String> damagedNames) {}
+  record Listing(
+      List<String> names, @Nullable Set<String> nodeIds, Map<String, Integer> damagedCopyCounts) {
+    public Set<String> damagedNames() {
+      return damagedCopyCounts.keySet();
+    }
+  }
 
   /** As {@link #list}, for a caller that must know whether the result is complete. */
   default Listing listWithNodes(String namespace) {
-    return new Listing(list(namespace), null, Set.of());
+    return new Listing(list(namespace), null, Map.of());
   }
 
   /**

@@ -177,6 +177,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
   public Listing listWithNodes(String namespace) {
     ObjectName.checkNamespace(namespace);
     SortedMap<String, Boolean> isIntactByName = new TreeMap<>();
+    SortedMap<String, Integer> damagedCopyCounts = new TreeMap<>();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
     Placement placement = cluster.getPlacement();
     Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
@@ -195,13 +196,14 @@ public final class ReplicatedObjectStore implements ObjectStore {
             synchronized (isIntactByName) {
               page.forEach(name ->
                   isIntactByName.merge(name, !damagedNames.contains(name), Boolean::logicalOr));
+              damagedNames.forEach(name -> damagedCopyCounts.merge(name, 1, Integer::sum));
             }
           } while (page.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
           listedNodeIds.add(nodeId);
         });
     List<String> names = List.copyOf(isIntactByName.keySet());
-    isIntactByName.values().removeIf(isIntact -> isIntact);
-    return new Listing(names, listedNodeIds, isIntactByName.keySet());
+    damagedCopyCounts.keySet().removeIf(name -> isIntactByName.getOrDefault(name, true));
+    return new Listing(names, listedNodeIds, damagedCopyCounts);
   }
 
   /**

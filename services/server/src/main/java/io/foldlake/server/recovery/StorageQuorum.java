@@ -20,14 +20,25 @@ record StorageQuorum(int replicaCount, Collection<String> nodeIds, Set<String> e
 
   /** Returns the nodes without which {@code listing} can lack an object, or none if it cannot. */
   List<String> findMissingNodes(ObjectStore.Listing listing) {
-    Set<String> listedIds = listing.nodeIds();
-    List<String> missingIds =
-        nodeIds.stream()
-            .filter(
-                id -> listedIds != null && (!listedIds.contains(id) || emptyNodeIds.contains(id)))
-            .sorted()
-            .toList();
+    List<String> missingIds = findUnlistedNodes(listing);
     return missingIds.size() > replicaCount / 2 ? missingIds : List.of();
+  }
+
+  /**
+   * Returns whether an object has only damaged copies, and too few for an acknowledged put even if
+   * each missing node had one.
+   */
+  boolean isDamagedLeftover(ObjectStore.Listing listing, String name) {
+    Integer copyCount = listing.damagedCopyCounts().get(name);
+    return copyCount != null && copyCount + findUnlistedNodes(listing).size() <= replicaCount / 2;
+  }
+
+  private List<String> findUnlistedNodes(ObjectStore.Listing listing) {
+    Set<String> listedIds = listing.nodeIds();
+    return nodeIds.stream()
+        .filter(id -> listedIds != null && (!listedIds.contains(id) || emptyNodeIds.contains(id)))
+        .sorted()
+        .toList();
   }
 
   /**
@@ -38,7 +49,7 @@ record StorageQuorum(int replicaCount, Collection<String> nodeIds, Set<String> e
     ObjectStore.Listing first = store.listWithNodes(namespace);
     Set<String> names = new TreeSet<>(first.names());
     names.addAll(store.list(namespace));
-    return new ObjectStore.Listing(List.copyOf(names), first.nodeIds(), first.damagedNames());
+    return new ObjectStore.Listing(List.copyOf(names), first.nodeIds(), first.damagedCopyCounts());
   }
 
   /** Throws TEMPORARILY_REFUSED rather than return the names of an incomplete listing. */

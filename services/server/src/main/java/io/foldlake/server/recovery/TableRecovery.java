@@ -176,9 +176,26 @@ final class TableRecovery {
     }
   }
 
+  /**
+   * Returns null for an unreadable manifest whose put did not end, so that it was not published.
+   */
+  private @Nullable WriteAttempt readPublishableAttempt(String manifestName) {
+    try {
+      return log.readAttempt(manifestName);
+    } catch (FoldlakeException e) {
+      // The failed read has marked the damaged copies for this listing.
+      if (e.getCode() == ErrorCode.DATA_UNAVAILABLE
+          && quorum.isDamagedLeftover(
+              context.store().listWithNodes(copy.tableId()), manifestName)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
   /** Throws DATA_UNAVAILABLE rather than return a head that is known to be outdated. */
   TableState computeState() {
-    List<Candidate> candidates = listCandidates(log::readAttempt);
+    List<Candidate> candidates = listCandidates(this::readPublishableAttempt);
     Snapshot head = findHead(candidates);
     long headId = head.getSnapshotId();
     long snapshotFloor =

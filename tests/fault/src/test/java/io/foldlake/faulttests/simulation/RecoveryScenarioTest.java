@@ -15,6 +15,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.recovery.RecoveryReport;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -217,6 +218,67 @@ class RecoveryScenarioTest {
               .hasMessageContainingAll("TEMPORARILY_REFUSED", "[n2, n3]");
           assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "first"));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresADamagedManifestOfAnInterruptedPut(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.commitRows(put(0, "first"));
+          scenario.commitRows(put(1, "second"));
+          storeDamagedManifest(scenario, 1);
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+            assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
+          }
+          scenario.cluster.waitUntil(
+              "the table has its rows",
+              () ->
+                  scenario.callTable(
+                          scenario.cluster.chooseNode(),
+                          table -> table.readHead().state().headSnapshotId())
+                      == 2);
+        });
+  }
+
+  @Test
+  void refusesADamagedManifestThatCanHaveBeenPublished() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          String fileName = storeDamagedManifest(scenario, 2);
+          scenario.cluster.replaceCoordinators();
+          assertFailure(ErrorCode.TEMPORARILY_REFUSED, () -> recoverTables(scenario, false));
+
+          scenario.cluster.getNodes().forEach(node -> node.getDisk().deleteFile(fileName));
+          assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
+        });
+  }
+
+  /** Leaves a manifest with only {@code copyCount} damaged copies, and returns their file name. */
+  private static String storeDamagedManifest(Scenario scenario, int copyCount) {
+    String fileName = "0-00000000000000ab.manifest";
+    String name = scenario.readState().tableId() + "/7/" + fileName;
+    SimulatedNode writer = scenario.cluster.chooseNode();
+    scenario.cluster.callGateway(
+        writer,
+        _ -> {
+          writer.getStore().put(name, List.of(ByteBuffer.allocate(1000)));
+          return true;
+        });
+    scenario.sleepSeconds(1);
+    scenario.cluster.getNodes().stream()
+        .map(SimulatedNode::getDisk)
+        .filter(disk -> disk.truncateFile(fileName))
+        .skip(copyCount)
+        .forEach(disk -> disk.deleteFile(fileName));
+    return fileName;
   }
 
   @Test

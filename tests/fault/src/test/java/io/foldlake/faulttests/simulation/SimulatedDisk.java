@@ -97,6 +97,24 @@ final class SimulatedDisk {
     }
   }
 
+  /** Truncates the file whose path ends with {@code suffix}, and returns whether there is one. */
+  boolean truncateFile(String suffix) {
+    for (var entry : files.entrySet()) {
+      if (entry.getKey().endsWith(suffix)) {
+        FileContent file = entry.getValue();
+        file.bytes = Arrays.copyOf(file.bytes, file.bytes.length / 2);
+        file.syncedLength = Math.min(file.syncedLength, file.bytes.length);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void deleteFile(String suffix) {
+    files.keySet().removeIf(path -> path.endsWith(suffix));
+    durableFiles.keySet().removeIf(path -> path.endsWith(suffix));
+  }
+
   /** Returns a checksum of what a power loss would leave of each stored object, by object name. */
   NavigableMap<String, Integer> hashDurableObjects(String tableId) {
     NavigableMap<String, Integer> hashes = new TreeMap<>();
