@@ -82,17 +82,17 @@ final class BatchLoader implements AutoCloseable {
   }
 
   private void dropLeadingRows(VectorSchemaRoot all, int droppedCount) {
-    VectorSchemaRoot remainder = VectorSchemaRoot.create(all.getSchema(), allocator);
-    int remainingCount = all.getRowCount() - droppedCount;
-    for (int column = 0; column < all.getFieldVectors().size(); column++) {
-      for (int row = 0; row < remainingCount; row++) {
-        remainder.getVector(column).copyFromSafe(droppedCount + row, row, all.getVector(column));
+    try (VectorSchemaRoot remainder = VectorSchemaRoot.create(all.getSchema(), allocator)) {
+      int remainingCount = all.getRowCount() - droppedCount;
+      for (int column = 0; column < all.getFieldVectors().size(); column++) {
+        for (int row = 0; row < remainingCount; row++) {
+          remainder.getVector(column).copyFromSafe(droppedCount + row, row, all.getVector(column));
+        }
       }
-    }
-    remainder.setRowCount(remainingCount);
-    try (remainder;
-        var batch = new VectorUnloader(remainder).getRecordBatch()) {
-      new VectorLoader(all).load(batch);
+      remainder.setRowCount(remainingCount);
+      try (var batch = new VectorUnloader(remainder).getRecordBatch()) {
+        new VectorLoader(all).load(batch);
+      }
     }
   }
 

@@ -99,6 +99,10 @@ final class ChangelogMerger implements AutoCloseable {
     }
     if (unfinished.isEmpty()) {
       position = snapshotId;
+      if (batch.isSchemaChange()) {
+        // An Arrow stream has one schema, so the next snapshot needs new calls.
+        close();
+      }
     }
     return new MergedBatch(batch, snapshotId, unfinished.isEmpty());
   }
@@ -106,5 +110,6 @@ final class ChangelogMerger implements AutoCloseable {
   @Override
   public void close() {
     partitions.forEach(ChangelogPartition::close);
+    partitions.clear();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -106,17 +107,23 @@ public final class ChangelogReader implements AutoCloseable {
     if (next == null) {
       return null;
     }
+    // A batch that cannot be decoded, as when memory is exhausted, stays for the next call.
     BatchDecoder.DecodedBatch decoded =
-        next.decoding() == null ? null : UnaryCall.awaitResult(next.decoding());
+        next.decoding() == null
+            ? null
+            : UnaryCall.awaitResult(next.decoding().exceptionally(unused -> null));
     ChangelogMerger.MergedBatch batch = pendingBatches.removeFirst().merged();
-    VectorSchemaRoot rows = loader.loadBatch(batch.received(), decoded);
+    VectorSchemaRoot rows;
+    try {
+      rows = loader.loadBatch(batch.received(), decoded);
+    } catch (RuntimeException | Error e) {
+      pendingBatches.addFirst(new PendingBatch(batch, null));
+      throw e;
+    }
     schema = rows.getSchema();
     position = batch.isEndOfSnapshot() ? batch.snapshotId() : position;
     return new ChangelogBatch(
-        rows,
-        batch.snapshotId(),
-        batch.isEndOfSnapshot(),
-        batch.received().message().metadata().path("schema_changed").asBoolean());
+        rows, batch.snapshotId(), batch.isEndOfSnapshot(), batch.received().isSchemaChange());
   }
 
   /** Waits for one batch, and starts to decode those that have arrived behind it. */
@@ -135,6 +142,9 @@ public final class ChangelogReader implements AutoCloseable {
         pendingBatches.addLast(
             new PendingBatch(batch, isParallel ? loader.startDecoding(batch.received()) : null));
       }
+    } catch (CancellationException e) {
+      // An interrupt concerns this call, and is no event of the stream.
+      throw e;
     } catch (RuntimeException e) {
       pendingFailure = e;
     }

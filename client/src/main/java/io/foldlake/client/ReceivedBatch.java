@@ -11,4 +11,8 @@ record ReceivedBatch(Schema schema, FlightMessage message, int skippedCount) {
   boolean hasRows() {
     return skippedCount < message.getRowCount();
   }
+
+  boolean isSchemaChange() {
+    return message.metadata().path("schema_changed").asBoolean();
+  }
 }

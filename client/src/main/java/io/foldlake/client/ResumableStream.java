@@ -131,8 +131,11 @@ final class ResumableStream implements AutoCloseable {
         int rowCount = message.getRowCount();
         int skippedCount = (int) Math.min(skipRowCount, rowCount);
         skipRowCount -= skippedCount;
-        if (skippedCount < rowCount || !message.metadata().isEmpty()) {
+        // Metadata is no progress by itself: a repeated batch has it too.
+        if (skippedCount < rowCount) {
           retryPolicy.recordProgress();
+        }
+        if (skippedCount < rowCount || !message.metadata().isEmpty()) {
           deliveredRowCount += rowCount - skippedCount;
           return new ReceivedBatch(requireNonNull(schema), message, skippedCount);
         }
@@ -149,6 +152,7 @@ final class ResumableStream implements AutoCloseable {
           "A repeated read lacks row_count=" + skipRowCount + " rows of the first read");
     }
     deliveredRowCount = 0;
+    retryPolicy.recordProgress();
   }
 
   /** Returns the gateway of the current attempt. */
@@ -214,12 +218,10 @@ final class ResumableStream implements AutoCloseable {
         && System.nanoTime() - acceptedNanos > TimeUnit.SECONDS.toNanos(1)) {
       retryPolicy.recordProgress();
     }
-    boolean wasAccepted = acceptedNanos != null;
     acceptedNanos = null;
     finalFailure = failure;
-    if (failure.isSchemaChange() && !wasAccepted) {
-      // The request names a dropped column. An accepted call only needs a new one for its new
-      // schema.
+    if (failure.isSchemaChange()) {
+      // The request names a dropped column.
       throw failure.createException();
     }
     retryPolicy.awaitRetry(failure);

@@ -215,6 +215,9 @@ public final class TableScanner implements AutoCloseable {
     final ResumableStream stream;
     final BatchLoader loader = new BatchLoader(table.getAllocator());
 
+    /** Stays for the next call if it cannot be decoded, as when memory is exhausted. */
+    @Nullable ReceivedBatch nextBatch;
+
     Split(List<Integer> buckets) {
       remainingBuckets = new ArrayList<>(buckets);
       stream = new ResumableStream(table.getPool(), 1, this::encodeTicket);
@@ -249,7 +252,7 @@ public final class TableScanner implements AutoCloseable {
     }
 
     @Nullable VectorSchemaRoot readBatch() {
-      while (!remainingBuckets.isEmpty()) {
+      while (nextBatch == null && !remainingBuckets.isEmpty()) {
         ReceivedBatch batch = stream.receiveBatch(Long.MAX_VALUE);
         if (batch == null) {
           return null;
@@ -259,11 +262,11 @@ public final class TableScanner implements AutoCloseable {
           stream.completeSection();
           remainingBuckets.remove(Integer.valueOf(metadata.get("end_of_bucket").asInt()));
         }
-        if (batch.hasRows()) {
-          return loader.loadBatch(batch, null);
-        }
+        nextBatch = batch.hasRows() ? batch : null;
       }
-      return null;
+      VectorSchemaRoot rows = nextBatch == null ? null : loader.loadBatch(nextBatch, null);
+      nextBatch = null;
+      return rows;
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
 
@@ -195,6 +196,21 @@ class ReadFailoverTest extends ScriptedClusterTest {
     }
     assertThat(ids).containsExactlyInAnyOrderElementsOf(createRange(0, 400));
     assertThat(cluster.streamCount.get()).isGreaterThan(2);
+  }
+
+  @Test
+  void repeatsScanBatchThatItCouldNotDecode() {
+    cluster.script = exchange -> sendSection(exchange, 0, "end_of_bucket", 0, new AtomicInteger());
+    List<Long> ids = new ArrayList<>();
+    try (TableScanner scanner = table.openScanner(ScanRequest.ALL_ROWS.withBuckets(List.of(0)))) {
+      client.getAllocator().setLimit(0);
+      assertThatThrownBy(scanner::readBatch).isInstanceOf(OutOfMemoryException.class);
+      client.getAllocator().setLimit(Long.MAX_VALUE);
+      for (VectorSchemaRoot rows; (rows = scanner.readBatch()) != null; ) {
+        ids.addAll(getIds(rows));
+      }
+    }
+    assertThat(ids).isEqualTo(createRange(0, SECTION_ROW_COUNT));
   }
 
   @Test

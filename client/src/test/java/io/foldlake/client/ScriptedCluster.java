@@ -110,6 +110,9 @@ final class ScriptedCluster implements AutoCloseable {
   /** Selects, by their type, the actions that end without a reply. */
   volatile Predicate<String> isActionLost = type -> false;
 
+  /** The reply to {@code locate_buckets}, as indexes of {@link #gateways}. */
+  volatile List<Integer> bucketOwners = List.of();
+
   private final BufferAllocator allocator = new RootAllocator();
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
@@ -184,12 +187,20 @@ final class ScriptedCluster implements AutoCloseable {
           new Result(
               switch (action.getType()) {
                 case "check_health" -> Json.encodeObject("connected", isConnected);
+                case "locate_buckets" ->
+                    Json.encodeObject(
+                        "bucket_owners",
+                        bucketOwners.stream().map(index -> "n" + index).toList(),
+                        "partitioned",
+                        !bucketOwners.isEmpty());
                 case "describe_cluster" ->
                     Json.encodeObject(
                         "nodes",
                         gateways.stream()
                             .map(gateway ->
                                 Map.of(
+                                    "id",
+                                    "n" + gateways.indexOf(gateway),
                                     "endpoint",
                                     gateway.proxy.getEndpoint(),
                                     "roles",

@@ -12,16 +12,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 
-/** The fixture of tests that run a client against two scripted gateways. */
+/** The fixture of tests that run a client against scripted gateways. */
 @Timeout(60)
 abstract class ScriptedClusterTest {
   ScriptedCluster cluster;
   FoldlakeClient client;
   Table table;
 
+  int getGatewayCount() {
+    return 2;
+  }
+
   @BeforeEach
   void startCluster() throws IOException {
-    cluster = new ScriptedCluster(2);
+    cluster = new ScriptedCluster(getGatewayCount());
     client = cluster.connectClient(Duration.ofSeconds(30));
     table = client.openTable("t");
   }
