@@ -17,6 +17,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.memory.OutOfMemoryException;
@@ -116,7 +117,7 @@ class ChangelogMergerTest extends ScriptedClusterTest {
       long snapshotId = reader.getPosition() + 1;
       ChangelogBatch batch = reader.readBatch(Duration.ZERO);
       if (batch == null) {
-        Thread.yield();
+        LockSupport.parkNanos(10_000);
       } else {
         assertThat(batch.snapshotId()).isEqualTo(snapshotId);
         assertThat(getIds(batch.rows())).allMatch(id -> id / 1000 == snapshotId);

@@ -52,6 +52,8 @@ public final class FlinkTestCluster implements AutoCloseable {
   public final FoldlakeClient client;
 
   FlinkTestCluster() throws Exception {
+    // Tables of a few thousand rows then have several owners, which sources read in partitions.
+    nodes.environment.put("FOLDLAKE_JAVA_OPTIONS", "-Dfoldlake.bytesPerOwner=65536");
     nodes.startNodes(NODE_COUNT);
     client = nodes.connectClient();
     flink =

@@ -3,6 +3,7 @@ package io.foldlake.faulttests.blackbox;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.NodeStatistics;
@@ -45,9 +46,11 @@ class ProcessFaultTest {
   @Test
   void keepsGuaranteesWhileNodesAndDisksFail() throws Exception {
     SplittableRandom random = new SplittableRandom(1);
-    try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT);
+    try (NodeProcesses nodes =
+            new NodeProcesses(directory, INITIAL_NODE_COUNT, "-Dfoldlake.bytesPerOwner=65536");
         Workload workload = new Workload(createOptions(nodes), getHistoryFile())) {
       awaitCommits(workload);
+      waitUntil("partitioned delivery", () -> isPartitioned(nodes, workload));
 
       int leader = findLeader(workload);
       recordFault("kill-leader");
@@ -235,6 +238,24 @@ class ProcessFaultTest {
 
   private void recordFault(String kind) {
     faults.add(new HistoryReport.Fault(System.currentTimeMillis() * 1000, kind));
+  }
+
+  /** Returns whether the live readers are told to open a stream for each owner. */
+  private static boolean isPartitioned(NodeProcesses nodes, Workload workload) {
+    return new StockActions(
+            ClientOptions.forEndpoints(nodes.getEndpoints()).credentials(),
+            nodes.getEndpoints().getFirst(),
+            workload.getClient().getAllocator(),
+            60)
+        .runAction(
+            "locate_buckets",
+            Map.of(
+                "table",
+                workload.getTable().getName(),
+                "after_snapshot_id",
+                workload.getAcknowledgedSnapshotId()))
+        .required("partitioned")
+        .asBoolean();
   }
 
   private static int findLeader(Workload workload) throws Exception {
