@@ -42,7 +42,9 @@ class Cluster:
 
     def run_command(self, *arguments):
         command = [PROJECT_ROOT / "bin/foldlake", "cluster", *arguments, "--data-dir", self.directory]
-        subprocess.run(command, check=True)
+        # Tables of a few thousand rows then have several owners.
+        java_options = os.environ.get("FOLDLAKE_JAVA_OPTIONS", "") + " -Dfoldlake.bytesPerOwner=65536"
+        subprocess.run(command, check=True, env={**os.environ, "FOLDLAKE_JAVA_OPTIONS": java_options})
 
     def start_nodes(self):
         self.run_command("start", "--base-port", str(self.base_port), "--memory", "1g")

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
+from contextlib import closing
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
+from foldlake.partitions import PartitionedReader
 from foldlake.positions import SnapshotId
-from foldlake.streams import read_sections
 
 if TYPE_CHECKING:
     from foldlake.table import Table
@@ -39,27 +40,13 @@ class ChangeStream:
         self._fields = {"op": "changes", **fields}
 
     def __iter__(self) -> Iterator[SnapshotChanges]:
-        # An Arrow stream has one schema, so each change of columns needs a new call.
-        while True:
-            for snapshot in self._read_snapshots():
-                yield snapshot
-                if snapshot.is_schema_change and self.position != self._fields["end_snapshot_id"]:
-                    break
-            else:
-                return
-
-    def _read_snapshots(self) -> Iterator[SnapshotChanges]:
-        batches = []
-        for batch, metadata in read_sections(
-            self._table.pool,
-            lambda: self._table.encode_request(**self._fields, after_snapshot_id=self.position),
-        ):
-            batches.append(batch)
-            if metadata:
-                self.position = SnapshotId(metadata["end_of_snapshot"], self._table.table_id)
-                rows = pa.Table.from_batches(batches).replace_schema_metadata()
-                yield SnapshotChanges(self.position, rows, metadata.get("schema_changed", False))
-                batches = []
+        with closing(PartitionedReader(self._table, self._fields, self.position)) as reader:
+            while (snapshot := reader.read_snapshot()) is not None:
+                rows, marker = snapshot
+                self.position = SnapshotId(marker["end_of_snapshot"], self._table.table_id)
+                yield SnapshotChanges(self.position, rows, marker.get("schema_changed", False))
+                if self.position == self._fields["end_snapshot_id"]:
+                    return
 
     def save_position(self, consumer: str) -> None:
         """Store `position` as that of a consumer. Call it once the returned changes are processed durably."""

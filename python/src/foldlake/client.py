@@ -37,8 +37,7 @@ def connect(
         endpoints = [endpoint.strip() for endpoint in endpoints.split(",")]
     # A wrong address is the usual failure here, and should not take a minute to report.
     pool = GatewayPool(endpoints, min(retry_timeout_seconds, 10), read_credentials(token, ca_file))
-    nodes = pool.run_action("describe_cluster", {})["nodes"]
-    pool.add_endpoints([node["endpoint"] for node in nodes if node.get("endpoint")])
+    pool.nodes.update_nodes(pool.run_action("describe_cluster", {}))
     pool.retry_timeout_seconds = retry_timeout_seconds
     return Client(pool)
 

@@ -24,6 +24,7 @@ from foldlake.errors import (
     UnauthenticatedError,
     parse_error,
 )
+from foldlake.nodes import NodeDirectory
 
 Result = TypeVar("Result")
 
@@ -40,6 +41,7 @@ _CHANNEL_OPTIONS = [
     ("grpc.min_reconnect_backoff_ms", 2000),
     ("grpc.max_reconnect_backoff_ms", 2000),
 ]
+_HINT_OPTIONS = flight.FlightCallOptions(timeout=1)
 _FIRST_RETRY_DELAY_SECONDS = 0.02
 _MAX_RETRY_DELAY_SECONDS = 0.5
 
@@ -80,15 +82,17 @@ class GatewayPool:
         self._endpoints = list(endpoints)
         self._connections: dict[str, flight.FlightClient] = {}
         self._index = 0
+        self.nodes = NodeDirectory(self)
 
     def add_endpoints(self, endpoints: Sequence[str]) -> None:
         with self._lock:
             new_endpoints = sorted(set(endpoints) - set(self._endpoints))
             self._endpoints += random.sample(new_endpoints, len(new_endpoints))
 
-    def get_connection(self) -> tuple[str, flight.FlightClient]:
+    def get_connection(self, endpoint: str | None = None) -> tuple[str, flight.FlightClient]:
+        """Return an endpoint, by default the current one, and its connection."""
         with self._lock:
-            endpoint = self._endpoints[self._index]
+            endpoint = endpoint or self._endpoints[self._index]
             if endpoint not in self._connections:
                 try:
                     self._connections[endpoint] = flight.connect(
@@ -108,22 +112,40 @@ class GatewayPool:
                 self._index = (self._index + 1) % len(self._endpoints)
 
     def run_request(
-        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
+        self,
+        request: Callable[[flight.FlightClient], Result],
+        *,
+        has_effect: bool = False,
+        first_endpoint: str | None = None,
     ) -> Result:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
         retry = RetryPolicy(self, has_effect=has_effect)
         while True:
-            endpoint, connection = self.get_connection()
+            endpoint, connection = self.get_connection(first_endpoint)
             try:
                 return request(connection)
             except CALL_ERRORS as error:
                 retry.wait_for_retry(endpoint, error)
+            if first_endpoint is not None:
+                self.nodes.record_failure(first_endpoint)
+                first_endpoint = None
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
         action = flight.Action(name, encode_request(fields))
         results = self.run_request(
             lambda connection: list(connection.do_action(action)), has_effect=has_effect
         )
+        reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
+        return reply
+
+    def try_action(self, name: str, body: bytes, endpoint: str | None = None) -> dict[str, Any] | None:
+        """Run an action whose reply is only a hint, once and with a timeout. Return None after a failure."""
+        try:
+            results = list(
+                self.get_connection(endpoint)[1].do_action(flight.Action(name, body), _HINT_OPTIONS)
+            )
+        except (*CALL_ERRORS, InvalidArgumentError):
+            return None
         reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
         return reply
 

@@ -79,7 +79,7 @@ class Scan:
                 **self._fields, snapshot_id=self.snapshot_id, buckets=remaining_buckets, ordered=True
             )
 
-        for batch, metadata in read_sections(self._table.pool, encode_ticket):
+        for batch, metadata in read_sections(self._table.pool, encode_ticket, "end_of_bucket"):
             if metadata:
                 remaining_buckets.remove(metadata["end_of_bucket"])
             if len(batch):

@@ -22,30 +22,38 @@ CALL_OPTIONS = flight.FlightCallOptions(
 
 
 def read_sections(
-    pool: GatewayPool, encode_ticket: Callable[[], bytes]
+    pool: GatewayPool, encode_ticket: Callable[[], bytes], end_field: str, first_endpoint: str | None = None
 ) -> Generator[tuple[pa.RecordBatch, dict[str, Any]], None, None]:
     """Yield each batch of a DoGet call, with its metadata, and no row twice.
 
-    Metadata ends a section, that is a bucket or a snapshot. `encode_ticket` must ask for the sections whose
-    end has not been yielded. Every gateway sends the rows of a section in the same order, so a new call
-    skips those that were yielded.
+    Metadata with `end_field` ends a section, that is a bucket or a snapshot. `encode_ticket` must ask for the
+    sections whose end has not been yielded. Every gateway sends the rows of a section in the same order, so a
+    new call skips those that were yielded. The first call goes to `first_endpoint`, if there is one.
+
+    The first batch is empty, and is yielded as soon as a gateway has accepted the request.
     """
     retry = RetryPolicy(pool)
     yielded_row_count = 0
+    is_accepted = False
     while True:
-        endpoint, connection = pool.get_connection()
+        endpoint, connection = pool.get_connection(first_endpoint)
+        first_endpoint = None
         reader = None
         accepted_time = None
         try:
             reader = connection.do_get(flight.Ticket(encode_ticket()), CALL_OPTIONS)
             accepted_time = time.monotonic()
+            if not is_accepted:
+                is_accepted = True
+                yield pa.record_batch([]), {}
             received_row_count = 0
             for chunk in reader:
                 metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
                 batch = chunk.data.slice(min(yielded_row_count - received_row_count, len(chunk.data)))
-                received_row_count = 0 if metadata else received_row_count + len(chunk.data)
-                yielded_row_count = 0 if metadata else yielded_row_count + len(batch)
-                if metadata or len(batch):
+                is_end = end_field in metadata
+                received_row_count = 0 if is_end else received_row_count + len(chunk.data)
+                yielded_row_count = 0 if is_end else yielded_row_count + len(batch)
+                if is_end or len(batch):
                     retry = RetryPolicy(pool)
                     yield batch, metadata
             return
@@ -58,6 +66,7 @@ def read_sections(
             ):
                 retry = RetryPolicy(pool)
             retry.wait_for_retry(endpoint, error)
+            pool.nodes.record_failure(endpoint)
         finally:
             if reader is not None:
                 reader.cancel()
