@@ -112,23 +112,16 @@ class GatewayPool:
                 self._index = (self._index + 1) % len(self._endpoints)
 
     def run_request(
-        self,
-        request: Callable[[flight.FlightClient], Result],
-        *,
-        has_effect: bool = False,
-        first_endpoint: str | None = None,
+        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
     ) -> Result:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
         retry = RetryPolicy(self, has_effect=has_effect)
         while True:
-            endpoint, connection = self.get_connection(first_endpoint)
+            endpoint, connection = self.get_connection()
             try:
                 return request(connection)
             except CALL_ERRORS as error:
                 retry.wait_for_retry(endpoint, error)
-            if first_endpoint is not None:
-                self.nodes.record_failure(first_endpoint)
-                first_endpoint = None
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
         action = flight.Action(name, encode_request(fields))

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 
-from foldlake.routing import Assignment, PartitionPlanner
+from foldlake.planner import Assignment, PartitionPlanner
 from foldlake.streams import read_sections
 
 if TYPE_CHECKING:

@@ -19,7 +19,6 @@ from foldlake.errors import (
 )
 from foldlake.gateways import GatewayPool, encode_request
 from foldlake.positions import SnapshotId, resolve_position
-from foldlake.routing import LookupRouter
 from foldlake.scan import Condition, Scan
 from foldlake.schema import ColumnChange, SchemaVersion
 from foldlake.writer import CommitResult, Writer, WriterDescription
@@ -38,7 +37,6 @@ class Table:
         self._max_dropped_snapshot_id: int = description["max_dropped_snapshot_id"]
         self._idle_writers: list[Writer] = []
         self._consumer_versions: dict[str, int] = {}
-        self._lookup_router = LookupRouter(self)
 
     @property
     def schema(self) -> pa.Schema:
@@ -296,8 +294,7 @@ class Table:
                 return reader.read_all()
 
         try:
-            endpoint = self._lookup_router.find_endpoint(keys, version.key_schema)
-            rows = self.pool.run_request(exchange_keys, first_endpoint=endpoint)
+            rows = self.pool.run_request(exchange_keys)
         except SchemaChangedError:
             # The table was altered after the reply's schema was sent. A new exchange has the new one.
             return self._look_up_batch(keys, snapshot_id, version)

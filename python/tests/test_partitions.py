@@ -1,7 +1,5 @@
-"""Changelog streams and lookups that go to the owners of buckets."""
+"""Changelog readers with a stream for each owner, compared with the single stream of a stock client."""
 
-import datetime
-import decimal
 import itertools
 import json
 import random
@@ -15,7 +13,7 @@ import pytest
 from pyarrow import flight
 
 import foldlake
-from foldlake import buckets, partitions, routing
+from foldlake import partitions, planner
 
 KEY_COUNT = 20_000
 
@@ -195,8 +193,8 @@ def test_reads_the_files_of_unreachable_owners_through_any_gateway(
 
 
 def test_bounds_the_streams_and_returns_to_one_for_small_commits(busy_table, opened_assignments, monkeypatch):
-    monkeypatch.setattr(routing, "_MAX_OWNER_COUNT", 1)
-    monkeypatch.setattr(routing, "_REFRESH_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(planner, "_MAX_OWNER_COUNT", 1)
+    monkeypatch.setattr(planner, "_REFRESH_INTERVAL_SECONDS", 0)
     start = get_start(busy_table)
     stream = iter(busy_table.read_changes(start))
     snapshots = [next(stream)]
@@ -231,62 +229,3 @@ def test_reports_a_file_that_stays_unavailable_after_the_first_of_its_snapshot()
             for batch, _ in partitions.read_sections(pool, lambda: b"{}", "end_of_snapshot"):
                 row_count += len(batch)
     assert row_count == 1
-
-
-def test_computes_the_bucket_of_the_server_for_every_key_type(client):
-    numbers = range(-40, 40)
-    columns = [
-        pa.array(["é\0"[: number % 3] + "x" * (number + 40) for number in numbers]),
-        pa.array([bytes([0, number % 256, 255, 0]) for number in numbers]),
-        pa.array([number % 2 == 0 for number in numbers]),
-        pa.array(numbers, pa.int8()),
-        pa.array([number << 57 for number in numbers], pa.int64()),
-        pa.array([datetime.date(1970, 1, 1) + datetime.timedelta(number) for number in numbers]),
-        pa.array(numbers, pa.timestamp("s", "UTC")),
-        pa.array([decimal.Decimal(f"{number}{'7' * 14}.25") for number in numbers], pa.decimal128(18, 2)),
-        pa.array([decimal.Decimal(f"{number}{'7' * 34}.25") for number in numbers], pa.decimal128(38, 2)),
-    ]
-    for key in [*([column] for column in columns), columns, columns[::-1]]:
-        rows = pa.table({f"k{index}": column for index, column in enumerate(key)})
-        table = client.create_table(f"test_{uuid.uuid4().hex}", rows, rows.column_names, bucket_count=13)
-        table.upsert_rows(rows)
-        ticket = flight.Ticket(table.encode_request(op="scan", buckets=range(13), ordered=True))
-        bucket = row_count = 0
-        for chunk in table.pool.get_connection()[1].do_get(ticket):
-            for row in range(len(chunk.data)):
-                assert buckets.find_bucket(chunk.data.slice(row, 1), table.key_schema, 13) == bucket
-            row_count += len(chunk.data)
-            bucket += chunk.app_metadata is not None
-        assert row_count >= 2
-
-
-def test_looks_up_single_keys_on_their_owners(cluster, client, busy_table, monkeypatch):
-    monkeypatch.setattr(routing, "_REFRESH_INTERVAL_SECONDS", 0)
-    table = client.open_table(busy_table.name)
-    owner_id = cluster.get_node(1)["id"]
-
-    def count_keys():
-        nodes = table.pool.run_action("describe_node", {"all": True})["nodes"]
-        return {node["id"]: node["counters"]["gateway_looked_up_keys"] for node in nodes}[owner_id]
-
-    def look_up_rows(rows):
-        assert [table.get_row(row["id"]) for row in rows] == rows
-
-    def are_lookups_direct():
-        initial_count = count_keys()
-        look_up_rows(rows)
-        return count_keys() - initial_count == len(rows)
-
-    bucket = table.describe_table()["bucket_owners"].index(owner_id)
-    ticket = flight.Ticket(table.encode_request(op="scan", buckets=[bucket]))
-    rows = table.pool.get_connection()[1].do_get(ticket).read_all().slice(0, 10).to_pylist()
-    wait_until(are_lookups_direct)
-    for invalid_key in ["text", None]:
-        with pytest.raises(foldlake.InvalidArgumentError):
-            table.get_row(invalid_key)
-    cluster.send_signal(1, signal.SIGSTOP)
-    try:
-        look_up_rows(rows)
-    finally:
-        cluster.send_signal(1, signal.SIGCONT)
-    wait_until(are_lookups_direct)
