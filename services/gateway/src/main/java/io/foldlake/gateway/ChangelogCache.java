@@ -93,6 +93,12 @@ final class ChangelogCache {
     laggingRegion.evictEntries(0);
   }
 
+  /** The live region also uses what the lagging one leaves free. */
+  private void evictExcessEntries() {
+    laggingRegion.evictEntries(maxRegionBytes);
+    liveRegion.evictEntries(Math.max(maxRegionBytes, 2 * maxRegionBytes - laggingRegion.sizeBytes));
+  }
+
   /** A value that is loaded or loading. The cache's monitor guards its state. */
   static final class Entry<T> {
     private final ChangelogCache cache;
@@ -133,7 +139,7 @@ final class ChangelogCache {
         region.heldBytes -= sizeBytes;
         if (equals(cache.entries.get(key))) {
           region.idleEntries.addLast(this);
-          region.evictEntries(cache.maxRegionBytes);
+          cache.evictExcessEntries();
         } else {
           freeEntry();
         }
@@ -154,7 +160,7 @@ final class ChangelogCache {
           sizeBytes = newSizeBytes;
           region.heldBytes += readerCount > 0 ? addedBytes : 0;
           region.addBytes(addedBytes);
-          region.evictEntries(cache.maxRegionBytes);
+          cache.evictExcessEntries();
         }
       }
     }
