@@ -126,6 +126,15 @@ def measure_bulk_commit(table: foldlake.Table, nodes: list[flight.FlightClient],
         )
         small_commits.reverse()
         bulk_rows = generate_rows(generator, np.arange(ROW_COUNT), 327)
+    for _ in range(3):
+        _, end_time, bulk_id = commit_rows(generate_rows(generator, np.arange(ROW_COUNT), 327), 0)
+        before = read_counters(nodes)
+        while bulk_id not in arrival_times:
+            time.sleep(0.01)
+        print(
+            f"bulk commit alone: delivered {arrival_times[bulk_id] - end_time:.2f} s later,"
+            f" in {(read_counters(nodes) - before)[0]:.2f} CPU s"
+        )
     executor.shutdown(wait=False)
 
 

@@ -28,7 +28,7 @@ A gateway that is not a worker has no buckets to cache, so a fifth of its memory
 
 | Not built | Assessment |
 |---|---|
-| Fetch only the selected columns for a reader outside the cache | Bounds a gateway's input by its output. The next step |
+| Fetch only the selected columns for a reader outside the cache | Bounds a gateway's input by its output. [Built since](single-stream.md) |
 | Hold back the leading readers | Makes one slow client everybody's latency |
 | Gateways relay to each other | The input is a quarter of the bytes; the output is the limit |
 
