@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call that waits in silence causes a health check on the same connection. A gateway that
  * answers it keeps its calls, however long they take. One that sends nothing at all until the check
- * times out loses its connection, which fails every call. A failure only costs a retry, so a false
- * suspicion is safe.
+ * times out loses its calls, which move to other gateways. It keeps the connection and the check
+ * for longer: a paused node would otherwise resume to a handshake from each of its clients, and
+ * miss their next check as well.
  */
 final class Gateway {
   /** What is known of a gateway, from best to worst. */
@@ -32,10 +33,12 @@ final class Gateway {
 
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
-  /** Applies when there is no other gateway to move to; it only replaces a dead connection. */
-  private static final long LAST_GATEWAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** Replaces a connection that is probably dead. */
+  private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final String UNANSWERED_CHECK = "the gateway did not answer a health check";
 
   private final String endpoint;
   private final Endpoint address;
@@ -127,15 +130,18 @@ final class Gateway {
     long nowNanos = System.nanoTime();
     long checkAgeNanos = nowNanos - healthCheckNanos;
     if (healthCheck != null) {
-      long timeoutNanos =
-          bestAlternative != Health.UNRESPONSIVE
-              ? timeout.getTimeoutNanos(nowNanos)
-              : LAST_GATEWAY_TIMEOUT_NANOS;
-      if (Math.min(checkAgeNanos, nowNanos - lastResponseNanos) > timeoutNanos) {
+      long silenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
+      if (silenceNanos > CONNECTION_TIMEOUT_NANOS) {
+        closeConnection(UNANSWERED_CHECK);
+      } else if (bestAlternative != Health.UNRESPONSIVE
+          && silenceNanos > timeout.getTimeoutNanos(nowNanos)) {
         if (!isUnresponsive) {
           timeout.recordSuspicion(nowNanos);
         }
-        closeConnection("the gateway did not answer a health check");
+        isUnresponsive = true;
+        calls.stream()
+            .filter(call -> !call.equals(healthCheck))
+            .forEach(call -> call.cancelCall(UNANSWERED_CHECK));
       }
     } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
       closeConnection("the gateway cannot reach the coordinator");

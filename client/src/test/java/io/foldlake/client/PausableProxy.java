@@ -36,6 +36,10 @@ final class PausableProxy implements AutoCloseable {
     return "grpc://127.0.0.1:" + listener.getLocalPort();
   }
 
+  int getAcceptedCount() {
+    return sockets.size() / 2;
+  }
+
   void pauseForwarding() {
     isPaused = true;
   }

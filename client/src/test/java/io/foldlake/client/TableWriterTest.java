@@ -105,8 +105,15 @@ class TableWriterTest extends ScriptedClusterTest {
   }
 
   @Test
-  void leavesPausedGateway() {
-    assertFailover(gateway -> gateway.proxy.pauseForwarding());
+  void leavesPausedGatewayWithoutReconnecting() throws InterruptedException {
+    AtomicReference<PausableProxy> pausedProxy = new AtomicReference<>();
+    assertFailover(gateway -> {
+      pausedProxy.set(gateway.proxy);
+      gateway.proxy.pauseForwarding();
+    });
+    // A closed connection would be opened again for the next health check, within 2 s.
+    Thread.sleep(2500);
+    assertThat(pausedProxy.get().getAcceptedCount()).isEqualTo(1);
   }
 
   @Test
