@@ -19,9 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -60,6 +58,7 @@ final class PrepareRound {
   private final TableState state;
   private final Snapshot base;
   private final List<PendingCommit> commits;
+  private final StageGroups stageGroups;
   private final List<SizeSample> samples;
   private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
   private final List<OwnerCall> calls = new ArrayList<>();
@@ -120,6 +119,7 @@ final class PrepareRound {
     this.state = state;
     this.base = base;
     this.commits = commits;
+    stageGroups = new StageGroups(commits, base.getDefinition().getSchemaSnapshotId());
     samples = estimateSizes();
   }
 
@@ -293,7 +293,7 @@ final class PrepareRound {
             state.tableId(),
             BucketVersions.describeBuckets(base, base, buckets),
             state.collectionEpoch(),
-            listStageGroups(buckets),
+            stageGroups.selectGroups(buckets),
             samples.stream().filter(sample -> buckets.get(sample.position().bucket())).toList(),
             largeCommit);
     OwnerCall call =
@@ -309,30 +309,6 @@ final class PrepareRound {
     call.startNanos = context.scheduler().getNanoTime();
     call.lastProbeNanos = call.startNanos;
     calls.add(call);
-  }
-
-  private List<OwnerProtocol.StageGroup> listStageGroups(BitSet buckets) {
-    Map<String, List<Integer>> indexesByGateway = new LinkedHashMap<>();
-    for (int index = 0; index < commits.size(); index++) {
-      if (commits.get(index).getBuckets().intersects(buckets)) {
-        indexesByGateway
-            .computeIfAbsent(commits.get(index).getGatewayNodeId(), _ -> new ArrayList<>())
-            .add(index);
-      }
-    }
-    long schemaSnapshotId = base.getDefinition().getSchemaSnapshotId();
-    return indexesByGateway.entrySet().stream()
-        .map(entry ->
-            new OwnerProtocol.StageGroup(
-                entry.getKey(),
-                entry.getValue().stream()
-                    .mapToLong(index -> commits.get(index).getDescriptor().stageId())
-                    .toArray(),
-                entry.getValue().stream().mapToInt(Integer::intValue).toArray(),
-                entry.getValue().stream()
-                    .anyMatch(index ->
-                        commits.get(index).getDescriptor().schemaSnapshotId() != schemaSnapshotId)))
-        .toList();
   }
 
   /**
