@@ -175,7 +175,10 @@ final class OwnerAssignment {
                   bucketBytes,
                   bucketReplicas,
                   areReplicasSettled(view),
-                  bucket -> balancer.isMoved(bucket) || isDraining(view, bucketOwners.get(bucket))),
+                  bucket ->
+                      balancer.isMoved(bucket)
+                          || isDraining(view, bucketOwners.get(bucket))
+                          || isReserved(bucketOwners.get(bucket))),
               worker -> availableWorkers.contains(worker) || isDraining(view, worker),
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
@@ -247,6 +250,13 @@ final class OwnerAssignment {
     return copy;
   }
 
+  /** Returns whether {@code worker} is this committer, and is to hand over its buckets. */
+  private boolean isReserved(String worker) {
+    return worker.equals(context.getLocalNodeId())
+        && OwnerPlacement.shouldReserveCommitter(
+            Math.min(ownerCount, availableWorkers.size()), bucketBytes.length);
+  }
+
   private List<String> computeOwners(ClusterView view) {
     int bucketCount = table.initialDefinition().bucketCount();
     List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
@@ -255,7 +265,7 @@ final class OwnerAssignment {
     }
     return OwnerPlacement.assignBuckets(
         workers,
-        worker -> !excludedUntilNanos.containsKey(worker),
+        worker -> !excludedUntilNanos.containsKey(worker) && !isReserved(worker),
         Math.min(ownerCount, bucketCount),
         bucketReplicas);
   }

@@ -28,7 +28,20 @@ import org.jspecify.annotations.Nullable;
  * owners that have warm caches, and the failure of one worker moves only that worker's buckets.
  */
 final class OwnerPlacement {
+  /** With fewer owners, the committer's own work is a small part of a core. */
+  private static final int MIN_OWNER_COUNT_FOR_RESERVATION = 32;
+
   private OwnerPlacement() {}
+
+  /**
+   * Returns whether the committer's node should own no bucket. Its work grows with {@code
+   * ownerCount}, and every snapshot waits for it. It keeps its buckets if they would raise the
+   * largest share.
+   */
+  static boolean shouldReserveCommitter(int ownerCount, int bucketCount) {
+    return ownerCount >= MIN_OWNER_COUNT_FOR_RESERVATION
+        && Math.ceilDiv(bucketCount, ownerCount - 1) == Math.ceilDiv(bucketCount, ownerCount);
+  }
 
   /**
    * Returns the workers that are not draining, in the table's order of preference (rendezvous
@@ -76,6 +89,7 @@ final class OwnerPlacement {
             selectWorkers(
                 rankedWorkers.stream().filter(isAvailable).toList(), ownerCount, replicasByBucket),
             replicasByBucket);
+    available.assignToReplicas(available.capacity);
     available.assignToReplicas(available.capacity + 1);
     available.assignToLeastLoaded();
     return Arrays.stream(owners).map(Objects::requireNonNull).toList();

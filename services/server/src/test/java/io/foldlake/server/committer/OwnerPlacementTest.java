@@ -52,6 +52,13 @@ class OwnerPlacementTest {
     assertThat(Collections.frequency(owners, "n1")).isEqualTo(128);
   }
 
+  @Test
+  void reservesCommitterOfManyOwnersUnlessLargestShareWouldGrow() {
+    assertThat(OwnerPlacement.shouldReserveCommitter(61, BUCKET_COUNT)).isTrue();
+    assertThat(OwnerPlacement.shouldReserveCommitter(64, BUCKET_COUNT)).isFalse();
+    assertThat(OwnerPlacement.shouldReserveCommitter(3, 4)).isFalse();
+  }
+
   private static List<String> listWorkers(int workerCount) {
     return IntStream.range(0, workerCount).mapToObj(index -> "n" + index).toList();
   }
