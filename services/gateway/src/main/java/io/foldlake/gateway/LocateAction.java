@@ -12,6 +12,9 @@ import java.util.stream.LongStream;
 final class LocateAction {
   private static final int SAMPLED_SNAPSHOT_COUNT = 16;
 
+  /** A transfer of this size costs about as much as a message. */
+  private static final int BYTES_PER_MESSAGE = 32 << 10;
+
   private LocateAction() {}
 
   static Object locateBuckets(GatewayContext context, JsonRequest request) {
@@ -28,10 +31,11 @@ final class LocateAction {
   }
 
   /**
-   * A partition costs a message for every snapshot, and a single stream a fetch for every file. So
-   * partitions gain where most owners have a file in the snapshots around the reader's position.
+   * A partition costs a message for every snapshot. A single stream costs a request and a reply for
+   * every file, and a second transfer of its bytes. This compares them over the snapshots around
+   * the reader's position.
    */
-  private static boolean shouldPartition(TableHandle table, long afterSnapshotId, int ownerCount) {
+  static boolean shouldPartition(TableHandle table, long afterSnapshotId, int ownerCount) {
     if (ownerCount < 2) {
       return false;
     }
@@ -41,10 +45,12 @@ final class LocateAction {
             state.changelogFloor(),
             Math.min(afterSnapshotId, state.headSnapshotId() - SAMPLED_SNAPSHOT_COUNT));
     long endId = Math.min(state.headSnapshotId(), startId + SAMPLED_SNAPSHOT_COUNT);
-    long fileCount =
+    long fetchMessageCount =
         LongStream.rangeClosed(startId + 1, endId)
-            .map(id -> table.getChangelogFiles(id).size())
+            .boxed()
+            .flatMap(id -> table.getChangelogFiles(id).stream())
+            .mapToLong(file -> 2 + file.file().sizeBytes() / BYTES_PER_MESSAGE)
             .sum();
-    return 2 * fileCount > ownerCount * (endId - startId);
+    return fetchMessageCount > ownerCount * (endId - startId);
   }
 }
