@@ -31,7 +31,8 @@ final class StorageProtocol {
 
   /** Asks a replica for the state of its copies. It fetches those that it lacks. */
   static final RpcMethod<OfferRequest, OfferResponse> OFFER =
-      new RpcMethod<>("storage.offer", OfferRequest.class, OfferResponse.class);
+      new RpcMethod<>(
+          "storage.offer", OfferRequest.class, OfferResponse.class, WorkClass.BACKGROUND);
 
   /** Asks a holder to offer some objects to their replicas. */
   static final RpcMethod<Names, Empty> REPAIR_OBJECTS =
