@@ -45,8 +45,7 @@ class SystemSchedulerTest {
                 scheduler.getExecutor(WorkClass.BACKGROUND))
             .join();
     assertThat(niceValues)
-        .containsExactly(
-            Math.min(19, readNiceValue() + WorkerThread.NICE_INCREMENT), readNiceValue());
+        .containsExactly(Math.max(readNiceValue(), ThreadPriority.LOW_NICE_VALUE), readNiceValue());
   }
 
   @Test

@@ -90,6 +90,11 @@ public final class JvmOptions {
                 "-XX:MaxGCPauseMillis=100",
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
+    if (plan.heapBytes() >= 1L << 30 && plan.heapBytes() < 8L << 30) {
+      // In the smaller default regions, each buffer of 1 MiB is humongous and starts a marking
+      // cycle.
+      options.add("-XX:G1HeapRegionSize=4m");
+    }
     if (supportsHugePages()) {
       options.add("-XX:+UseTransparentHugePages");
     }

@@ -3,6 +3,7 @@ package io.foldlake.node;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.ThreadPriority;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +76,8 @@ public final class NodeMain {
           node.getView().placement().replicaCount());
       if (config.getMemoryPlan().hasTableRole()) {
         WarmUp.tryWarmUp(config.dataDirectory(), config.roles().contains(NodeRole.GATEWAY));
+        // New traffic starts minutes of compilation, which would take half of a single core.
+        ProcessStatistics.listOptimizerThreadIds().forEach(ThreadPriority::lowerLinuxThread);
       }
       Thread.currentThread().join();
     }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,6 +27,15 @@ final class ProcessStatistics {
   private static Map<Path, String> namesByThread = Map.of();
 
   private ProcessStatistics() {}
+
+  /** Returns the kernel's ids of the threads of the optimizing compiler. */
+  static synchronized List<Integer> listOptimizerThreadIds() {
+    updateThreadNames();
+    return namesByThread.entrySet().stream()
+        .filter(thread -> thread.getValue().startsWith("C2 "))
+        .map(thread -> Integer.valueOf(thread.getKey().toFile().getName()))
+        .toList();
+  }
 
   static long getCpuMillis() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
@@ -52,6 +62,15 @@ final class ProcessStatistics {
 
   /** Returns the CPU time of the JVM's own threads, by counter name. */
   private static synchronized Map<String, Long> measureJvmThreads() {
+    updateThreadNames();
+    return Map.of(
+        "compiler_cpu_ms",
+        sumCpuMillis(COMPILER_THREAD_NAME),
+        "gc_cpu_ms",
+        sumCpuMillis(COLLECTOR_THREAD_NAME));
+  }
+
+  private static void updateThreadNames() {
     Map<Path, String> threadNames = new HashMap<>();
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       threads.forEach(thread -> threadNames.put(thread, getThreadName(thread)));
@@ -59,9 +78,6 @@ final class ProcessStatistics {
       threadNames.putAll(namesByThread);
     }
     namesByThread = threadNames;
-    return Map.of(
-        "compiler_cpu_ms", sumCpuMillis(COMPILER_THREAD_NAME),
-        "gc_cpu_ms", sumCpuMillis(COLLECTOR_THREAD_NAME));
   }
 
   private static String getThreadName(Path thread) {
