@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
@@ -188,7 +189,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     if (event instanceof IdleStateEvent) {
       channel.close();
     } else if (event instanceof SslHandshakeCompletionEvent handshake
-        && handshake.cause() instanceof SSLException failure) {
+        && handshake.cause() instanceof SSLException failure
+        && !(failure instanceof SslHandshakeTimeoutException)) {
       // The TLS handler closes the channel before it reports the exception.
       closeAfterFailure(
           new IllegalStateException(
