@@ -87,7 +87,8 @@ public final class LocalDisk implements Disk {
     } catch (FileNotFoundException e) {
       // The stream reports every failure so. A channel tells a missing file from other causes.
       openFile(path).close();
-      throw e;
+      // The file has appeared between the two attempts.
+      stream = new FileInputStream(root.resolve(path).toFile());
     }
     FileAdvice.adviseRange(stream.getFD(), 0, 0, FileAdvice.RANDOM);
     return new AdvisedFile(
