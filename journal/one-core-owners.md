@@ -34,6 +34,27 @@ grouped the round's 1,500 commits again for each of the 61 owners, about 85 ms o
 In 43 minutes, a one-core node had 210 to 360 evacuation failures, 170 to 280 marking cycles, and up to 11 full collections. The heap of 1.7 GB has regions of 1 MiB, so every
 transport buffer was humongous. Regions are now 4 MiB.
 
+## The second load
+
+With all of these, [15 minutes after a new load](../docs/scale.md#dunmore) verified at the full rate. The changes were made together, so only their own counters separate them.
+
+| Counter | Before | After |
+|---|---|---|
+| Median time of a round outside its slowest owner | 400 to 540 ms | 90 to 120 ms |
+| Evacuation failures of a one-core node, in 43 minutes | 210 to 360 | 3 to 41 |
+| Full collections of all nodes | Over 200 | 3 |
+| Marking cycles of a one-core owner | 170 to 280 | 150 to 260, so the larger regions did not remove them |
+
+The limit is now headroom. The nodes took about 450,000 changes/s at best, so a slow start of five minutes took eleven more to drain. A saturated round of 1.4 s had
+445 ms of fetch and 661 ms of apply; without a backlog and analysts, a round took 327 ms.
+
+| Observation | Next step, not tried |
+|---|---|
+| In the first seconds one owner was suspected, with no long collection. The node that took its buckets needed 10 s for each of two rounds | Wait for a large owner in proportion to the cost of a cold one, or keep a warm standby |
+| The assignment changed about 30 times in nine minutes. Each move builds 1 GB of row files, and several of the slowest rounds were on nodes that missed row files | Compare with the balancer off |
+| One gateway received a third of all commits, and every owner fetches from it. The guess is that writers fail over until they reach a two-core node, and never return under a backlog | Return writers to their gateways; fetch the next round's rows during this one |
+| The slowest owner spent about a fifth of its time on lookups and changelog reads from other nodes, apparently for clients that had left it | Leave an owner only if it has failed, since the detour costs it more |
+
 ## Tried, and not adopted
 
 | Change on the running nodes | Result |
