@@ -57,7 +57,6 @@ final class PrepareRound {
   private final OwnerAssignment assignment;
   private final TableState state;
   private final Snapshot base;
-  private final List<PendingCommit> commits;
   private final StageGroups stageGroups;
   private final List<SizeSample> samples;
   private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
@@ -118,9 +117,8 @@ final class PrepareRound {
     this.assignment = assignment;
     this.state = state;
     this.base = base;
-    this.commits = commits;
     stageGroups = new StageGroups(commits, base.getDefinition().getSchemaSnapshotId());
-    samples = estimateSizes();
+    samples = estimateSizes(commits);
   }
 
   /**
@@ -314,7 +312,7 @@ final class PrepareRound {
   /**
    * Takes the samples of spilled commits, and spreads every other commit evenly over its buckets.
    */
-  private List<SizeSample> estimateSizes() {
+  private List<SizeSample> estimateSizes(List<PendingCommit> commits) {
     long[] bucketBytes = new long[base.getBuckets().size()];
     List<SizeSample> estimates = new ArrayList<>();
     for (PendingCommit commit : commits) {
