@@ -91,8 +91,8 @@ public final class JvmOptions {
                 "-XX:ParallelGCThreads=" + threadCount,
                 "-XX:ConcGCThreads=" + Math.ceilDiv(threadCount, 4)));
     if (plan.heapBytes() >= 1L << 30 && plan.heapBytes() < 8L << 30) {
-      // In the smaller default regions, each buffer of 1 MiB is humongous and starts a marking
-      // cycle.
+      // In the smaller default regions, each buffer of 1 MiB is humongous, and evacuations fail
+      // for lack of free regions.
       options.add("-XX:G1HeapRegionSize=4m");
     }
     if (supportsHugePages()) {
