@@ -5,7 +5,6 @@ import java.io.PrintStream;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,15 +20,20 @@ final class EventLoop {
 
   private final SplittableRandom random;
   private final Thread loopThread = Thread.currentThread();
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::number));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long eventCount;
   private long traceHash;
   private volatile Throwable failure;
 
-  private record Event(long timeNanos, long number, Runnable action) {}
+  private record Event(long timeNanos, long number, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos == other.timeNanos
+          ? Long.compare(number, other.number)
+          : Long.compare(timeNanos, other.timeNanos);
+    }
+  }
 
   EventLoop(long seed) {
     random = new SplittableRandom(seed);

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 
 /**
  * Injects random faults. Each run draws a subset of the kinds, so that rare combinations are not
@@ -48,6 +49,8 @@ final class FaultInjector {
     CLOCK_JUMP,
     DISK_ERRORS,
     SLOW_DISK,
+    SLOW_PROCESSOR,
+    SLOW_LINK,
     FULL_DISK,
     EMPTY_DISK,
     OLD_DISK,
@@ -92,6 +95,8 @@ final class FaultInjector {
     for (SimulatedNode node : cluster.getNodes()) {
       node.getProcess().armFault(-1, () -> {});
       node.getProcess().shiftClock(0);
+      node.getHardware().setProcessorSlowdown(1);
+      node.getHardware().setLinkSlowdown(1);
       node.listDisks().forEach(disk -> disk.setConditions(0, NORMAL_DISK_LATENCY, false));
     }
   }
@@ -162,6 +167,8 @@ final class FaultInjector {
             kind == FaultKind.FULL_DISK);
         loop.addEvent(duration.toNanos(), () -> disk.setConditions(0, NORMAL_DISK_LATENCY, false));
       }
+      case SLOW_PROCESSOR -> slowDown(node.getHardware()::setProcessorSlowdown, duration);
+      case SLOW_LINK -> slowDown(node.getHardware()::setLinkSlowdown, duration);
       case EMPTY_DISK -> swapDisk(diskIndex, new SimulatedDisk(loop), duration);
       case OLD_DISK -> {
         SimulatedDisk previous = oldDisks.put(diskIndex, disk.copyDisk());
@@ -186,6 +193,11 @@ final class FaultInjector {
       case LOST_NODE -> loseNode();
       case CORRUPTION -> disk.corruptFiles(random.nextDouble());
     }
+  }
+
+  private void slowDown(DoubleConsumer setSlowdown, Duration duration) {
+    setSlowdown.accept(1 << random.nextInt(3, 12));
+    loop.addEvent(duration.toNanos(), () -> setSlowdown.accept(1));
   }
 
   private void swapDisk(int diskIndex, SimulatedDisk replacement, Duration downtime) {

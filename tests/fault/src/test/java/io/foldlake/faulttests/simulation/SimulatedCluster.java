@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +47,7 @@ final class SimulatedCluster {
     this.loop = loop;
     this.settings = settings;
     network = new SimulatedNetwork(loop);
-    client = new SimulatedProcess(loop);
+    client = new SimulatedProcess(loop, new SimulatedHardware(loop));
     IntStream.range(0, nodeCount).forEach(index -> nodes.add(new SimulatedNode(this, "n" + index)));
     coordinatorNodes = List.copyOf(nodes.subList(0, COORDINATOR_COUNT));
     nodes.forEach(SimulatedNode::startNode);
@@ -99,6 +100,10 @@ final class SimulatedCluster {
     return startedServers.stream()
         .mapToLong(server -> server.getCounters().getOrDefault(name, 0L))
         .sum();
+  }
+
+  long sumHardwareCounter(ToLongFunction<SimulatedHardware> getCounter) {
+    return nodes.stream().map(SimulatedNode::getHardware).mapToLong(getCounter).sum();
   }
 
   /** Starts a new machine without the coordinator role. */

@@ -11,11 +11,11 @@ import java.util.NavigableMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Files that outlive processes. A power loss keeps an arbitrary part of what was not synced. */
 final class SimulatedDisk {
-  private static final long CAPACITY_BYTES = 64L << 30;
 
   private final EventLoop loop;
   private final SortedSet<String> directories = new TreeSet<>(List.of(""));
@@ -24,6 +24,11 @@ final class SimulatedDisk {
 
   /** The directory entries that can differ between {@code files} and {@code durableFiles}. */
   private final SortedSet<String> changedPaths = new TreeSet<>();
+
+  private long capacityBytes = 64L << 30;
+
+  /** The disks on this one's volume; empty while its files take no space. */
+  private List<SimulatedDisk> sharingDisks = List.of();
 
   private double errorProbability;
   private long maxLatencyNanos = 1_000_000;
@@ -42,6 +47,24 @@ final class SimulatedDisk {
     this.errorProbability = errorProbability;
     maxLatencyNanos = maxLatency.toNanos();
     this.isFull = isFull;
+  }
+
+  /** A process reads the capacity at its start. */
+  void limitSpace(long capacityBytes, List<SimulatedDisk> sharingDisks) {
+    this.capacityBytes = capacityBytes;
+    this.sharingDisks = sharingDisks;
+  }
+
+  long computeFreeBytes() {
+    if (sharingDisks.isEmpty()) {
+      // The file count makes a node with several disks use all of them.
+      return isFull ? 0 : capacityBytes / 2 - files.size();
+    }
+    return capacityBytes
+        - sharingDisks.stream()
+            .flatMap(disk -> disk.files.values().stream())
+            .mapToLong(file -> file.bytes.length)
+            .sum();
   }
 
   /** Undoes some unsynced directory changes, and truncates or zeroes some unsynced content. */
@@ -156,10 +179,21 @@ final class SimulatedDisk {
       this.process = process;
     }
 
-    private void beginOperation(boolean isSlow) throws IOException {
-      if (isSlow) {
-        process.sleep(Duration.ofNanos(loop.getRandom().nextLong(maxLatencyNanos)));
-      }
+    /** Waits for the device, and then begins the operation. */
+    private void awaitDevice(int sizeBytes) throws IOException {
+      CompletableFuture<Void> completion = new CompletableFuture<>();
+      long latencyNanos = loop.getRandom().nextLong(maxLatencyNanos);
+      process
+          .getHardware()
+          .accessDisk(
+              process.getWorkClass(),
+              sizeBytes,
+              () -> process.runLater(latencyNanos, () -> completion.complete(null)));
+      completion.join();
+      beginOperation();
+    }
+
+    private void beginOperation() throws IOException {
       if (!process.takeStep() || loop.drawChance(errorProbability)) {
         throw new IOException("Input/output error");
       }
@@ -175,7 +209,7 @@ final class SimulatedDisk {
 
     @Override
     public void createDirectories(String directory) throws IOException {
-      beginOperation(false);
+      beginOperation();
       for (String path = directory; !path.isEmpty(); path = getParent(path)) {
         directories.add(path);
       }
@@ -183,7 +217,7 @@ final class SimulatedDisk {
 
     @Override
     public OutputFile createFile(String path) throws IOException {
-      beginOperation(false);
+      beginOperation();
       if (!directories.contains(getParent(path))) {
         throw new NoSuchFileException(path);
       }
@@ -194,10 +228,11 @@ final class SimulatedDisk {
       return new OutputFile() {
         @Override
         public void write(ByteBuffer source) throws IOException {
-          beginOperation(false);
-          if (isFull) {
+          beginOperation();
+          if (computeFreeBytes() < source.remaining()) {
             throw new IOException("No space left on device");
           }
+          process.getHardware().recordWrite(source.remaining());
           int offset = file.bytes.length;
           file.bytes = Arrays.copyOf(file.bytes, offset + source.remaining());
           source.get(file.bytes, offset, source.remaining());
@@ -205,23 +240,30 @@ final class SimulatedDisk {
 
         @Override
         public void sync() throws IOException {
-          beginOperation(true);
+          awaitDevice(file.bytes.length - file.syncedLength);
           file.syncedLength = file.bytes.length;
         }
 
         @Override
-        public void close() {}
+        public void close() {
+          if (file.syncedLength < file.bytes.length) {
+            process
+                .getHardware()
+                .accessDisk(
+                    process.getWorkClass(), file.bytes.length - file.syncedLength, () -> {});
+          }
+        }
       };
     }
 
     @Override
     public InputFile openFile(String path) throws IOException {
-      beginOperation(false);
+      beginOperation();
       FileContent file = getFile(path);
       return new InputFile() {
         @Override
         public int read(ByteBuffer target, long offset) throws IOException {
-          beginOperation(true);
+          awaitDevice(Math.clamp(file.bytes.length - offset, 0, target.remaining()));
           int length = Math.clamp(file.bytes.length - offset, 0, target.remaining());
           target.put(file.bytes, (int) Math.min(offset, file.bytes.length), length);
           return length;
@@ -234,7 +276,7 @@ final class SimulatedDisk {
 
     @Override
     public void rename(String sourcePath, String targetPath) throws IOException {
-      beginOperation(false);
+      beginOperation();
       if (!directories.contains(getParent(targetPath))) {
         throw new NoSuchFileException(targetPath);
       }
@@ -246,7 +288,7 @@ final class SimulatedDisk {
 
     @Override
     public void syncDirectory(String directory) throws IOException {
-      beginOperation(true);
+      awaitDevice(0);
       for (String path : changedPaths) {
         if (isChild(path, directory)) {
           durableFiles.compute(path, (_, _) -> files.get(path));
@@ -257,7 +299,7 @@ final class SimulatedDisk {
 
     @Override
     public boolean delete(String path) throws IOException {
-      beginOperation(false);
+      beginOperation();
       if (directories.contains(path) && !list(path).isEmpty()) {
         throw new java.nio.file.DirectoryNotEmptyException(path);
       }
@@ -267,7 +309,7 @@ final class SimulatedDisk {
 
     @Override
     public List<String> list(String directory) throws IOException {
-      beginOperation(false);
+      beginOperation();
       return Stream.concat(selectSubtree(files, directory).keySet().stream(), directories.stream())
           .filter(path -> !path.isEmpty() && isChild(path, directory))
           .map(path -> path.substring(path.lastIndexOf('/') + 1))
@@ -282,13 +324,12 @@ final class SimulatedDisk {
 
     @Override
     public long getFreeBytes() {
-      // The file count makes a node with several disks use all of them.
-      return isFull ? 0 : CAPACITY_BYTES / 2 - files.size();
+      return computeFreeBytes();
     }
 
     @Override
     public long getCapacityBytes() {
-      return CAPACITY_BYTES;
+      return capacityBytes;
     }
   }
 }

@@ -23,14 +23,17 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * Carries encoded messages between simulated processes, and loses, delays, duplicates and blocks
- * them.
+ * Carries encoded messages between simulated machines, at their cost, and loses, delays, duplicates
+ * and blocks them.
  */
 final class SimulatedNetwork {
+  private static final int HEADER_BYTES = 100;
+
   private final EventLoop loop;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> blockedLinks = new HashSet<>();
   private double faultProbability;
+  private long addedDelayNanos;
   private RpcMethod<?, ?> duplicatedMethod;
 
   SimulatedNetwork(EventLoop loop) {
@@ -72,19 +75,48 @@ final class SimulatedNetwork {
     faultProbability = probability;
   }
 
+  /** Delays every later message between two nodes, except those of failure detection. */
+  void setAddedDelay(Duration delay) {
+    addedDelayNanos = delay.toNanos();
+  }
+
   /** Delivers every later request of one method twice. */
   void duplicateRequests(RpcMethod<?, ?> method) {
     duplicatedMethod = method;
   }
 
-  private void sendMessage(String from, String to, Runnable delivery) {
+  /** Charges both machines, and runs {@code delivery} as an event. */
+  private void sendMessage(
+      String from, String to, WorkClass workClass, int payloadBytes, Runnable delivery) {
+    int sizeBytes = HEADER_BYTES + payloadBytes;
+    Runnable arrival =
+        () -> {
+          Endpoint receiver = endpoints.get(to);
+          if (receiver == null) {
+            delivery.run();
+          } else {
+            receiver.process.getHardware().receiveMessage(workClass, sizeBytes, delivery);
+          }
+        };
+    long delayNanos = workClass == WorkClass.CONTROL ? 0 : addedDelayNanos;
     if (blockedLinks.contains(List.of(from, to)) || loop.drawChance(faultProbability)) {
       return;
     }
-    for (int copy = loop.drawChance(faultProbability) ? 2 : 1; copy > 0; copy--) {
-      boolean isLate = loop.drawChance(copy == 2 ? 0.5 : faultProbability);
-      loop.addEvent(
-          loop.getRandom().nextLong(100_000, isLate ? 4_000_000_000L : 1_500_000), delivery);
+    Runnable departure =
+        () -> {
+          for (int copy = loop.drawChance(faultProbability) ? 2 : 1; copy > 0; copy--) {
+            boolean isLate = loop.drawChance(copy == 2 ? 0.5 : faultProbability);
+            loop.addEvent(
+                delayNanos
+                    + loop.getRandom().nextLong(100_000, isLate ? 4_000_000_000L : 1_500_000),
+                arrival);
+          }
+        };
+    Endpoint sender = endpoints.get(from);
+    if (sender == null) {
+      departure.run();
+    } else {
+      sender.process.getHardware().sendMessage(workClass, sizeBytes, departure);
     }
   }
 
@@ -135,7 +167,12 @@ final class SimulatedNetwork {
       } else {
         byte[] message = encodeMessage(method, request);
         for (int copy = method.equals(duplicatedMethod) ? 2 : 1; copy > 0; copy--) {
-          sendMessage(address, target, () -> deliverRequest(target, method, message, result));
+          sendMessage(
+              address,
+              target,
+              method.workClass(),
+              message.length,
+              () -> deliverRequest(target, method, message, result));
         }
       }
       return result;
@@ -149,6 +186,8 @@ final class SimulatedNetwork {
               sendMessage(
                   target,
                   address,
+                  method.workClass(),
+                  0,
                   () ->
                       process.runLater(
                           0,
@@ -176,6 +215,8 @@ final class SimulatedNetwork {
                       sendMessage(
                           target,
                           address,
+                          method.workClass(),
+                          reply == null ? 0 : reply.length,
                           () ->
                               process.runLater(
                                   0,

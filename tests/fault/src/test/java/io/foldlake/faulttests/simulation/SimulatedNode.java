@@ -34,7 +34,9 @@ import java.util.TreeMap;
 final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final String nodeId;
+  private final SimulatedHardware hardware;
   private final List<SimulatedDisk> disks = new ArrayList<>();
+  private final SimulatedDisk spillDisk;
   private SimulatedProcess process;
   private boolean isCoordinatorRunning;
   private TableServer server;
@@ -45,6 +47,8 @@ final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, String nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
+    hardware = new SimulatedHardware(cluster.getLoop());
+    spillDisk = new SimulatedDisk(cluster.getLoop());
     addDisk();
   }
 
@@ -54,6 +58,16 @@ final class SimulatedNode {
 
   String getAddress() {
     return nodeId + ":1";
+  }
+
+  SimulatedHardware getHardware() {
+    return hardware;
+  }
+
+  /** Puts the first data directory and the spill files on one volume of {@code capacityBytes}. */
+  void limitDiskSpace(long capacityBytes) {
+    List<SimulatedDisk> sharingDisks = List.of(getDisk(), spillDisk);
+    sharingDisks.forEach(disk -> disk.limitSpace(capacityBytes, sharingDisks));
   }
 
   SimulatedProcess getProcess() {
@@ -123,7 +137,7 @@ final class SimulatedNode {
     if (isDestroyed) {
       return;
     }
-    SimulatedProcess started = new SimulatedProcess(cluster.getLoop());
+    SimulatedProcess started = new SimulatedProcess(cluster.getLoop(), hardware);
     process = started;
     shiftClock(clockOffset);
     server = null;
@@ -178,7 +192,7 @@ final class SimulatedNode {
                 membership,
                 interceptCalls(Coordinator.class, coordinator),
                 interceptCalls(ObjectStore.class, store)),
-            new SimulatedDisk(cluster.getLoop()).mountDisk(started),
+            spillDisk.mountDisk(started),
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());
     cluster.addServer(server);

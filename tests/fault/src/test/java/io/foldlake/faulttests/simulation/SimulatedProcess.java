@@ -17,6 +17,7 @@ final class SimulatedProcess implements Scheduler {
   private static final ScopedValue<WorkClass> WORK_CLASS = ScopedValue.newInstance();
 
   private final EventLoop loop;
+  private final SimulatedHardware hardware;
   private final CommitGate commitGate = new CommitGate(this);
 
   private final long monotonicOffsetNanos;
@@ -32,11 +33,16 @@ final class SimulatedProcess implements Scheduler {
     private static final long serialVersionUID = 1L;
   }
 
-  SimulatedProcess(EventLoop loop) {
+  SimulatedProcess(EventLoop loop, SimulatedHardware hardware) {
     this.loop = loop;
+    this.hardware = hardware;
 
     monotonicOffsetNanos = loop.getRandom().nextLong() >> 2;
     maxBackgroundDelayNanos = loop.drawChance(0.5) ? 1_000_000 : 1_000_000_000;
+  }
+
+  SimulatedHardware getHardware() {
+    return hardware;
   }
 
   boolean isAlive() {
@@ -82,17 +88,18 @@ final class SimulatedProcess implements Scheduler {
 
   /** Runs an action that does not block, once the process is not paused. */
   void runLater(long delayNanos, Runnable action) {
-    loop.addEvent(
-        delayNanos,
-        () -> {
-          if (isAlive && isPaused()) {
-            runLater(
-                pausedUntilNanos - loop.getNowNanos() + loop.getRandom().nextLong(MAX_SWITCH_NANOS),
-                action);
-          } else if (isAlive) {
-            action.run();
-          }
-        });
+    loop.addEvent(delayNanos, () -> runUnlessStopped(action));
+  }
+
+  /** As {@link #runLater} without a delay. Only an event may call it, not a task. */
+  void runUnlessStopped(Runnable action) {
+    if (isAlive && isPaused()) {
+      runLater(
+          pausedUntilNanos - loop.getNowNanos() + loop.getRandom().nextLong(MAX_SWITCH_NANOS),
+          action);
+    } else if (isAlive) {
+      action.run();
+    }
   }
 
   @Override
@@ -117,7 +124,7 @@ final class SimulatedProcess implements Scheduler {
 
   /** Starts a task without the delay that {@link #execute} gives to elastic classes. */
   void startTask(WorkClass workClass, Runnable task) {
-    new SimulatedTask(loop, step -> runLater(loop.getRandom().nextLong(MAX_SWITCH_NANOS), step))
+    new SimulatedTask(loop, step -> hardware.runStep(workClass, () -> runUnlessStopped(step)))
         .startTask(() -> {
           try {
             ScopedValue.where(WORK_CLASS, workClass).run(task);

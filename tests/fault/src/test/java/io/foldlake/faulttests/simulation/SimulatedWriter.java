@@ -153,17 +153,25 @@ final class SimulatedWriter {
     }
   }
 
-  /** Sends one new commit, and returns whether it was acknowledged. For a writer without an id. */
+  /**
+   * Sends a new commit of one row, and returns whether it was acknowledged. For a writer without an
+   * id.
+   */
   boolean commitOnce() {
     unansweredCommits.clear();
-    unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount));
+    unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount, 0));
     sendCommits();
     return unansweredCommits.isEmpty();
   }
 
   private History.Commit generateCommit(String name) {
+    return generateCommit(name, random.nextInt(random.nextInt(10) == 0 ? 150 : 8));
+  }
+
+  /** Returns a commit of {@code operationCount} random operations and one that identifies it. */
+  private History.Commit generateCommit(String name, int operationCount) {
     List<History.Operation> operations = new ArrayList<>();
-    for (int count = random.nextInt(random.nextInt(10) == 0 ? 150 : 8); count > 0; count--) {
+    for (int count = operationCount; count > 0; count--) {
       operations.add(
           new History.Operation(
               random.nextInt(random.nextBoolean() ? 4 : keyCount),

@@ -30,7 +30,10 @@ final class Simulation {
    * Runs from the end of the faults. Messages and disk operations that they delayed take up to 4 s
    * of it.
    */
-  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration GOODPUT_INTERVAL = Duration.ofMillis(200);
+  private static final int GOODPUT_COMMIT_COUNT = 10;
 
   private static final Duration TIME_LIMIT = Duration.ofMinutes(10);
 
@@ -43,6 +46,7 @@ final class Simulation {
   private final SimulatedTable simulatedTable;
   private final History history = new History();
   private boolean isStopping;
+  private Duration recoveryTime;
   private long coordinatorLossCount;
   private long coordinatorRevertCount;
 
@@ -51,6 +55,7 @@ final class Simulation {
       int snapshotCount,
       int commitCount,
       int faultCount,
+      Duration recoveryTime,
       Map<String, Long> pathCounts,
       long traceHash) {}
 
@@ -104,6 +109,7 @@ final class Simulation {
         history.changesBySnapshot.size() - 1,
         history.commits.size(),
         faults.getLog().size(),
+        recoveryTime,
         countRarePaths(),
         loop.getTraceHash());
   }
@@ -168,11 +174,15 @@ final class Simulation {
     }
     isStopping = true;
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
-    cluster.waitUntil(
-        "a new commit is acknowledged",
-        PROGRESS_TIMEOUT,
-        new SimulatedWriter(cluster, simulatedTable, history, WRITER_COUNT, false, keyCount)
-            ::commitOnce);
+    recoveryTime =
+        new OpenLoopLoad(
+                cluster,
+                GOODPUT_INTERVAL,
+                index ->
+                    new SimulatedWriter(
+                            cluster, simulatedTable, history, WRITER_COUNT + index, false, keyCount)
+                        .commitOnce())
+            .measureRecoveryTime(GOODPUT_COMMIT_COUNT, RECOVERY_TIMEOUT);
     cluster.waitUntil(
         "every commit with a writer id is acknowledged",
         () -> tasks.stream().allMatch(CompletableFuture::isDone));

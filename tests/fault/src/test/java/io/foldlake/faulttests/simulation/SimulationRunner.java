@@ -31,12 +31,14 @@ public final class SimulationRunner {
     long failureCount = 0;
     long snapshotCount = 0;
     long faultCount = 0;
+    Map<Long, Long> seedCountsByRecoverySeconds = new TreeMap<>();
     Map<String, Long> pathCounts = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       try {
         Simulation.Summary summary = new Simulation(seed).runSimulation();
         snapshotCount += summary.snapshotCount();
         faultCount += summary.faultCount();
+        seedCountsByRecoverySeconds.merge(summary.recoveryTime().toSeconds(), 1L, Long::sum);
         summary.pathCounts().forEach((name, count) -> pathCounts.merge(name, count, Long::sum));
       } catch (AssertionError e) {
         if (seedCount == 1) {
@@ -52,6 +54,7 @@ public final class SimulationRunner {
     System.out.printf(
         "firstSeed=%d seedCount=%d failureCount=%d snapshotCount=%d faultCount=%d pathCounts=%s%n",
         firstSeed, seedCount, failureCount, snapshotCount, faultCount, pathCounts);
+    System.out.println("seedCountsByRecoverySeconds=" + seedCountsByRecoverySeconds);
     return failureCount;
   }
 }
