@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 import uuid
 from contextlib import ExitStack
 from pathlib import Path
@@ -87,3 +88,12 @@ def run_command(cluster, tmp_path):
         return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
 
     return run
+
+
+def expire_snapshots(table, floor_name, snapshot_id):
+    """Compact a table with a short retention, and expire until a floor reaches `snapshot_id`."""
+    table.pool.run_action("run_maintenance", {"table": table.name, "task": "compact"})
+    deadline = time.monotonic() + 60
+    while table.describe_table()[floor_name] < snapshot_id:
+        assert time.monotonic() < deadline
+        table.pool.run_action("run_maintenance", {"table": table.name, "task": "expire"})

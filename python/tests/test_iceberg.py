@@ -33,7 +33,7 @@ def create_table(client, schema=COUNTER_SCHEMA, prefix="iceberg", **arguments):
 
 
 def run_maintenance(table, task):
-    table._run_action("run_maintenance", task=task)
+    table.pool.run_action("run_maintenance", {"table": table.name, "task": task})
 
 
 def commit_random_changes(table, generator, change_count, key_count=20_000):

@@ -19,6 +19,7 @@ from foldlake.errors import (
     TemporarilyRefusedError,
     UnauthenticatedError,
 )
+from foldlake.follow import FollowBatch, Follower
 from foldlake.positions import SnapshotId
 from foldlake.scan import Scan
 from foldlake.schema import add_column, drop_column, make_nullable, rename_column, widen_column
@@ -33,6 +34,8 @@ __all__ = [
     "CommitUnknownError",
     "DataUnavailableError",
     "FoldlakeError",
+    "FollowBatch",
+    "Follower",
     "InvalidArgumentError",
     "LimitExceededError",
     "PermissionDeniedError",

@@ -5,15 +5,13 @@ from __future__ import annotations
 from collections.abc import Iterator, Mapping
 from contextlib import closing
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import pyarrow as pa
 
 from foldlake.partitions import PartitionedReader
 from foldlake.positions import SnapshotId
-
-if TYPE_CHECKING:
-    from foldlake.table import Table
+from foldlake.reference import TableReference
 
 
 @dataclass(frozen=True)
@@ -34,7 +32,9 @@ class ChangeStream:
     It continues through another gateway after a failure. `position` is the last snapshot that it returned.
     """
 
-    def __init__(self, table: Table, after_snapshot_id: SnapshotId, fields: Mapping[str, Any]) -> None:
+    def __init__(
+        self, table: TableReference, after_snapshot_id: SnapshotId, fields: Mapping[str, Any]
+    ) -> None:
         self.position = after_snapshot_id
         self._table = table
         self._fields = {"op": "changes", **fields}
@@ -50,4 +50,4 @@ class ChangeStream:
 
     def save_position(self, consumer: str) -> None:
         """Store `position` as that of a consumer. Call it once the returned changes are processed durably."""
-        self._table.set_consumer(consumer, self.position)
+        self._table.update_consumer("set_consumer", consumer, snapshot_id=self.position)

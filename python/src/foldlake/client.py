@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import secrets
 from collections.abc import Mapping, Sequence
+from typing import Any
 
 import pyarrow as pa
 from pyarrow import flight
@@ -13,7 +14,7 @@ from foldlake.conversion import Rows, convert_rows
 from foldlake.credentials import read_credentials
 from foldlake.errors import guard_follow_up
 from foldlake.gateways import GatewayPool, encode_request
-from foldlake.sql import execute_statement
+from foldlake.sql import convert_parameters, execute_statement
 from foldlake.table import Table
 
 
@@ -81,9 +82,10 @@ class Client:
     def list_tables(self) -> list[str]:
         return [table["table"] for table in self._pool.run_action("list_tables", {})["tables"]]
 
-    def run_query(self, sql: str) -> pa.Table:
-        """Run a read-only SQL statement on a gateway, and return its whole result."""
-        return self._pool.run_request(lambda connection: execute_statement(connection, sql))
+    def run_query(self, sql: str, parameters: Sequence[Any] = ()) -> pa.Table:
+        """Run a read-only SQL statement, with a value for each `?` or `$N`, and return its whole result."""
+        row = convert_parameters(parameters)
+        return self._pool.run_request(lambda connection: execute_statement(connection, sql, row))
 
     def close(self) -> None:
         self._pool.close()

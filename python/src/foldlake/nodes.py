@@ -4,19 +4,22 @@ from __future__ import annotations
 
 import threading
 import time
-from collections.abc import Iterable, Mapping
-from typing import TYPE_CHECKING, Any
-
-if TYPE_CHECKING:
-    from foldlake.gateways import GatewayPool
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Protocol
 
 _DISCOVERY_INTERVAL_SECONDS = 30
+
+
+class _Gateways(Protocol):
+    def add_endpoints(self, endpoints: Sequence[str]) -> None: ...
+
+    def try_action(self, name: str, body: bytes, endpoint: str | None = None) -> dict[str, Any] | None: ...
 
 
 class NodeDirectory:
     """The endpoint of each node, and whether this client can use it. Thread-safe."""
 
-    def __init__(self, pool: GatewayPool) -> None:
+    def __init__(self, pool: _Gateways) -> None:
         self._pool = pool
         self._endpoints_by_node_id: dict[str, str] = {}
         self._next_discovery_time = 0.0

@@ -4,22 +4,20 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import pyarrow as pa
 
 from foldlake.planner import Assignment, PartitionPlanner
+from foldlake.reference import TableReference
 from foldlake.streams import read_sections
-
-if TYPE_CHECKING:
-    from foldlake.table import Table
 
 
 class _Partition:
     """One stream of a reader, which has some of the files of every snapshot."""
 
     def __init__(
-        self, table: Table, fields: Mapping[str, Any], assignment: Assignment, position: int
+        self, table: TableReference, fields: Mapping[str, Any], assignment: Assignment, position: int
     ) -> None:
         self._table = table
         self._fields = {**fields, "first_buckets": assignment.first_buckets}
@@ -63,7 +61,7 @@ class _Partition:
 class PartitionedReader:
     """Reads each snapshot from its streams in turn, while gRPC's flow control bounds what they buffer."""
 
-    def __init__(self, table: Table, fields: Mapping[str, Any], position: int) -> None:
+    def __init__(self, table: TableReference, fields: Mapping[str, Any], position: int) -> None:
         self._table = table
         self._fields = fields
         self._position = position

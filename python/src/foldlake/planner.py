@@ -7,10 +7,9 @@ import math
 import threading
 import time
 from collections.abc import Sequence
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
-if TYPE_CHECKING:
-    from foldlake.table import Table
+from foldlake.reference import TableReference
 
 _REFRESH_INTERVAL_SECONDS = 2
 # Bounds the connections of a reader. Any gateway serves the buckets of further owners.
@@ -27,7 +26,7 @@ class Assignment(NamedTuple):
 class PartitionPlanner:
     """Divides the changelog files of a reader among the gateways of the nodes that write them."""
 
-    def __init__(self, table: Table, selected_buckets: Sequence[int] | None, position: int) -> None:
+    def __init__(self, table: TableReference, selected_buckets: Sequence[int] | None, position: int) -> None:
         self._table = table
         self._selected_buckets = selected_buckets
         # The key None has the buckets for any gateway. Empty while a single stream is better.

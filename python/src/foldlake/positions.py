@@ -53,7 +53,7 @@ def resolve_position(
             )
     elif 0 < position <= max_dropped_snapshot_id:
         raise TableNotFoundError(
-            f"snapshot_id={position} can be of a dropped table={table_name}, or of the original of its"
-            " backup; give it as TABLE_ID:SNAPSHOT_ID, or restart from a scan"
+            f"snapshot_id={position} can be of a dropped or renamed table={table_name}, or of the original"
+            " of its backup; give it as TABLE_ID:SNAPSHOT_ID, or restart from a scan"
         )
     return SnapshotId(operator.index(position), table_id)

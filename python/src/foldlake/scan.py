@@ -9,14 +9,14 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.errors import InvalidArgumentError
 from foldlake.positions import SnapshotId
+from foldlake.reference import TableReference
 from foldlake.streams import read_sections
 
 if TYPE_CHECKING:
     import pandas
     import polars
-
-    from foldlake.table import Table
 
 Condition: TypeAlias = tuple[str, str, Any] | tuple[str, str]
 """A column, an operator and a value, such as `("status", "in", ["lost"])` or `("eta", "is_null")`."""
@@ -32,11 +32,16 @@ class Scan:
 
     def __init__(
         self,
-        table: Table,
+        table: TableReference,
         snapshot_id: int | None,
         columns: Sequence[str] | None,
         filters: Sequence[Condition],
+        buckets: Sequence[int] | None = None,
     ) -> None:
+        all_buckets = range(table.bucket_count)
+        if buckets is not None and not all(bucket in all_buckets for bucket in buckets):
+            raise InvalidArgumentError(f"buckets={buckets} are not from 0 to {table.bucket_count - 1}")
+        self.buckets = sorted(set(all_buckets if buckets is None else buckets))
         self._table = table
         self._fields = {"op": "scan", "columns": columns, "filter": filters}
         # A scan of no buckets validates the request, and names the snapshot and the schema.
@@ -47,14 +52,13 @@ class Scan:
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yield the rows with bounded memory."""
-        return self._read_buckets(range(self._table.bucket_count))
+        return (batch for _, batch in self.read_buckets(self.buckets))
 
     def to_arrow(self) -> pa.Table:
-        buckets = range(self._table.bucket_count)
-        splits = [buckets[index::_PARALLEL_SPLIT_COUNT] for index in buckets[:_PARALLEL_SPLIT_COUNT]]
+        splits = [self.buckets[index::_PARALLEL_SPLIT_COUNT] for index in range(_PARALLEL_SPLIT_COUNT)]
         with ThreadPoolExecutor(len(splits)) as executor:
-            parts = list(executor.map(lambda split: list(self._read_buckets(split)), splits))
-        return pa.Table.from_batches([batch for part in parts for batch in part], self.schema)
+            parts = list(executor.map(lambda split: list(self.read_buckets(split)), filter(None, splits)))
+        return pa.Table.from_batches([batch for part in parts for _, batch in part], self.schema)
 
     def to_pandas(self) -> pandas.DataFrame:
         """Return a DataFrame with Arrow-backed columns, which keep 64-bit integers with nulls exact."""
@@ -71,7 +75,8 @@ class Scan:
         reader = pa.RecordBatchReader.from_batches(self.schema, self.read_batches())
         return reader.__arrow_c_stream__(requested_schema)
 
-    def _read_buckets(self, buckets: Sequence[int]) -> Iterator[pa.RecordBatch]:
+    def read_buckets(self, buckets: Sequence[int]) -> Iterator[tuple[int, pa.RecordBatch]]:
+        """Yield the batches of one bucket after another, with their bucket. Its row order is fixed."""
         remaining_buckets = list(buckets)
 
         def encode_ticket() -> bytes:
@@ -80,7 +85,7 @@ class Scan:
             )
 
         for batch, metadata in read_sections(self._table.pool, encode_ticket, "end_of_bucket"):
+            if len(batch):
+                yield remaining_buckets[0], batch.replace_schema_metadata()
             if metadata:
                 remaining_buckets.remove(metadata["end_of_bucket"])
-            if len(batch):
-                yield batch.replace_schema_metadata()

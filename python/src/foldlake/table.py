@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import datetime
 import uuid
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -17,8 +18,10 @@ from foldlake.errors import (
     SnapshotNotFoundError,
     guard_follow_up,
 )
-from foldlake.gateways import GatewayPool, encode_request
+from foldlake.follow import Follower
+from foldlake.gateways import GatewayPool
 from foldlake.positions import SnapshotId, resolve_position
+from foldlake.reference import TableReference
 from foldlake.scan import Condition, Scan
 from foldlake.schema import ColumnChange, SchemaVersion
 from foldlake.writer import CommitResult, Writer, WriterDescription
@@ -27,16 +30,16 @@ from foldlake.writer import CommitResult, Writer, WriterDescription
 class Table:
     """One table, bound to its id, so it never reaches a later table of the same name. Thread-safe."""
 
-    def __init__(self, pool: GatewayPool, name: str) -> None:
-        description = pool.run_action("describe_table", {"table": name})
+    def __init__(self, pool: GatewayPool, name: str, table_id: str | None = None) -> None:
+        description = pool.run_action("describe_table", {"table": name, "table_id": table_id})
         self.pool = pool
         self.name = name
         self.table_id: str = description["table_id"]
         self.bucket_count: int = description["bucket_count"]
+        self._reference = TableReference(pool, name, self.table_id, self.bucket_count)
         self.schema_version = self._read_schema(description)
         self._max_dropped_snapshot_id: int = description["max_dropped_snapshot_id"]
         self._idle_writers: list[Writer] = []
-        self._consumer_versions: dict[str, int] = {}
 
     @property
     def schema(self) -> pa.Schema:
@@ -53,7 +56,7 @@ class Table:
 
     def alter_table(self, *changes: ColumnChange, options: Mapping[str, str] | None = None) -> int:
         """Apply all changes, in order, or none. Return the snapshot at which they take effect."""
-        reply = self._run_action(
+        reply = self._reference.run_action(
             "alter_table",
             has_effect=True,
             changes=changes,
@@ -77,9 +80,11 @@ class Table:
     def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
         """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
         if next_sequence is not None:
-            return Writer(self, writer_id, next_sequence)
+            return Writer(self._reference, self.schema_version, writer_id, next_sequence)
         last = self.describe_writer(writer_id)
-        return Writer(self, writer_id, last.sequence + 1, last.source_position)
+        return Writer(
+            self._reference, self.schema_version, writer_id, last.sequence + 1, last.source_position
+        )
 
     def resume_writer(self, writer_id: str) -> Writer:
         """Return the writer of a job, which continues from the writer's `source_position`.
@@ -90,17 +95,24 @@ class Table:
         # The condition keeps an abandoned attempt from fencing this instance or a later one.
         epoch = 0
         while True:
-            reply = self._run_action(
+            reply = self._reference.run_action(
                 "resume_writer", has_effect=True, writer_id=writer_id, expected_epoch=epoch
             )
             epoch = reply["writer_epoch"]
             if reply["applied"]:
                 last = reply["writer"]
-                return Writer(self, writer_id, last["sequence"] + 1, last.get("source_position"), epoch)
+                return Writer(
+                    self._reference,
+                    self.schema_version,
+                    writer_id,
+                    last["sequence"] + 1,
+                    last.get("source_position"),
+                    epoch,
+                )
 
     def describe_writer(self, writer_id: str) -> WriterDescription:
         """Return the last published commit of a writer."""
-        reply = self._run_action("describe_writer", writer_id=writer_id)
+        reply = self._reference.run_action("describe_writer", writer_id=writer_id)
         snapshot_id = SnapshotId(reply.get("snapshot_id", 0), self.table_id)
         return WriterDescription(reply["sequence"], snapshot_id, reply.get("source_position"))
 
@@ -111,10 +123,11 @@ class Table:
         *,
         snapshot_id: int | None = None,
         tag: str | None = None,
+        buckets: Sequence[int] | None = None,
     ) -> Scan:
-        """Select the rows that match all `filters`, from the latest snapshot by default."""
+        """Select the rows that match all `filters`, from the latest snapshot and all buckets by default."""
         check_filter_values(filters, self.schema)
-        return Scan(self, self._resolve_snapshot(snapshot_id, tag), columns, filters)
+        return Scan(self._reference, self._resolve_snapshot(snapshot_id, tag), columns, filters, buckets)
 
     def get_row(
         self, *key: Any, snapshot_id: int | None = None, tag: str | None = None
@@ -135,25 +148,29 @@ class Table:
 
     def read_changes(
         self,
-        after_snapshot_id: int | str,
-        end_snapshot_id: int | None = None,
+        after_snapshot_id: int | str | datetime.datetime,
+        end_snapshot_id: int | datetime.datetime | None = None,
         columns: Sequence[str] | None = None,
         buckets: Sequence[int] | None = None,
         *,
         filters: Sequence[Condition] = (),
         skip_unchanged_updates: bool = False,
         schema_snapshot_id: int | None = None,
+        commit_time: bool = False,
     ) -> ChangeStream:
         """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits.
 
         The position is a snapshot id, or the text of its `format_position`. A plain number that a dropped
-        table of this name can have issued raises `TableNotFoundError`.
+        table of this name can have issued raises `TableNotFoundError`. Both ends can also be times with a
+        time zone, as in `find_position`. `commit_time` adds the column `_commit_time`.
 
         A row that enters `filters` arrives as an insert, and one that leaves them as a delete. Columns are
         named as at `schema_snapshot_id`, to whose schema earlier changes are converted. The default is
         `schema`, or the schema of an earlier `end_snapshot_id`.
         """
         check_filter_values(filters, self.schema)
+        if isinstance(end_snapshot_id, datetime.datetime):
+            end_snapshot_id = self.find_position(end_snapshot_id)
         if schema_snapshot_id is None:
             schema_snapshot_id = self.schema_version.snapshot_id
             if end_snapshot_id is not None:
@@ -165,45 +182,81 @@ class Table:
             "filter": filters,
             "skip_unchanged_updates": skip_unchanged_updates,
             "schema_snapshot_id": schema_snapshot_id,
+            "commit_time": commit_time,
         }
-        return ChangeStream(self, self._resolve_position(after_snapshot_id), fields)
+        return ChangeStream(self._reference, self._resolve_position(after_snapshot_id), fields)
 
-    def set_consumer(self, consumer: str, snapshot_id: int | str) -> None:
+    def find_position(self, time: datetime.datetime) -> SnapshotId:
+        """Return the position that exactly the changes after `time` follow. It needs a time zone."""
+        return SnapshotId(
+            self._reference.run_action("find_snapshot", time=time)["snapshot_id"], self.table_id
+        )
+
+    def follow_rows(
+        self,
+        consumer: str,
+        position: str | None = None,
+        columns: Sequence[str] | None = None,
+        filters: Sequence[Condition] = (),
+        *,
+        buckets: Sequence[int] | None = None,
+        skip_unchanged_updates: bool = False,
+    ) -> Follower:
+        """Iterate over the current rows and then over their changes, or continue from a stored `position`.
+
+        It creates or moves `consumer`, which keeps what the position needs. A call that continues must select
+        the same rows as the first. Columns are named as at the scanned snapshot.
+        """
+        check_filter_values(filters, self.schema)
+        return Follower(
+            self._reference, consumer, position, columns, filters, buckets, skip_unchanged_updates
+        )
+
+    def set_consumer(self, consumer: str, snapshot_id: int | str | datetime.datetime) -> None:
         """Store a position. The table keeps the changelog after it."""
-        self._update_consumer("set_consumer", consumer, self._resolve_position(snapshot_id))
+        self._reference.update_consumer(
+            "set_consumer", consumer, snapshot_id=self._resolve_position(snapshot_id)
+        )
 
     def list_consumers(self) -> dict[str, int]:
         """Return the position of each consumer."""
         return {
             item["consumer"]: SnapshotId(item["snapshot_id"], self.table_id)
-            for item in self._run_action("list_consumers")["consumers"]
+            for item in self._reference.run_action("list_consumers")["consumers"]
         }
 
     def delete_consumer(self, consumer: str) -> None:
-        self._update_consumer("delete_consumer", consumer, None)
+        self._reference.update_consumer("delete_consumer", consumer)
+
+    def pin_snapshot(self, pin: str, snapshot_id: int) -> None:
+        """Keep a retained snapshot, later ones and their changelog for one hour. Repeat it to renew."""
+        self._reference.run_action("pin_snapshot", has_effect=True, pin=pin, snapshot_id=snapshot_id)
+
+    def unpin_snapshot(self, pin: str) -> None:
+        self._reference.run_action("unpin_snapshot", has_effect=True, pin=pin)
 
     def create_tag(self, tag: str, snapshot_id: int | None = None) -> int:
         """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
         tagged_id: int = self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
-        self._run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
+        self._reference.run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
         return SnapshotId(tagged_id, self.table_id)
 
     def list_tags(self) -> dict[str, int]:
         """Return the snapshot id of each tag."""
         return {
             item["tag"]: SnapshotId(item["snapshot_id"], self.table_id)
-            for item in self._run_action("list_tags")["tags"]
+            for item in self._reference.run_action("list_tags")["tags"]
         }
 
     def delete_tag(self, tag: str) -> None:
         # Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
         if (snapshot_id := self.list_tags().get(tag)) is not None:
-            self._run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
+            self._reference.run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
 
     def restore_table(self, *, snapshot_id: int | None = None, tag: str | None = None) -> int:
         """Publish a snapshot with exactly the rows of an earlier one, and return its id."""
         restored_id = self._resolve_snapshot(snapshot_id, tag)
-        reply = self._run_action(
+        reply = self._reference.run_action(
             "restore_table",
             has_effect=True,
             snapshot_id=restored_id,
@@ -213,18 +266,27 @@ class Table:
 
     def describe_table(self) -> dict[str, Any]:
         """Return the reply of the action `describe_table`."""
-        reply = self._run_action("describe_table")
+        reply = self._reference.run_action("describe_table")
         return {
             name: SnapshotId(value, self.table_id) if name.endswith("snapshot_id") else value
             for name, value in reply.items()
         }
 
+    def rename_table(self, new_name: str) -> Table:
+        """Return the table under a name that no table had. Users of the former one get TABLE_NOT_FOUND."""
+        count = self.describe_table()["rename_count"]
+        self._reference.run_action(
+            "rename_table", has_effect=True, new_name=new_name, expected_rename_count=count
+        )
+        with guard_follow_up("rename_table"):
+            return Table(self.pool, new_name, self.table_id)
+
     def drop_table(self) -> None:
-        self._run_action("drop_table", has_effect=True)
+        self._reference.run_action("drop_table", has_effect=True)
 
     def encode_request(self, **fields: Any) -> bytes:
         """Return a request of the Flight protocol on this table."""
-        return encode_request({"table": self.name, "table_id": self.table_id, **fields})
+        return self._reference.encode_request(**fields)
 
     def _read_schema(self, description: dict[str, Any]) -> SchemaVersion:
         snapshot_id = description["schema_snapshot_id"]
@@ -236,27 +298,11 @@ class Table:
             snapshot_id, schema, key_schema, options["merge_rule"], options.get("version_column")
         )
 
-    def _run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
-        request = {"table": self.name, "table_id": self.table_id, **fields}
-        return self.pool.run_action(name, request, has_effect=has_effect)
-
-    def _update_consumer(self, action: str, consumer: str, snapshot_id: int | None) -> None:
-        """Update a consumer on condition of its version, so that a late attempt undoes nothing."""
-        fields: dict[str, Any] = {} if snapshot_id is None else {"snapshot_id": snapshot_id}
-        while True:
-            version = self._consumer_versions.get(consumer, 0)
-            reply = self._run_action(
-                action, has_effect=True, consumer=consumer, expected_version=version, **fields
-            )
-            self._consumer_versions[consumer] = reply["version"]
-            if reply["applied"]:
-                return
-
     def _take_writer(self) -> Writer:
         try:
             writer = self._idle_writers.pop()
         except IndexError:
-            return Writer(self)
+            return Writer(self._reference, self.schema_version)
         writer.schema_version = self.schema_version
         return writer
 
@@ -265,7 +311,9 @@ class Table:
         self._idle_writers.append(writer)
         return result
 
-    def _resolve_position(self, position: int | str) -> SnapshotId:
+    def _resolve_position(self, position: int | str | datetime.datetime) -> SnapshotId:
+        if isinstance(position, datetime.datetime):
+            return self.find_position(position)
         return resolve_position(position, self.name, self.table_id, self._max_dropped_snapshot_id)
 
     def _resolve_snapshot(self, snapshot_id: int | None, tag: str | None) -> int | None:

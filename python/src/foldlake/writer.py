@@ -6,7 +6,6 @@ import json
 import threading
 import uuid
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import pyarrow as pa
 from pyarrow import flight
@@ -22,9 +21,8 @@ from foldlake.conversion import (
 )
 from foldlake.gateways import encode_request
 from foldlake.positions import SnapshotId
-
-if TYPE_CHECKING:
-    from foldlake.table import Table
+from foldlake.reference import TableReference
+from foldlake.schema import SchemaVersion
 
 
 @dataclass(frozen=True)
@@ -59,7 +57,8 @@ class Writer:
 
     def __init__(
         self,
-        table: Table,
+        table: TableReference,
+        schema_version: SchemaVersion,
         writer_id: str | None = None,
         next_sequence: int = 1,
         source_position: str | None = None,
@@ -69,7 +68,7 @@ class Writer:
         self.source_position = source_position
         self.writer_id = writer_id or str(uuid.uuid4())
         self.next_sequence = next_sequence
-        self.schema_version = table.schema_version
+        self.schema_version = schema_version
         self._table = table
         self._lock = threading.Lock()
 

@@ -66,7 +66,7 @@ final class BatchLoader implements AutoCloseable {
       }
     }
     if (batch.skippedCount() > 0) {
-      dropLeadingRows(root, batch.skippedCount());
+      dropLeadingRows(root, batch.skippedCount(), allocator);
     }
     return root;
   }
@@ -81,7 +81,7 @@ final class BatchLoader implements AutoCloseable {
     return rows;
   }
 
-  private void dropLeadingRows(VectorSchemaRoot all, int droppedCount) {
+  static void dropLeadingRows(VectorSchemaRoot all, int droppedCount, BufferAllocator allocator) {
     try (VectorSchemaRoot remainder = VectorSchemaRoot.create(all.getSchema(), allocator)) {
       int remainingCount = all.getRowCount() - droppedCount;
       for (int column = 0; column < all.getFieldVectors().size(); column++) {

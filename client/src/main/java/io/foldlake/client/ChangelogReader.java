@@ -80,6 +80,8 @@ public final class ChangelogReader implements AutoCloseable {
         request.filters().stream().map(Filter::encodeFilter).toList(),
         "skip_unchanged_updates",
         request.skipsUnchangedUpdates(),
+        "commit_time",
+        request.includesCommitTime() ? true : null,
         "schema_snapshot_id",
         schemaSnapshotId);
   }

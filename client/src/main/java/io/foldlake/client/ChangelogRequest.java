@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaSnapshotId the snapshot whose column names the request uses, and to whose schema
  *     earlier changes are converted; null for the schema of the table handle, or of an earlier end
  *     snapshot
+ * @param includesCommitTime whether rows end with the column {@code _commit_time}
  */
 public record ChangelogRequest(
     ChangelogPosition start,
@@ -23,7 +24,8 @@ public record ChangelogRequest(
     @Nullable List<Integer> buckets,
     List<Filter> filters,
     boolean skipsUnchangedUpdates,
-    @Nullable Long schemaSnapshotId) {
+    @Nullable Long schemaSnapshotId,
+    boolean includesCommitTime) {
   /**
    * Returns a request that follows every change after the snapshot. It is refused if a dropped
    * table of the same name can have issued that id.
@@ -34,7 +36,7 @@ public record ChangelogRequest(
 
   /** Returns a request that follows every change after the position. */
   public static ChangelogRequest startAfter(ChangelogPosition position) {
-    return new ChangelogRequest(position, null, null, null, List.of(), false, null);
+    return new ChangelogRequest(position, null, null, null, List.of(), false, null, false);
   }
 
   public long afterSnapshotId() {
@@ -43,31 +45,85 @@ public record ChangelogRequest(
 
   public ChangelogRequest withEndSnapshotId(@Nullable Long endSnapshotId) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 
   public ChangelogRequest withColumns(@Nullable List<String> columns) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 
   public ChangelogRequest withBuckets(@Nullable List<Integer> buckets) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 
   public ChangelogRequest withFilters(List<Filter> filters) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 
   public ChangelogRequest withSkipUnchangedUpdates(boolean skipsUnchangedUpdates) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 
   public ChangelogRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
     return new ChangelogRequest(
-        start, endSnapshotId, columns, buckets, filters, skipsUnchangedUpdates, schemaSnapshotId);
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
+  }
+
+  public ChangelogRequest withCommitTime(boolean includesCommitTime) {
+    return new ChangelogRequest(
+        start,
+        endSnapshotId,
+        columns,
+        buckets,
+        filters,
+        skipsUnchangedUpdates,
+        schemaSnapshotId,
+        includesCommitTime);
   }
 }

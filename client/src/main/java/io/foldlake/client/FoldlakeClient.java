@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FoldlakeClient implements AutoCloseable {
   private static final List<String> READ_ACTION_PREFIXES =
-      List.of("describe_", "diagnose_", "list_", "verify_");
+      List.of("describe_", "diagnose_", "find_", "list_", "verify_");
   private static final long DISCOVERY_TIMEOUT_MILLIS = 2000;
 
   private final GatewayPool pool;

@@ -7,6 +7,7 @@ import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,8 +27,8 @@ import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table, identified by its id: once it is dropped, every call fails with TABLE_NOT_FOUND, even
- * if its name is used again. Thread-safe; needs no closing.
+ * One table, identified by its id: once it is dropped or renamed, every call fails with
+ * TABLE_NOT_FOUND, even if its name is used again. Thread-safe; needs no closing.
  *
  * <p>A handle keeps the schema that it was opened with until {@link #alterTable} or {@link
  * #refreshSchema}. Writers, lookup sessions and changelog readers name columns as the handle did
@@ -270,6 +271,15 @@ public final class Table {
     return new ChangelogPosition(getTableId(), snapshotId);
   }
 
+  /**
+   * Returns the position that exactly the changes after {@code time} follow. Throws
+   * SNAPSHOT_EXPIRED if they are not all retained, and SNAPSHOT_NOT_FOUND for a future time.
+   */
+  public ChangelogPosition findPosition(Instant time) {
+    return createPosition(
+        runAction("find_snapshot", "time", time.toString()).required("snapshot_id").asLong());
+  }
+
   /** Throws TABLE_NOT_FOUND if another table, such as a dropped one, can have issued a position. */
   public void checkPosition(ChangelogPosition position) {
     position.checkTable(getName(), getTableId(), definition.maxDroppedSnapshotId());
@@ -282,9 +292,23 @@ public final class Table {
     return new ChangelogReader(this, request);
   }
 
+  /**
+   * Opens a reader of the current rows and then of their changes, or continues such a reader. It
+   * creates or moves the consumer of {@code request}, which keeps what the position needs.
+   */
+  public TableFollower openFollower(FollowRequest request) {
+    checkFilters(request.filters());
+    return new TableFollower(this, request);
+  }
+
   /** Stores the position of a consumer. The table keeps the changelog after it. */
   public void setConsumer(String consumer, long snapshotId) {
-    updateConsumer("set_consumer", consumer, snapshotId);
+    setConsumer(consumer, snapshotId, false);
+  }
+
+  /** With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. */
+  void setConsumer(String consumer, long snapshotId, boolean keepsSnapshot) {
+    updateConsumer("set_consumer", consumer, snapshotId, keepsSnapshot);
   }
 
   public Optional<ConsumerDescription> findConsumer(String consumer) {
@@ -299,7 +323,7 @@ public final class Table {
   }
 
   public void deleteConsumer(String consumer) {
-    updateConsumer("delete_consumer", consumer, null);
+    updateConsumer("delete_consumer", consumer, null, false);
   }
 
   /**
@@ -378,6 +402,29 @@ public final class Table {
         VerificationResult.class);
   }
 
+  /**
+   * Gives the table a name that no table has, and returns its handle under that name. This handle
+   * and everything else that uses the former name get TABLE_NOT_FOUND.
+   */
+  public Table renameTable(String newName) {
+    byte[] request =
+        encodeRequest("new_name", newName, "expected_rename_count", describeTable().renameCount());
+    var unused =
+        UnaryCall.executeCall(
+            getPool(),
+            FlightMethod.DO_ACTION,
+            Gateway.encodeAction("rename_table", request),
+            ErrorCode.TABLE_NOT_FOUND);
+    byte[] description = Json.encodeObject("table", newName, "table_id", getTableId());
+    return UnaryCall.runFollowUp(
+        "rename_table",
+        () ->
+            new Table(
+                client,
+                Json.convertValue(
+                    client.runAction("describe_table", description), TableDescription.class)));
+  }
+
   public void dropTable() {
     executeDrop(null);
   }
@@ -429,7 +476,8 @@ public final class Table {
    * Updates a consumer on condition of its version. An abandoned attempt can still reach the
    * coordinator, from a gateway that was paused or cut off, and must not undo a later update.
    */
-  private void updateConsumer(String action, String consumer, @Nullable Long snapshotId) {
+  private void updateConsumer(
+      String action, String consumer, @Nullable Long snapshotId, boolean keepsSnapshot) {
     JsonNode reply;
     do {
       reply =
@@ -439,6 +487,8 @@ public final class Table {
               consumer,
               "snapshot_id",
               snapshotId,
+              "keep_snapshot",
+              keepsSnapshot ? true : null,
               "expected_version",
               consumerVersions.getOrDefault(consumer, 0L));
       long version = reply.required("version").asLong();

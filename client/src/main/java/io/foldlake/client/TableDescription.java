@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxSortedRunCount the sorted runs of the bucket that has the most
  * @param storedRowCount the rows in data files, deleted ones included
  * @param schemaSnapshotId the snapshot that introduced {@code columns}
- * @param maxDroppedSnapshotId no dropped table of this name issued a higher snapshot id
+ * @param maxDroppedSnapshotId no former table of this name issued a higher snapshot id
  */
 public record TableDescription(
     String table,
@@ -33,7 +33,8 @@ public record TableDescription(
     @Nullable String committer,
     List<String> bucketOwners,
     long schemaSnapshotId,
-    long maxDroppedSnapshotId) {
+    long maxDroppedSnapshotId,
+    long renameCount) {
 
   /** One column of a table. */
   public record ColumnDescription(

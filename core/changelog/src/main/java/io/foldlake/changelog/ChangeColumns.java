@@ -1,9 +1,14 @@
 package io.foldlake.changelog;
 
 import io.foldlake.format.BytesColumn;
+import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.RowBatch;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,6 +20,12 @@ public final class ChangeColumns {
       new ColumnDefinition(-2, "_snapshot_id", ColumnType.of(ColumnType.Kind.INT64), false);
   public static final ColumnDefinition COMMIT_INDEX =
       new ColumnDefinition(-3, "_commit_index", ColumnType.of(ColumnType.Kind.INT32), false);
+
+  /** Not stored in files: a reader that needs it appends the time of the snapshot. */
+  public static final ColumnDefinition COMMIT_TIME =
+      new ColumnDefinition(
+          -4, "_commit_time", new ColumnType(ColumnType.Kind.TIMESTAMP, 0, 3, "UTC"), false);
+
   static final List<ColumnDefinition> ALL = List.of(KIND, SNAPSHOT_ID, COMMIT_INDEX);
 
   /** The two characters of each kind, indexed by the constants of {@link ChangelogWriter}. */
@@ -25,6 +36,20 @@ public final class ChangeColumns {
   /** Returns {@code columns} followed by the change columns. */
   public static List<ColumnDefinition> appendChangeColumns(List<ColumnDefinition> columns) {
     return Stream.concat(columns.stream(), ALL.stream()).toList();
+  }
+
+  /** Returns {@code columns} followed by {@link #COMMIT_TIME}. */
+  public static List<ColumnDefinition> appendCommitTime(List<ColumnDefinition> columns) {
+    return Stream.concat(columns.stream(), Stream.of(COMMIT_TIME)).toList();
+  }
+
+  /** Returns {@code rows} with a column of {@link #COMMIT_TIME} at {@code columnIndex}. */
+  public static RowBatch insertCommitTime(RowBatch rows, int columnIndex, long timeMillis) {
+    long[] values = new long[rows.rowCount()];
+    Arrays.fill(values, timeMillis);
+    List<Column> columns = new ArrayList<>(rows.columns());
+    columns.add(columnIndex, new LongColumn(values.length, values, null));
+    return new RowBatch(values.length, columns);
   }
 
   static BytesColumn encodeKinds(byte[] kinds, int from, int to) {

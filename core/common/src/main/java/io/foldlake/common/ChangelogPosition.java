@@ -41,7 +41,7 @@ public record ChangelogPosition(@Nullable String tableId, long snapshotId) {
     if (tableId == null && snapshotId > 0 && snapshotId <= maxDroppedSnapshotId) {
       throw new FoldlakeException(
           ErrorCode.TABLE_NOT_FOUND,
-          ("snapshot_id=%d can be of a dropped table=%s, or of the original of its backup;"
+          ("snapshot_id=%d can be of a dropped or renamed table=%s, or of the original of its backup;"
                   + " give the table_id that issued it, or restart from a scan")
               .formatted(snapshotId, tableName));
     }

@@ -74,6 +74,9 @@ public interface Coordinator {
   /** Returns false, and drops nothing, if {@code expectedSnapshotId} is set and is not the head. */
   boolean dropTable(String tableId, @Nullable Long expectedSnapshotId);
 
+  /** Renames the table if it has {@code expectedRenameCount}. Throws TABLE_EXISTS. */
+  TableState renameTable(String tableId, String newName, long expectedRenameCount);
+
   /** Returns the ids of dropped tables whose objects may still exist. */
   List<String> listDroppedTableIds();
 
@@ -128,11 +131,24 @@ public interface Coordinator {
    * Sets a consumer as {@link #setConsumer} does, or deletes it if {@code snapshotId} is null. With
    * an {@code expectedVersion}, it does so only if the consumer has that version.
    */
+  default TableState.ConsumerUpdate updateConsumer(
+      String tableId,
+      String consumerName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion) {
+    return updateConsumer(tableId, consumerName, snapshotId, expectedVersion, false);
+  }
+
+  /**
+   * With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. Throws
+   * SNAPSHOT_EXPIRED if that is no longer readable.
+   */
   TableState.ConsumerUpdate updateConsumer(
       String tableId,
       String consumerName,
       @Nullable Long snapshotId,
-      @Nullable Long expectedVersion);
+      @Nullable Long expectedVersion,
+      boolean keepsSnapshot);
 
   /**
    * Creates, moves or renews a lease on a snapshot and all later ones. Throws SNAPSHOT_EXPIRED

@@ -186,6 +186,13 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public TableState renameTable(String tableId, String newName, long expectedRenameCount) {
+    TableState state = updateTable(new Command.RenameTable(tableId, newName, expectedRenameCount));
+    copyCatalog(null);
+    return state;
+  }
+
+  @Override
   public List<String> listDroppedTableIds() {
     return readState(CoordinatorProtocol.LIST_DROPPED_TABLES, "", _ -> ViewDelta.NO_VERSION)
         .tableIds();
@@ -246,12 +253,14 @@ public final class CoordinatorClient implements Coordinator {
       String tableId,
       String consumerName,
       @Nullable Long snapshotId,
-      @Nullable Long expectedVersion) {
+      @Nullable Long expectedVersion,
+      boolean keepsSnapshot) {
     Outcome outcome =
         submitCommand(
             snapshotId == null
                 ? new Command.DeleteConsumer(tableId, consumerName, expectedVersion)
-                : new Command.SetConsumer(tableId, consumerName, snapshotId, expectedVersion));
+                : new Command.SetConsumer(
+                    tableId, consumerName, snapshotId, expectedVersion, keepsSnapshot));
     // An update that was not applied can be the retry of one that was not copied.
     copyCatalog(tableId);
     return new TableState.ConsumerUpdate(

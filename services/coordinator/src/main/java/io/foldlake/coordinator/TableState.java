@@ -3,8 +3,10 @@ package io.foldlake.coordinator;
 import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param collectionEpoch the epoch that new objects carry in their names
  * @param orphanFloor head updates that add an object of an earlier epoch are refused
  * @param tags snapshot ids by tag name
- * @param maxDroppedSnapshotId no dropped table of this name issued a higher snapshot id
+ * @param maxDroppedSnapshotId no former table of this name issued a higher snapshot id
+ * @param renameCount the number of times that {@code tableName} has changed
  */
 public record TableState(
     String tableId,
@@ -34,12 +37,15 @@ public record TableState(
     long orphanFloor,
     SortedMap<String, ConsumerPosition> consumers,
     SortedMap<String, Long> tags,
-    long maxDroppedSnapshotId) {
+    long maxDroppedSnapshotId,
+    long renameCount) {
   /**
    * A consumer has read up to {@code snapshotId}. It is expired when that is below the changelog
-   * floor. Each update gives it a higher {@code version}.
+   * floor. Each update gives it a higher {@code version}. With {@code keepsSnapshot}, it keeps that
+   * snapshot readable, as a tag does, until it moves or expires.
    */
-  public record ConsumerPosition(long snapshotId, long updatedAtMillis, long version) {}
+  public record ConsumerPosition(
+      long snapshotId, long updatedAtMillis, long version, boolean keepsSnapshot) {}
 
   /**
    * The outcome of a conditional update, and the consumer's version after it, or 0 if it is absent.
@@ -63,7 +69,26 @@ public record TableState(
         orphanFloor,
         consumers,
         tags,
-        maxDroppedSnapshotId);
+        maxDroppedSnapshotId,
+        renameCount);
+  }
+
+  /** Returns the ascending ids of the snapshots that tags and consumers keep readable. */
+  public List<Long> listKeptSnapshotIds() {
+    return streamKeptSnapshotIds().distinct().sorted().toList();
+  }
+
+  /** Returns whether a tag or a consumer keeps the snapshot readable, whatever the floor. */
+  public boolean isSnapshotKept(long snapshotId) {
+    return streamKeptSnapshotIds().anyMatch(keptId -> keptId == snapshotId);
+  }
+
+  private Stream<Long> streamKeptSnapshotIds() {
+    return Stream.concat(
+        tags.values().stream(),
+        consumers.values().stream()
+            .filter(position -> position.keepsSnapshot() && position.snapshotId() >= changelogFloor)
+            .map(ConsumerPosition::snapshotId));
   }
 
   /** Returns 0 for an absent consumer. */

@@ -142,7 +142,7 @@ final class BatchSender {
 
   /** A message of known length shares one buffer and one frame with gRPC's own prefix. */
   @SuppressWarnings("ByteBufferBackingArray") // encodePrefix allocates the buffer.
-  private void sendCopiedBatch(EncodedBatch batch, byte @Nullable [] metadata) {
+  void sendCopiedBatch(EncodedBatch batch, byte @Nullable [] metadata) {
     ByteBuffer message = encodePrefix(batch, metadata, batch.getBodyBytes());
     for (EncodedColumn column : batch.columns()) {
       message.put(column.bytes().duplicate());

@@ -72,6 +72,7 @@ final class ChangeSource implements MessageSource {
   private final FileSelection files;
   private final boolean allowsCompression;
   private final long endSnapshotId;
+  private final @Nullable CommitTimeColumn commitTime;
   private final BatchSender sender;
   private final Deque<Listing> listings = new ArrayDeque<>();
   private final Deque<ChangelogSegment> unrequestedSegments = new ArrayDeque<>();
@@ -95,13 +96,14 @@ final class ChangeSource implements MessageSource {
         "uncompressed",
         "filter",
         "skip_unchanged_updates",
+        "commit_time",
         ColumnBinding.SCHEMA_SNAPSHOT_ID);
     long afterSnapshotId = request.getSnapshotId("after_snapshot_id");
     Long requestedEnd = request.findLong("end_snapshot_id", afterSnapshotId, Long.MAX_VALUE);
     this.context = context;
     this.call = call;
     call.setWorkClass(WorkClass.INTERACTIVE);
-    this.table = context.openTable(request);
+    this.table = context.openTable(call, request);
     this.skipsUnchangedUpdates = request.getFlag("skip_unchanged_updates");
     this.allowsCompression = !request.getFlag("uncompressed");
     this.endSnapshotId = requestedEnd == null ? Long.MAX_VALUE : requestedEnd;
@@ -115,15 +117,18 @@ final class ChangeSource implements MessageSource {
     TableDefinition latest = table.getDefinition();
     this.binding = new ColumnBinding(naming, request);
     this.schemaSnapshotId = Math.max(afterSnapshotId, naming.getSchemaSnapshotId());
-    this.filter = createFilter(latest.revertColumnsTo(schemaSnapshotId).schema());
+    TableDefinition streamed = latest.revertColumnsTo(schemaSnapshotId);
+    this.filter = createFilter(streamed.schema());
     this.files =
-        FileSelection.parseSelection(request, latest.bucketCount(), filter.listUsedColumns());
+        FileSelection.parseSelection(request, latest.bucketCount(), filter.listUsedColumns())
+            .restrictToKeys(streamed, filter.filters());
+    this.commitTime = request.getFlag("commit_time") ? new CommitTimeColumn(table) : null;
     this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
     this.sender =
         new BatchSender(
             call,
             context.memory(),
-            columns,
+            commitTime == null ? columns : ChangeColumns.appendCommitTime(columns),
             Map.of(
                 "table_id",
                 table.getTableId(),
@@ -356,8 +361,12 @@ final class ChangeSource implements MessageSource {
     }
     boolean isWhole = rowCount == batch.getRowCount();
     EncodedBatch stored = isWhole && allowsCompression ? batch.selectStoredColumns(columns) : null;
-    if (stored != null) {
+    if (stored != null && commitTime == null) {
       sender.sendBatch(stored, content.memory(), encodeMetadata(delivery, endsSnapshot));
+    } else if (stored != null && commitTime != null && stored.isCompressed()) {
+      sender.sendCopiedBatch(
+          commitTime.appendColumn(stored, delivery.snapshotId()),
+          encodeMetadata(delivery, endsSnapshot));
     } else {
       NonBlocking.checkBlockingAllowed();
       sendNextRows(selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
@@ -369,6 +378,9 @@ final class ChangeSource implements MessageSource {
   private void sendNextRows(
       ChangeFilter.Selection selection, Delivery delivery, boolean endsSnapshot) {
     RowBatch rows = selection.decodeNextRows(columns);
+    if (commitTime != null) {
+      rows = commitTime.appendColumn(rows, delivery.snapshotId());
+    }
     unsentChanges = selection.hasRemainingRows() ? selection : null;
     sender.sendUnsplitRows(rows, encodeMetadata(delivery, endsSnapshot && unsentChanges == null));
   }

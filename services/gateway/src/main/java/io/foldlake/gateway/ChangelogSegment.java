@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 /**
  * The unit in which changelog files are fetched and cached: a small file, or about 2 MiB of a large
  * one. From another node it has only the selected columns and buckets. From this node it has all,
- * so that readers with any selection share one read. See journal/single-stream.md.
+ * so that readers with any selection share one read, unless the reader filters by key. See
+ * journal/single-stream.md.
  */
 record ChangelogSegment(
     TableHandle table, long snapshotId, ChangelogFile file, Key key, Supplier<BitSet> skippedRows) {
@@ -49,9 +50,9 @@ record ChangelogSegment(
       if (!selection.includesFile(file)) {
         continue;
       }
-      boolean isLocal = table.isChangelogLocal(file);
-      List<ColumnDefinition> columns = isLocal ? allColumns : selectedColumns;
-      BitSet buckets = isLocal ? file.buckets() : selection.selectBuckets(file);
+      boolean isWhole = !selection.isByKey() && table.isChangelogLocal(file);
+      List<ColumnDefinition> columns = isWhole ? allColumns : selectedColumns;
+      BitSet buckets = isWhole ? file.buckets() : selection.selectBuckets(file);
       Supplier<BitSet> skippedRows =
           file.skippedRows() == null
               ? BitSet::new

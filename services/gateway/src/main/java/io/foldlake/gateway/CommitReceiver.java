@@ -74,7 +74,7 @@ final class CommitReceiver implements CallListener {
       sequence = JsonRequest.requireField("sequence", firstSequence);
       nextReplySequence = sequence;
     }
-    this.table = context.openTable(request);
+    this.table = context.openTable(call, request);
     this.call = call;
     this.isStream = isStream;
     TableDefinition definition =

@@ -3,6 +3,7 @@ package io.foldlake.gateway;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.BitSet;
@@ -15,21 +16,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstBuckets for one partition of a reader, the first buckets of its files; else null.
  *     Disjoint sets divide the files of every snapshot, whoever owned their buckets at the time
+ * @param isByKey whether a filter on the key has excluded buckets
  */
-record FileSelection(BitSet buckets, @Nullable BitSet firstBuckets, Set<Integer> fieldIds) {
+record FileSelection(
+    BitSet buckets, @Nullable BitSet firstBuckets, Set<Integer> fieldIds, boolean isByKey) {
   static FileSelection parseSelection(
       JsonRequest request, int bucketCount, List<ColumnDefinition> columns) {
     List<Integer> firstBuckets = request.findBuckets("first_buckets", bucketCount);
     return new FileSelection(
         toBitSet(request.getBuckets(bucketCount)),
         firstBuckets == null ? null : toBitSet(firstBuckets),
-        getFieldIds(columns));
+        getFieldIds(columns),
+        false);
   }
 
   static FileSelection selectAllFiles(List<ColumnDefinition> columns) {
     BitSet buckets = new BitSet();
     buckets.set(0, TableDefinition.MAX_BUCKET_COUNT);
-    return new FileSelection(buckets, null, getFieldIds(columns));
+    return new FileSelection(buckets, null, getFieldIds(columns), false);
+  }
+
+  /** Keeps the buckets that can have rows that match {@code filters}. */
+  FileSelection restrictToKeys(TableDefinition definition, List<ColumnFilter> filters) {
+    BitSet matching = KeyFilters.findBuckets(definition, filters);
+    if (matching.cardinality() == definition.bucketCount()) {
+      return this;
+    }
+    matching.and(buckets);
+    return new FileSelection(matching, firstBuckets, fieldIds, true);
   }
 
   boolean isPartition() {

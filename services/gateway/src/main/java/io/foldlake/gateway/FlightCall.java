@@ -49,6 +49,7 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private final InboundMemory.CallAccount memory = InboundMemory.getCurrentAccount();
   private volatile @Nullable CallListener listener;
   private volatile WorkClass workClass = WorkClass.COMMIT;
+  private volatile TableRename.@Nullable NamedTable table;
   private volatile boolean isClosed;
   private volatile boolean isProcessing;
   private final AtomicLong sentBytes = new AtomicLong();
@@ -132,6 +133,15 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   /** Sets the class in which the following messages are counted. */
   void setWorkClass(WorkClass newClass) {
     workClass = newClass;
+  }
+
+  void setTable(TableRename.NamedTable newTable) {
+    table = newTable;
+  }
+
+  /** Returns the table of a stream, once its listener has started. */
+  TableRename.@Nullable NamedTable findTable() {
+    return listener == null ? null : table;
   }
 
   boolean isReady() {

@@ -68,6 +68,7 @@ public final class FlightGateway implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter connections;
   private final PeriodicTask stallCheck;
+  private final PeriodicTask renameCheck;
   private final Server server;
   private final SqlEngine sqlEngine;
 
@@ -113,7 +114,7 @@ public final class FlightGateway implements AutoCloseable {
     connections =
         new ConnectionLimiter(
             MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes / BYTES_PER_CONNECTION));
-    sqlEngine = new SqlEngine(FlightSqlService::readChanges, scheduler, sqlLimits);
+    sqlEngine = new SqlEngine(FlightSqlService::openChanges, scheduler, sqlLimits);
 
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
@@ -193,6 +194,13 @@ public final class FlightGateway implements AutoCloseable {
             StallMonitor.CHECK_INTERVAL,
             new StallMonitor(context, connections)::checkCalls);
     stallCheck.start();
+    renameCheck =
+        new PeriodicTask(
+            scheduler,
+            "rename check",
+            TableRename.CHECK_INTERVAL,
+            () -> TableRename.abortRenamedCalls(context));
+    renameCheck.start();
   }
 
   private static SslContext createTlsContext(GatewaySecurity security) {
@@ -218,6 +226,7 @@ public final class FlightGateway implements AutoCloseable {
   @Override
   public void close() {
     stallCheck.close();
+    renameCheck.close();
     try {
       server.shutdownNow().awaitTermination(2, TimeUnit.SECONDS);
     } catch (InterruptedException _) {

@@ -60,6 +60,7 @@ final class FlightRouter {
     new TagActions(context).registerActions(actions);
     new WriterActions(context).registerActions(actions);
     actions.put("alter_table", request -> AlterAction.alterTable(context, request));
+    actions.put("rename_table", request -> TableRename.renameTable(context, request));
     actions.put("locate_buckets", request -> LocateAction.locateBuckets(context, request));
     new ClusterActions(context).registerActions(actions);
     new TokenActions(context.admission().findTokens()).registerActions(actions);

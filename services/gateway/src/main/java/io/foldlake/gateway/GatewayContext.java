@@ -23,4 +23,11 @@ record GatewayContext(
   TableHandle openTable(JsonRequest request) {
     return tables.openTable(request.getName("table"), request.findString("table_id"));
   }
+
+  /** Opens the table of a stream, which ends when the table is renamed. */
+  TableHandle openTable(FlightCall call, JsonRequest request) {
+    TableHandle table = openTable(request);
+    call.setTable(new TableRename.NamedTable(request.getName("table"), table));
+    return table;
+  }
 }

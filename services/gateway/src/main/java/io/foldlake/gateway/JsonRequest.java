@@ -12,6 +12,8 @@ import io.foldlake.format.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -167,6 +169,26 @@ final class JsonRequest {
 
   long getSnapshotId(String name) {
     return requireField(name, findSnapshotId(name));
+  }
+
+  /** Returns an ISO 8601 time with an offset as Unix milliseconds, rounded down. */
+  long getTimeMillis(String name) {
+    try {
+      return OffsetDateTime.parse(requireField(name, findString(name))).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException _) {
+      throw createTypeError(
+          name, fields.get(name), "an ISO 8601 time with an offset, such as 2027-01-07T04:30:00Z");
+    }
+  }
+
+  /** Returns a name that a table can be given. */
+  String getNewTableName(String name) {
+    String text = getName(name);
+    if (text.contains("/") || text.contains("\\") || text.startsWith(".") || text.startsWith("_")) {
+      throw FoldlakeException.invalidArgument(
+          "%s=%s contains a slash or backslash, or starts with . or _", name, text);
+    }
+    return text;
   }
 
   /** Returns a boolean that is false by default. */

@@ -83,7 +83,7 @@ final class LookupExchange implements CallListener, MessageSource {
     this.context = context;
     this.call = call;
     this.snapshotId = request.findSnapshotId("snapshot_id");
-    this.table = context.openTable(request);
+    this.table = context.openTable(call, request);
     TableDefinition naming =
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, snapshotId);
     TableDefinition latest = table.getDefinition();

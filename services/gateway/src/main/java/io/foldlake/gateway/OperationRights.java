@@ -25,6 +25,11 @@ final class OperationRights {
   private static final Requirement TABLE_READ = requireTableRight(Right.READ);
   private static final Requirement TABLE_WRITE = requireTableRight(Right.WRITE);
   private static final Requirement TABLE_ADMIN = requireTableRight(Right.ADMIN);
+  private static final Requirement BOTH_NAMES_ADMIN =
+      (caller, request) -> {
+        TABLE_ADMIN.checkCaller(caller, request);
+        caller.checkRight(Right.ADMIN, request.getName("new_name"));
+      };
   private static final Requirement CLUSTER_ADMIN =
       (caller, _) -> caller.checkClusterRight(Right.ADMIN);
 
@@ -41,6 +46,7 @@ final class OperationRights {
           entry("locate_buckets", TABLE_MONITOR),
           entry("list_consumers", TABLE_MONITOR),
           entry("list_tags", TABLE_MONITOR),
+          entry("find_snapshot", TABLE_READ),
           entry("scan", TABLE_READ),
           entry("changes", TABLE_READ),
           entry("lookup", TABLE_READ),
@@ -62,6 +68,7 @@ final class OperationRights {
           entry("create_table", TABLE_ADMIN),
           entry("alter_table", TABLE_ADMIN),
           entry("drop_table", TABLE_ADMIN),
+          entry("rename_table", BOTH_NAMES_ADMIN),
           entry("drain_node", CLUSTER_ADMIN),
           entry("remove_node", CLUSTER_ADMIN),
           entry("recover_tables", CLUSTER_ADMIN),

@@ -74,7 +74,7 @@ final class ScanSource implements MessageSource {
         "totals",
         "deleted_keys",
         ColumnBinding.SCHEMA_SNAPSHOT_ID);
-    TableHandle table = context.openTable(request);
+    TableHandle table = context.openTable(call, request);
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
     this.scansDeletedKeys = request.getFlag("deleted_keys");

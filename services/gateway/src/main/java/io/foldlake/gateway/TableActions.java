@@ -8,8 +8,10 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Futures;
 import io.foldlake.security.Right;
+import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
@@ -17,6 +19,8 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +43,7 @@ final class TableActions {
     actions.put("list_tables", this::listTables);
     actions.put("describe_table", this::describeTable);
     actions.put("drop_table", this::dropTable);
+    actions.put("find_snapshot", this::findSnapshot);
     actions.put("set_consumer", this::setConsumer);
     actions.put("list_consumers", this::listConsumers);
     actions.put("delete_consumer", this::deleteConsumer);
@@ -75,12 +80,13 @@ final class TableActions {
             .flatMap(run -> run.slices().stream())
             .toList();
     Map<String, @Nullable Object> reply = new LinkedHashMap<>();
-    reply.put("table", table.getTableName());
+    reply.put("table", head.state().tableName());
     reply.put("table_id", table.getTableId());
     reply.put("snapshot_id", head.snapshot().getSnapshotId());
     reply.put("earliest_snapshot_id", head.state().snapshotFloor());
     reply.put("earliest_after_snapshot_id", head.state().changelogFloor());
     reply.put("max_dropped_snapshot_id", head.state().maxDroppedSnapshotId());
+    reply.put("rename_count", head.state().renameCount());
     reply.put(
         "max_sorted_run_count",
         buckets.stream().mapToInt(bucket -> bucket.runs().size()).max().orElse(0));
@@ -129,8 +135,27 @@ final class TableActions {
     }
   }
 
+  private Object findSnapshot(JsonRequest request) {
+    long timeMillis = request.allowFields("time").getTimeMillis("time");
+    TableHandle table = context.openTable(request);
+    long aheadMillis =
+        timeMillis - table.getClockSteps().convertToWallTime(table.getClusterTimeMillis());
+    if (aheadMillis > ClockSteps.TOLERANCE_MILLIS) {
+      throw new FoldlakeException(
+          ErrorCode.SNAPSHOT_NOT_FOUND,
+          "table=%s time=%s is in the future, by ahead_ms=%d"
+              .formatted(table.getTableName(), Instant.ofEpochMilli(timeMillis), aheadMillis));
+    }
+    if (aheadMillis >= 0) {
+      // The client's clock is ahead, and a commit can still get a time before the requested one.
+      context.scheduler().sleep(Duration.ofMillis(aheadMillis + 1));
+    }
+    return buildObject(
+        "snapshot_id", CommitTimes.findPositionAt(table, table.readHead().state(), timeMillis));
+  }
+
   private Object setConsumer(JsonRequest request) {
-    request.allowFields("consumer", "snapshot_id", "expected_version");
+    request.allowFields("consumer", "snapshot_id", "expected_version", "keep_snapshot");
     return updateConsumer(request, request.getSnapshotId("snapshot_id"));
   }
 
@@ -142,7 +167,13 @@ final class TableActions {
       table.readHead().state().checkPosition(null, snapshotId);
     }
     TableState.ConsumerUpdate update =
-        getCoordinator().updateConsumer(table.getTableId(), consumer, snapshotId, expectedVersion);
+        getCoordinator()
+            .updateConsumer(
+                table.getTableId(),
+                consumer,
+                snapshotId,
+                expectedVersion,
+                request.getFlag("keep_snapshot"));
     return buildObject("applied", update.isApplied(), "version", update.version());
   }
 

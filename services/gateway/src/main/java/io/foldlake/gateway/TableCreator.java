@@ -42,11 +42,7 @@ final class TableCreator implements CallListener {
     if (fields == null) {
       throw FoldlakeException.invalidArgument("create_table needs the table's Arrow schema");
     }
-    String name = request.getName("table");
-    if (name.contains("/") || name.contains("\\") || name.startsWith(".") || name.startsWith("_")) {
-      throw FoldlakeException.invalidArgument(
-          "table=%s contains a slash or backslash, or starts with . or _", name);
-    }
+    String name = request.getNewTableName("table");
     String tableId = request.findString("table_id");
     if (tableId != null && !tableId.matches("[0-9a-f]{16}")) {
       throw FoldlakeException.invalidArgument(

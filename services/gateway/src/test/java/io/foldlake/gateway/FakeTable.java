@@ -118,27 +118,22 @@ final class FakeTable {
     TableHandle handle =
         createStub(
             TableHandle.class,
-            Map.of(
-                "getTableId",
-                _ -> "0123",
-                "getDefinition",
-                _ -> DEFINITION,
-                "beginCommit",
-                _ -> beginCommit(),
-                "openSnapshotLazily",
-                _ -> openSnapshot(),
-                "readHead",
-                _ -> readHead(),
-                "awaitSnapshotAfter",
-                arguments -> awaitSnapshotAfter((Long) arguments[0]),
-                "getChangelogFiles",
-                arguments -> List.of(describeFile((Long) arguments[0])),
-                "readSkippedRows",
-                arguments -> skippedRows.get((Long) arguments[0]),
-                "isChangelogLocal",
-                _ -> isLocal,
-                "readChangelog",
-                arguments -> readChangelog((ChangelogProjection) arguments[1])));
+            Map.ofEntries(
+                Map.entry("getTableName", _ -> "fake"),
+                Map.entry("getTableId", _ -> "0123"),
+                Map.entry("getDefinition", _ -> DEFINITION),
+                Map.entry("beginCommit", _ -> beginCommit()),
+                Map.entry("openSnapshotLazily", _ -> openSnapshot()),
+                Map.entry("readHead", _ -> readHead()),
+                Map.entry(
+                    "awaitSnapshotAfter", arguments -> awaitSnapshotAfter((Long) arguments[0])),
+                Map.entry(
+                    "getChangelogFiles", arguments -> List.of(describeFile((Long) arguments[0]))),
+                Map.entry("readSkippedRows", arguments -> skippedRows.get((Long) arguments[0])),
+                Map.entry("isChangelogLocal", _ -> isLocal),
+                Map.entry(
+                    "readChangelog",
+                    arguments -> readChangelog((ChangelogProjection) arguments[1]))));
     return createStub(TableService.class, Map.of("openTable", _ -> handle));
   }
 
@@ -159,6 +154,7 @@ final class FakeTable {
             0,
             new TreeMap<>(),
             new TreeMap<>(),
+            0,
             0),
         null);
   }

@@ -40,7 +40,7 @@ final class ObjectResolver {
   /** The content of an object, and the time of its snapshot. */
   record ResolvedObject(long sizeBytes, RangeReader content, long timestampMillis) {}
 
-  private record NamedSnapshot(String tableName, ExportedSnapshot snapshot) {}
+  private record NamedSnapshot(TableHandle table, ExportedSnapshot snapshot) {}
 
   private record VectorKey(SnapshotLocation location, long fileId) {}
 
@@ -92,7 +92,7 @@ final class ObjectResolver {
         snapshots.get(
             new SnapshotLocation(keyParts.group(1), Long.parseLong(keyParts.group(2))),
             this::loadSnapshot);
-    checkReadRight(named.tableName(), keyParts.group(1));
+    checkReadRight(named.table().getTableName(), keyParts.group(1));
     ExportedSnapshot snapshot = named.snapshot();
     String name = keyParts.group(3);
     Matcher nameParts = FILE_NAME.matcher(name);
@@ -124,7 +124,7 @@ final class ObjectResolver {
     TableHandle table = tables.openTable(tableName, location.tableId());
     try (SnapshotReader reader = table.openSnapshot(location.snapshotId())) {
       return new NamedSnapshot(
-          tableName, ExportedSnapshot.collectFiles(location, reader, table.getClockSteps()));
+          table, ExportedSnapshot.collectFiles(location, reader, table.getClockSteps()));
     }
   }
 

@@ -41,7 +41,7 @@ record TableDetail(
     RoundHistory.Summary rounds = Futures.join(collector.fetchRounds(head.state()));
     TableDefinition definition = head.snapshot().getDefinition();
     return new TableDetail(
-        table.getTableName(),
+        head.state().tableName(),
         definition.schema().columns().stream()
             .map(column ->
                 new Column(

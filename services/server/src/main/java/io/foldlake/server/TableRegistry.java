@@ -2,6 +2,7 @@ package io.foldlake.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.cluster.TableAssignment;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.NonBlocking;
@@ -58,7 +59,17 @@ public final class TableRegistry {
         state.tableId(),
         id ->
             new LocalTable(
-                id, state.tableName(), definition, log, engine, new BucketStateCache(log)));
+                id,
+                () -> findTableName(id, state.tableName()),
+                definition,
+                log,
+                engine,
+                new BucketStateCache(log)));
+  }
+
+  private String findTableName(String tableId, String defaultName) {
+    TableAssignment assignment = context.membership().getView().tables().get(tableId);
+    return assignment == null ? defaultName : assignment.tableName();
   }
 
   TableMemory getMemory() {

@@ -1,14 +1,23 @@
 package io.foldlake.sql;
 
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** Reads changelogs for queries. */
 public interface ChangelogAccess {
-  /** Returns the changes of one snapshot in order. Iterating blocks. */
-  Iterator<RowBatch> readChanges(
-      TableHandle table, long snapshotId, List<ColumnDefinition> columns);
+  /**
+   * Returns the function from a snapshot id to its changes in order, which include at least those
+   * that match {@code filters}. Iterating blocks.
+   */
+  LongFunction<Iterator<RowBatch>> openChanges(
+      TableHandle table,
+      TableDefinition definition,
+      List<ColumnDefinition> columns,
+      List<ColumnFilter> filters);
 }

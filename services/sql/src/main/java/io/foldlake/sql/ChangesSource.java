@@ -1,14 +1,18 @@
 package io.foldlake.sql;
 
+import static java.util.function.Predicate.not;
+
 import io.foldlake.changelog.ChangeColumns;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
-import io.foldlake.format.TableSchema;
+import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.TableDefinition;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * The changes after {@code afterSnapshotId} and up to {@code endSnapshotId}, in order and in the
@@ -17,7 +21,7 @@ import java.util.List;
 record ChangesSource(
     ChangelogAccess changelogs,
     TableHandle table,
-    TableSchema schema,
+    TableDefinition definition,
     long afterSnapshotId,
     long endSnapshotId)
     implements RowSource {
@@ -26,7 +30,8 @@ record ChangesSource(
 
   @Override
   public List<ColumnDefinition> getColumns() {
-    return ChangeColumns.appendChangeColumns(schema.columns());
+    return ChangeColumns.appendCommitTime(
+        ChangeColumns.appendChangeColumns(definition.schema().columns()));
   }
 
   @Override
@@ -37,6 +42,13 @@ record ChangesSource(
   @Override
   public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
     List<ColumnDefinition> columns = columnIndexes.stream().map(getColumns()::get).toList();
+    int timeIndex = columns.indexOf(ChangeColumns.COMMIT_TIME);
+    LongFunction<Iterator<RowBatch>> changes =
+        changelogs.openChanges(
+            table,
+            definition,
+            columns.stream().filter(not(ChangeColumns.COMMIT_TIME::equals)).toList(),
+            filters);
     return List.of(() ->
         new Iterator<>() {
           private long snapshotId = afterSnapshotId;
@@ -50,10 +62,13 @@ record ChangesSource(
           @Override
           public RowBatch next() {
             if (batches.hasNext()) {
-              return batches.next();
+              return timeIndex < 0
+                  ? batches.next()
+                  : ChangeColumns.insertCommitTime(
+                      batches.next(), timeIndex, CommitTimes.getCommitMillis(table, snapshotId));
             }
             // An empty batch lets the caller notice a cancellation between snapshots.
-            batches = changelogs.readChanges(table, ++snapshotId, columns);
+            batches = changes.apply(++snapshotId);
             return NO_ROWS;
           }
         });

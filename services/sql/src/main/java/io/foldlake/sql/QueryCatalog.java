@@ -3,18 +3,15 @@ package io.foldlake.sql;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.format.TableSchema;
-import io.foldlake.runtime.ClockSteps;
+import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +30,7 @@ final class QueryCatalog implements AutoCloseable {
   private final ChangelogAccess changelogs;
   private final SqlCounters counters;
   private final Map<String, BoundTable> tables = new HashMap<>();
+  private final Map<String, BoundTable> tablesById = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
   private final Set<String> referencedTableNames = ConcurrentHashMap.newKeySet();
   private boolean isClosed;
@@ -57,8 +55,8 @@ final class QueryCatalog implements AutoCloseable {
     if (table == null) {
       TableHandle handle = openTable(name);
       table =
-          tables.computeIfAbsent(
-              handle.getTableName(),
+          tablesById.computeIfAbsent(
+              handle.getTableId(),
               _ -> {
                 TableHandle.TableHead head = handle.readHead();
                 return new BoundTable(handle, head.state(), head.snapshot());
@@ -131,18 +129,11 @@ final class QueryCatalog implements AutoCloseable {
       case CONSUMERS -> SystemTable.listConsumers(state, table.handle().getClockSteps());
       case TAGS -> SystemTable.listTags(state);
       case CHANGES ->
-          isSchemaOnly
-              ? new ChangesSource(
-                  changelogs,
-                  table.handle(),
-                  getSchemaAt(table, (Long) Objects.requireNonNullElse(arguments.get(2), latestId)),
-                  latestId,
-                  latestId)
-              : createChangesSource(
-                  table,
-                  tableId,
-                  (Long) getArgument(function, arguments, 1),
-                  (Long) Objects.requireNonNullElse(arguments.get(2), latestId));
+          createChangesSource(
+              table,
+              tableId,
+              isSchemaOnly ? null : (String) getArgument(function, arguments, 1),
+              (String) arguments.get(2));
       default -> {
         long snapshotId =
             function == TableFunction.READ_TABLE || (isSchemaOnly && arguments.get(1) == null)
@@ -160,10 +151,6 @@ final class QueryCatalog implements AutoCloseable {
             snapshot.getBuckets().stream().mapToLong(BucketState::liveRowCount).sum());
       }
     };
-  }
-
-  private static TableSchema getSchemaAt(BoundTable table, long snapshotId) {
-    return table.snapshot().getDefinition().revertColumnsTo(snapshotId).schema();
   }
 
   private static Object getArgument(
@@ -184,7 +171,8 @@ final class QueryCatalog implements AutoCloseable {
       return (Long) position;
     }
     if (function == TableFunction.AT_TIME) {
-      return findSnapshotAt(table, Math.floorDiv((Long) position, 1000));
+      return CommitTimes.findSnapshotAt(
+          table.handle(), table.state(), Math.floorDiv((Long) position, 1000));
     }
     Long snapshotId = table.state().tags().get((String) position);
     if (snapshotId == null) {
@@ -195,46 +183,29 @@ final class QueryCatalog implements AutoCloseable {
     return snapshotId;
   }
 
-  /** Returns the last snapshot that was committed at or before a time. */
-  private static long findSnapshotAt(BoundTable table, long timeMillis) {
-    long lowId = table.state().snapshotFloor();
-    ClockSteps steps = table.handle().getClockSteps();
-    long earliestMillis = steps.convertToWallTime(table.handle().getTimestampMillis(lowId));
-    if (timeMillis < earliestMillis) {
-      throw new FoldlakeException(
-          lowId == 0 ? ErrorCode.SNAPSHOT_NOT_FOUND : ErrorCode.SNAPSHOT_EXPIRED,
-          "table=%s time=%s is before earliest_snapshot_id=%d of time=%s"
-              .formatted(
-                  table.state().tableName(),
-                  Instant.ofEpochMilli(timeMillis),
-                  lowId,
-                  Instant.ofEpochMilli(earliestMillis)));
-    }
-    for (long highId = table.state().headSnapshotId(); lowId < highId; ) {
-      long middleId = (lowId + highId + 1) >>> 1;
-      if (steps.convertToWallTime(table.handle().getTimestampMillis(middleId)) <= timeMillis) {
-        lowId = middleId;
-      } else {
-        highId = middleId - 1;
-      }
-    }
-    return lowId;
-  }
-
+  /** A null {@code after} gives the schema only, and a null {@code end} is the latest snapshot. */
   private RowSource createChangesSource(
-      BoundTable table, @Nullable String tableId, long afterSnapshotId, long endSnapshotId) {
-    table.state().checkPosition(tableId, afterSnapshotId);
-    table.state().checkChangelogRange(afterSnapshotId, Math.max(afterSnapshotId, endSnapshotId));
-    if (endSnapshotId < afterSnapshotId) {
-      throw FoldlakeException.invalidArgument(
-          "end_snapshot_id=%d is before after_snapshot_id=%d", endSnapshotId, afterSnapshotId);
+      BoundTable table, @Nullable String tableId, @Nullable String after, @Nullable String end) {
+    long endId =
+        end == null ? table.state().headSnapshotId() : PositionArgument.resolvePosition(table, end);
+    long afterId = endId;
+    if (after != null) {
+      afterId = PositionArgument.resolvePosition(table, after);
+      if (!PositionArgument.isTime(after)) {
+        table.state().checkPosition(tableId, afterId);
+      }
+      table.state().checkChangelogRange(afterId, Math.max(afterId, endId));
+      if (endId < afterId) {
+        throw FoldlakeException.invalidArgument(
+            "end_snapshot_id=%d is before after_snapshot_id=%d", endId, afterId);
+      }
     }
     return new ChangesSource(
         changelogs,
         table.handle(),
-        getSchemaAt(table, endSnapshotId),
-        afterSnapshotId,
-        endSnapshotId);
+        table.snapshot().getDefinition().revertColumnsTo(endId),
+        afterId,
+        endId);
   }
 
   @Override

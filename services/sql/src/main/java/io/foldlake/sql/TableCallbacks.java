@@ -83,7 +83,10 @@ final class TableCallbacks {
       long signature = getLong("table_function_get_signature", builder.address());
       List<ColumnType> types = function.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
-        long type = DuckDb.getType(factory, SqlTypes.getTypeName(types.get(index)));
+        long type =
+            function.isPosition(index)
+                ? PositionArgument.createParameterType(factory)
+                : DuckDb.getType(factory, SqlTypes.getTypeName(types.get(index)));
         callFunction(
             "function_signature_add_parameter",
             signature,
@@ -161,7 +164,11 @@ final class TableCallbacks {
     for (ColumnType type : function.getParameterTypes()) {
       try (Handle value =
           createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
-        values.add(Objects.toString(SqlTypes.readValue(type, value.address()), null));
+        values.add(
+            function.isPosition(values.size())
+                ? PositionArgument.encodeValue(
+                    getLong("context_get_factory", arguments[2]), value.address())
+                : Objects.toString(SqlTypes.readValue(type, value.address()), null));
       }
     }
     Execution execution = Execution.getCurrentExecution();

@@ -32,7 +32,12 @@ enum TableFunction {
       case AT_SNAPSHOT -> List.of(STRING, BIGINT);
       case AT_TIME -> List.of(STRING, INSTANT);
       case AT_TAG -> List.of(STRING, STRING);
-      case CHANGES -> List.of(STRING, BIGINT, BIGINT);
+      case CHANGES -> List.of(STRING, STRING, STRING);
     };
+  }
+
+  /** Returns whether the string of a parameter is that of a {@link PositionArgument}. */
+  boolean isPosition(int parameterIndex) {
+    return this == CHANGES && parameterIndex > 0;
   }
 }

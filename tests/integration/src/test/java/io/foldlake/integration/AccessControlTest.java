@@ -117,6 +117,7 @@ class AccessControlTest {
                     "verify_table",
                     "describe_writer",
                     "list_writers",
+                    "find_snapshot",
                     "set_consumer",
                     "pin_snapshot",
                     "unpin_snapshot",
@@ -130,6 +131,7 @@ class AccessControlTest {
                     "import_writers",
                     "run_maintenance",
                     "alter_table",
+                    "rename_table",
                     "drop_table"));
     operations.get("monitor").put("get_schema", client -> client.getSchema("{" + field + "}"));
     for (String request :
@@ -237,6 +239,29 @@ class AccessControlTest {
       }
     }
     assertThat(cluster.admin.openTable("matrix").describeTable().rowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void renameNeedsAdminRightOnBothNamesAndGrantsFollowNames() throws IOException {
+    Table table = cluster.createTable("team_a", ROWS);
+    String token = cluster.createToken("team_*", "admin");
+    try (StockFlightClient client = cluster.openStockClient(1, token)) {
+      assertThatThrownBy(
+              () -> client.runAction("rename_table", "{'table':'team_a','new_name':'hidden'}"))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+      assertThatThrownBy(
+              () -> client.runAction("rename_table", "{'table':'secret','new_name':'team_b'}"))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+      assertThatThrownBy(() ->
+              client.runAction(
+                  "rename_table",
+                  "{'table':'team_a','table_id':'%s','new_name':'team_b','expected_rename_count':0}"
+                      .formatted(secretTable.getTableId())))
+          .hasMessageStartingWith("TABLE_NOT_FOUND");
+      table.renameTable("hidden");
+      assertThatThrownBy(() -> client.readStream("{'op':'scan','table':'hidden'}"))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+    }
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.foldlake.client.ChangelogReader;
 import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.CommitResult;
 import io.foldlake.client.Filter;
+import io.foldlake.client.FollowBatch;
+import io.foldlake.client.FollowRequest;
 import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.NodeStatistics;
@@ -16,6 +18,7 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
+import io.foldlake.client.TableFollower;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterDescription;
 import io.foldlake.common.ChangelogPosition;
@@ -23,6 +26,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -338,6 +342,91 @@ class JavaClientTest extends RunningClusterTest {
                 table,
                 ScanRequest.ALL_ROWS.withFilters(List.of(new Filter("blob", "=", new byte[] {1})))))
         .isEmpty();
+  }
+
+  @Test
+  void followerResumesAfterEveryBatchAndAfterItsSnapshotExpires() {
+    Table table =
+        CounterTable.createTable(
+            client, "followed", Map.of("snapshot_retention", "1ms", "changelog_retention", "1ms"));
+    Map<Long, Long> expectedRows = new HashMap<>();
+    Random random = new Random(3);
+    long scannedId = CounterTable.commitChanges(client, table, random, 5, expectedRows);
+    Map<Long, Long> foldedRows = new HashMap<>();
+    String firstPosition;
+    try (TableFollower follower = table.openFollower(FollowRequest.startAt("job", null))) {
+      firstPosition = follower.getPosition();
+    }
+    long endId = CounterTable.commitChanges(client, table, random, 3, expectedRows);
+    table.compactTable();
+    do {
+      table.expireSnapshots();
+    } while (table.describeTable().earliestSnapshotId() <= scannedId);
+
+    String position = firstPosition;
+    for (boolean isDone = false; !isDone; ) {
+      try (TableFollower follower = table.openFollower(FollowRequest.startAt("job", position))) {
+        FollowBatch batch = follower.readBatch();
+        if (batch.rows().getRowCount() > 1 && position.endsWith(":0")) {
+          // The position of a follower whose gateway sent the first row in a batch of its own.
+          try (VectorSchemaRoot firstRow = batch.rows().slice(0, 1)) {
+            CounterTable.foldBatch(firstRow, foldedRows);
+          }
+          position = position.replaceFirst("0$", "1");
+        } else {
+          CounterTable.foldBatch(batch.rows(), foldedRows);
+          position = batch.position();
+          isDone = batch.isEndOfSnapshot() && batch.snapshotId() == endId;
+        }
+      }
+    }
+    assertThat(foldedRows).isEqualTo(expectedRows);
+    assertErrorCode(
+        ErrorCode.SNAPSHOT_EXPIRED,
+        () -> table.openFollower(FollowRequest.startAt("job", firstPosition)));
+    assertErrorCode(
+        ErrorCode.INVALID_ARGUMENT, () -> table.openFollower(FollowRequest.startAt("job", "7")));
+  }
+
+  @Test
+  void readsChangesAfterTimeWithTheirCommitTime() {
+    Table table = CounterTable.createTable(client, "timed", Map.of());
+    commitRows(table, List.of(1, 1));
+    ChangelogPosition position = table.findPosition(Instant.now());
+    assertThat(position).isEqualTo(table.createPosition(1));
+    commitRows(table, List.of(2, 2));
+    try (ChangelogReader reader =
+        table.openChangelogReader(ChangelogRequest.startAfter(position).withCommitTime(true))) {
+      Instant time =
+          Instant.ofEpochMilli(
+              (Long) reader.readBatch().rows().getVector("_commit_time").getObject(0));
+      assertThat(table.findPosition(time).snapshotId()).isEqualTo(2);
+      assertThat(table.findPosition(time.minusMillis(1)).snapshotId()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void renameEndsOpenStreamsAndIsAppliedOnce() throws IOException {
+    Table table = CounterTable.createTable(client, "before_rename", Map.of());
+    commitRows(table, List.of(1, 1));
+    Table renamed;
+    try (ChangelogReader reader = table.openChangelogReader(ChangelogRequest.startAfter(1))) {
+      renamed = table.renameTable("after_rename");
+      assertErrorCode(ErrorCode.TABLE_NOT_FOUND, reader::readBatch);
+    }
+    assertErrorCode(ErrorCode.TABLE_NOT_FOUND, () -> commitRows(table, List.of(2, 2)));
+    assertThat(CounterTable.foldChanges(renamed)).isEqualTo(Map.of(1L, 1L));
+
+    String repetition =
+        "{'table':'before_rename','table_id':'%s','new_name':'after_rename','expected_rename_count':0}"
+            .formatted(table.getTableId());
+    try (StockFlightClient late = new StockFlightClient(cluster.getEndpoint(1))) {
+      late.runAction("rename_table", repetition);
+      renamed.renameTable("before_rename");
+      assertThatThrownBy(() -> late.runAction("rename_table", repetition))
+          .hasMessageContaining("TABLE_NOT_FOUND");
+    }
+    assertThat(table.describeTable().renameCount()).isEqualTo(2);
   }
 
   @Test

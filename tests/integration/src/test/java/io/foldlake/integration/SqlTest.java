@@ -13,9 +13,13 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Calendar;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -128,6 +132,27 @@ class SqlTest extends RunningClusterTest {
           .hasMessageContaining("TABLE_NOT_FOUND");
       assertThatThrownBy(() -> runQuery(connection, "DELETE FROM jdbc_rows"))
           .hasMessageContaining("read-only");
+    }
+  }
+
+  @Test
+  void readsChangesAfterTimeParameter() throws SQLException {
+    Table table = createTable("timed");
+    commitRows(table, List.of(1, "first", 0));
+    try (Connection connection = openConnection();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT status FROM changes('timed', ?::TIMESTAMPTZ, NULL)")) {
+      String firstMillis =
+          runQuery(connection, "SELECT epoch_ms(_commit_time) FROM changes('timed', 0, 1)")
+              .getFirst();
+      table.findPosition(Instant.now());
+      commitRows(table, List.of(2, "second", 0));
+      statement.setTimestamp(
+          1,
+          new Timestamp(Long.parseLong(firstMillis)),
+          Calendar.getInstance(TimeZone.getTimeZone("UTC")));
+      assertThat(readRows(statement.executeQuery())).containsExactly("second");
     }
   }
 

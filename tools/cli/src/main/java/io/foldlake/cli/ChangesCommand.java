@@ -22,16 +22,19 @@ final class ChangesCommand extends SingleTableCommand {
 
   @Option(
       names = {"--after", "--after-snapshot-id"},
-      paramLabel = "[TABLE_ID:]ID",
+      paramLabel = "[TABLE_ID:]ID|TIME",
       description =
-          "Start after this snapshot. Default: the consumer's position, else the oldest retained change.")
+          "Start after this snapshot or ISO 8601 time. Default: the consumer's position, else the oldest retained change.")
   @Nullable String afterPosition;
 
   @Option(
       names = {"--end", "--end-snapshot-id"},
-      paramLabel = "ID",
-      description = "The last snapshot to print. Default: the latest.")
-  @Nullable Long endSnapshotId;
+      paramLabel = "ID|TIME",
+      description = "The last snapshot to print, or the last commit time. Default: the latest.")
+  @Nullable String endPosition;
+
+  @Option(names = "--commit-time", description = "Add the column _commit_time.")
+  boolean includesCommitTime;
 
   @Option(
       names = "--follow",
@@ -55,7 +58,7 @@ final class ChangesCommand extends SingleTableCommand {
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
     if (isFollowing
-        && endSnapshotId == null
+        && endPosition == null
         && selection.limit == null
         && printer.format == Printer.Format.JSON) {
       throw FoldlakeException.invalidArgument(
@@ -66,7 +69,7 @@ final class ChangesCommand extends SingleTableCommand {
       start = table.findConsumer(consumer).map(ConsumerDescription::snapshotId).orElse(null);
     }
     TableDescription description = table.describeTable();
-    Long end = endSnapshotId;
+    Long end = endPosition == null ? null : resolveEnd(table, endPosition);
     if (end == null && !isFollowing) {
       // A start after the latest snapshot is left for the server to refuse as SNAPSHOT_NOT_FOUND.
       end = Math.max(description.snapshotId(), start == null ? 0 : start);
@@ -80,11 +83,16 @@ final class ChangesCommand extends SingleTableCommand {
             .withBuckets(selection.buckets)
             .withSchemaSnapshotId(schemaSnapshotId)
             .withFilters(filters.parseFilters(table, schemaSnapshotId, allocator))
-            .withSkipUnchangedUpdates(skipsUnchangedUpdates);
+            .withSkipUnchangedUpdates(skipsUnchangedUpdates)
+            .withCommitTime(includesCommitTime);
     try (ChangelogReader reader = table.openChangelogReader(request)) {
       printChanges(table, reader);
     }
     return 0;
+  }
+
+  private static long resolveEnd(Table table, String text) {
+    return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : resolvePosition(table, text);
   }
 
   private void printChanges(Table table, ChangelogReader reader) throws IOException {

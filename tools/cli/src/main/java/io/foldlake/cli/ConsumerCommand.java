@@ -44,8 +44,8 @@ final class ConsumerCommand {
     @Parameters(
         index = "2",
         arity = "0..1",
-        paramLabel = "[TABLE_ID:]SNAPSHOT_ID",
-        description = "The last processed snapshot. Default: the latest.")
+        paramLabel = "[TABLE_ID:]SNAPSHOT_ID|TIME",
+        description = "The last processed snapshot or commit time. Default: the latest.")
     @Nullable String positionText;
 
     @Override

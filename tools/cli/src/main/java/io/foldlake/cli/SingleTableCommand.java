@@ -3,7 +3,11 @@ package io.foldlake.cli;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.Table;
 import io.foldlake.common.ChangelogPosition;
+import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import org.apache.arrow.memory.BufferAllocator;
 import picocli.CommandLine.Parameters;
 
@@ -16,12 +20,25 @@ abstract class SingleTableCommand extends ClientCommand {
   abstract int runCommand(Table table, BufferAllocator allocator) throws IOException;
 
   /**
-   * Returns the snapshot id of {@code [TABLE_ID:]SNAPSHOT_ID}, unless it can be of another table.
+   * Returns the snapshot id of {@code [TABLE_ID:]SNAPSHOT_ID}, unless it can be of another table,
+   * or the position of an ISO 8601 time.
    */
   static long resolvePosition(Table table, String text) {
+    if (text.matches("[0-9]{4}-.*")) {
+      return table.findPosition(parseTime(text)).snapshotId();
+    }
     ChangelogPosition position = ChangelogPosition.parsePosition(text);
     table.checkPosition(position);
     return position.snapshotId();
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+    } catch (DateTimeParseException e) {
+      throw FoldlakeException.invalidArgument(
+          "time=%s is not ISO 8601 with an offset, such as 2027-01-07T04:30:00Z", text);
+    }
   }
 
   @Override

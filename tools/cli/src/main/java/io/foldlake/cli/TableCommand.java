@@ -18,13 +18,14 @@ import picocli.CommandLine.Parameters;
 /** {@code foldlake table}. */
 @Command(
     name = "table",
-    description = "Create, inspect, alter, maintain and drop tables.",
+    description = "Create, inspect, alter, rename, maintain and drop tables.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       TableCommand.Create.class,
       TableCommand.ListTables.class,
       TableCommand.Describe.class,
       AlterCommand.class,
+      TableCommand.Rename.class,
       TableCommand.Drop.class,
       TableCommand.Compact.class,
       TableCommand.Expire.class
@@ -121,6 +122,22 @@ final class TableCommand {
       if (printer.isText()) {
         printer.printRecords(description.columns(), "name", "type", "nullable");
       }
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "rename",
+      description = "Rename a table. Clients of the former name get an error.")
+  static final class Rename extends SingleTableCommand {
+    @Parameters(index = "1", paramLabel = "NEW_NAME", description = "A name that no table has.")
+    String newName = "";
+
+    @Override
+    int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      printer.printResult(
+          table.renameTable(newName).describeTable(),
+          "Renamed table %s to %s".formatted(tableName, newName));
       return 0;
     }
   }

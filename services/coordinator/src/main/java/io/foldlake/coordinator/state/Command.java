@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.MergeDroppedNames.class),
   @JsonSubTypes.Type(Command.FinishRestore.class),
   @JsonSubTypes.Type(Command.DropTable.class),
+  @JsonSubTypes.Type(Command.RenameTable.class),
   @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
   @JsonSubTypes.Type(Command.RaiseTerm.class),
   @JsonSubTypes.Type(Command.UpdateHead.class),
@@ -66,6 +67,8 @@ public sealed interface Command {
 
   record DropTable(String tableId, @Nullable Long expectedSnapshotId) implements Command {}
 
+  record RenameTable(String tableId, String newName, long expectedRenameCount) implements Command {}
+
   record ForgetDroppedTable(String tableId) implements Command {}
 
   record RaiseTerm(String tableId, long expectedTerm, String committerNodeId)
@@ -87,8 +90,17 @@ public sealed interface Command {
       implements TableCommand {}
 
   record SetConsumer(
-      String tableId, String consumerName, long snapshotId, @Nullable Long expectedVersion)
-      implements TableCommand {}
+      String tableId,
+      String consumerName,
+      long snapshotId,
+      @Nullable Long expectedVersion,
+      boolean keepsSnapshot)
+      implements TableCommand {
+    public SetConsumer(
+        String tableId, String consumerName, long snapshotId, @Nullable Long expectedVersion) {
+      this(tableId, consumerName, snapshotId, expectedVersion, false);
+    }
+  }
 
   record DeleteConsumer(String tableId, String consumerName, @Nullable Long expectedVersion)
       implements TableCommand {}

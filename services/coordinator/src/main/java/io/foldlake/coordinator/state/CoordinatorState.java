@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
-      new RecordEnvelope<>("FLCS", 2, Image.class);
+      new RecordEnvelope<>("FLCS", 3, Image.class);
 
   /** Exceeds the number of entries that can follow the last stored catalog. */
   private static final long RESTORE_VERSION_GAP = 1_000_000_000;
@@ -109,6 +109,7 @@ public final class CoordinatorState {
                     || expectedSnapshotId == getTableRecord(tableId).getState().headSnapshotId()
                 ? dropTable(tableId)
                 : Outcome.NOT_APPLIED;
+        case Command.RenameTable command -> renameTable(command);
         case Command.ForgetDroppedTable command ->
             droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
         case Command.PutToken(TokenState token) -> {
@@ -185,8 +186,11 @@ public final class CoordinatorState {
   private Outcome restoreTable(TableState state) {
     TableRecord previous = tablesById.get(state.tableId());
     TableRecord namesake = tablesByName.get(state.tableName());
-    if (previous == null && namesake != null) {
+    if (namesake != null && !namesake.getState().tableId().equals(state.tableId())) {
       removeTable(namesake.getState());
+    }
+    if (previous != null) {
+      tablesByName.remove(previous.getState().tableName());
     }
     droppedTableIds.remove(state.tableId());
     indexTable(TableRecord.restoreTable(state, previous, version));
@@ -234,6 +238,24 @@ public final class CoordinatorState {
   private void indexTable(TableRecord table) {
     tablesById.put(table.getAssignment().tableId(), table);
     tablesByName.put(table.getAssignment().tableName(), table);
+  }
+
+  private Outcome renameTable(Command.RenameTable command) {
+    TableRecord table = getTableRecord(command.tableId());
+    TableState state = table.getState();
+    if (state.renameCount() != command.expectedRenameCount()) {
+      return new Outcome(false, state, null, "");
+    }
+    if (tablesByName.containsKey(command.newName())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_EXISTS, "table=%s already exists".formatted(command.newName()));
+    }
+    tablesByName.remove(state.tableName());
+    droppedNames.recordRename(state.tableName());
+    table.renameTable(command.newName(), droppedNames.getMaxSnapshotId(command.newName()), version);
+    indexTable(table);
+    viewVersion = version;
+    return new Outcome(true, table.getState(), null, "");
   }
 
   private Outcome dropTable(String tableId) {

@@ -1,5 +1,6 @@
 package io.foldlake.coordinator.state;
 
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.coordinator.TableState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * For each table name, an upper bound of the snapshot ids that dropped tables issued under it.
+ * For each table name, an upper bound of the snapshot ids that former tables issued under it.
  * Beyond {@code capacity} names, the lowest bound is evicted and applies to every name.
  */
 public final class DroppedNames {
@@ -50,6 +51,11 @@ public final class DroppedNames {
 
   void recordDrop(TableState table) {
     raiseBound(table.tableName(), Math.max(table.headSnapshotId(), table.maxDroppedSnapshotId()));
+  }
+
+  /** Calls that are open can issue further snapshot ids under a name that a table has left. */
+  void recordRename(String formerName) {
+    raiseBound(formerName, ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID);
   }
 
   void mergeImage(Image image) {

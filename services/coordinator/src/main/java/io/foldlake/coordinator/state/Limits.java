@@ -32,6 +32,7 @@ public final class Limits {
       }
       case Command.ImportTable imported -> checkName("tableName", imported.table().tableName());
       case Command.DropTable drop -> checkName("tableId", drop.tableId());
+      case Command.RenameTable rename -> checkName("newName", rename.newName());
       case Command.ForgetDroppedTable forget -> checkName("tableId", forget.tableId());
       case Command.RaiseTerm raise -> checkName("committerNodeId", raise.committerNodeId());
       case Command.UpdateHead update -> checkName("manifestName", update.manifestName());

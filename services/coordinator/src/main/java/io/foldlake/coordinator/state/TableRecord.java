@@ -33,6 +33,9 @@ final class TableRecord {
 
   private final TableState initialState;
   private final SortedMap<String, Pin> pins;
+  private String tableName;
+  private long renameCount;
+  private long maxDroppedSnapshotId;
   private @Nullable String committerNodeId;
   private long term;
   private long headSnapshotId;
@@ -49,6 +52,9 @@ final class TableRecord {
   TableRecord(Image image) {
     initialState = image.state();
     pins = new TreeMap<>(image.pins());
+    tableName = image.state().tableName();
+    renameCount = initialState.renameCount();
+    maxDroppedSnapshotId = image.state().maxDroppedSnapshotId();
     committerNodeId = initialState.committerNodeId();
     term = initialState.term();
     headSnapshotId = initialState.headSnapshotId();
@@ -81,7 +87,8 @@ final class TableRecord {
             0,
             new TreeMap<>(),
             new TreeMap<>(),
-            maxDroppedSnapshotId);
+            maxDroppedSnapshotId,
+            0);
     return new TableRecord(new Image(state, new TreeMap<>(), version, version));
   }
 
@@ -90,7 +97,8 @@ final class TableRecord {
     var table = new TableRecord(new Image(state, new TreeMap<>(), version, version));
     SortedMap<String, ConsumerPosition> positions = new TreeMap<>(state.consumers());
     positions.replaceAll((_, position) ->
-        new ConsumerPosition(position.snapshotId(), position.updatedAtMillis(), version));
+        new ConsumerPosition(
+            position.snapshotId(), position.updatedAtMillis(), version, position.keepsSnapshot()));
     table.consumers = Collections.unmodifiableSortedMap(positions);
     return table;
   }
@@ -109,10 +117,18 @@ final class TableRecord {
     assignedVersion = version;
   }
 
+  /** {@code maxSnapshotId} bounds the ids that other tables have issued under {@code newName}. */
+  void renameTable(String newName, long maxSnapshotId, long version) {
+    tableName = newName;
+    renameCount++;
+    maxDroppedSnapshotId = Math.max(maxDroppedSnapshotId, maxSnapshotId);
+    markChanged(version);
+  }
+
   TableState getState() {
     return new TableState(
         initialState.tableId(),
-        initialState.tableName(),
+        tableName,
         initialState.definition(),
         initialState.createdAtMillis(),
         committerNodeId,
@@ -125,12 +141,12 @@ final class TableRecord {
         orphanFloor,
         consumers,
         tags,
-        initialState.maxDroppedSnapshotId());
+        maxDroppedSnapshotId,
+        renameCount);
   }
 
   TableAssignment getAssignment() {
-    return new TableAssignment(
-        initialState.tableId(), initialState.tableName(), committerNodeId, term);
+    return new TableAssignment(initialState.tableId(), tableName, committerNodeId, term);
   }
 
   /** Returns the state version of the last change. */
@@ -233,11 +249,14 @@ final class TableRecord {
 
   private boolean setConsumer(Command.SetConsumer command, long timeMillis, long version) {
     checkSnapshot(command.snapshotId(), "changelogFloor", changelogFloor);
+    if (command.keepsSnapshot() && !getState().isSnapshotKept(command.snapshotId())) {
+      checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
+    }
     checkCapacity("consumerCount", consumers, command.consumerName(), Limits.MAX_CONSUMER_COUNT);
     return replaceConsumer(
         command.consumerName(),
         command.expectedVersion(),
-        new ConsumerPosition(command.snapshotId(), timeMillis, version));
+        new ConsumerPosition(command.snapshotId(), timeMillis, version, command.keepsSnapshot()));
   }
 
   private boolean replaceConsumer(
@@ -274,11 +293,7 @@ final class TableRecord {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "Tag %s of table %s already names snapshotId=%d, not %d"
-              .formatted(
-                  command.tagName(),
-                  initialState.tableName(),
-                  taggedSnapshotId,
-                  command.snapshotId()));
+              .formatted(command.tagName(), tableName, taggedSnapshotId, command.snapshotId()));
     }
     return Outcome.APPLIED;
   }
@@ -292,13 +307,13 @@ final class TableRecord {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "snapshotId=%d of table %s is below %s=%d"
-              .formatted(snapshotId, initialState.tableName(), floorName, floor));
+              .formatted(snapshotId, tableName, floorName, floor));
     }
     if (snapshotId > headSnapshotId) {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_NOT_FOUND,
           "snapshotId=%d of table %s is after headSnapshotId=%d"
-              .formatted(snapshotId, initialState.tableName(), headSnapshotId));
+              .formatted(snapshotId, tableName, headSnapshotId));
     }
   }
 

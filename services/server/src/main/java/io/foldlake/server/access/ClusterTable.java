@@ -168,7 +168,7 @@ final class ClusterTable implements TableHandle {
 
   private SnapshotReader pinSnapshot(TableState state, Snapshot snapshot) {
     long snapshotId = snapshot.getSnapshotId();
-    if (state.tags().containsValue(snapshotId)) {
+    if (state.isSnapshotKept(snapshotId)) {
       return new PinnedSnapshotReader(table.engine(), resolver, snapshot, () -> {});
     }
     pins.pinSnapshot(snapshotId);

@@ -134,7 +134,7 @@ final class SnapshotResolver {
           "table=%s snapshot_id=%d is after the latest snapshot_id=%d"
               .formatted(table.tableName(), snapshotId, state.headSnapshotId()));
     }
-    if (snapshotId < state.snapshotFloor() && !state.tags().containsValue(snapshotId)) {
+    if (snapshotId < state.snapshotFloor() && !state.isSnapshotKept(snapshotId)) {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "table=%s snapshot_id=%d is before earliest_snapshot_id=%d"

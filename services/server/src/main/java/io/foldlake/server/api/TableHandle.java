@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public interface TableHandle {
   String getTableId();
 
+  /** Returns the name that this node has last heard of, which can be outdated after a rename. */
   String getTableName();
 
   /**

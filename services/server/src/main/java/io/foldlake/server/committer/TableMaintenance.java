@@ -225,10 +225,7 @@ final class TableMaintenance implements AutoCloseable {
 
   private static GarbageCollector.Retention describeRetention(TableState state, Snapshot head) {
     return new GarbageCollector.Retention(
-        head,
-        state.snapshotFloor(),
-        state.changelogFloor(),
-        state.tags().values().stream().distinct().sorted().toList());
+        head, state.snapshotFloor(), state.changelogFloor(), state.listKeptSnapshotIds());
   }
 
   @Override

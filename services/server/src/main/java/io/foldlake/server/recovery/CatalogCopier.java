@@ -1,17 +1,22 @@
 package io.foldlake.server.recovery;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.SharedRead;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.recovery.CatalogCopy.Kind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,9 @@ public final class CatalogCopier implements AutoCloseable {
   private @Nullable WrittenCopy lastCopy;
   private long comparedNanos;
 
+  /** By table id, in the last whole copy that this node has written. */
+  private volatile Map<String, Long> copiedRenameCounts = Map.of();
+
   /** Starts the periodic copies. */
   public CatalogCopier(ServerContext context) {
     this.context = context;
@@ -45,11 +53,24 @@ public final class CatalogCopier implements AutoCloseable {
 
   /** Stores the current state of one table, or for null of the whole catalog. */
   public void storeCopy(@Nullable String tableId) {
-    if (tableId == null) {
+    Catalog table = tableId == null ? null : context.coordinator().getCatalog(tableId);
+    if (table == null || needsWholeCopy(table.tables().getFirst())) {
       var _ = catalogWriter.getValue();
     } else {
-      var _ = writeCopy(Kind.TABLE, context.coordinator().getCatalog(tableId));
+      var _ = writeCopy(Kind.TABLE, table);
     }
+  }
+
+  /**
+   * A table's copy replaces the table of its name. So it must follow a whole copy with the renames
+   * that concern this name, even if the call that made one has failed to write that.
+   */
+  private boolean needsWholeCopy(TableState table) {
+    boolean canFollowRename =
+        table.renameCount() > 0
+            || table.maxDroppedSnapshotId() == ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID;
+    return canFollowRename
+        && copiedRenameCounts.getOrDefault(table.tableId(), -1L) != table.renameCount();
   }
 
   private void updateCopy() {
@@ -91,6 +112,8 @@ public final class CatalogCopier implements AutoCloseable {
                 name.clusterId().equals(clusterId) && name.getVersion() <= catalog.version())
             .toList();
     WrittenCopy written = writeCopy(Kind.CATALOG, catalog);
+    copiedRenameCounts =
+        catalog.tables().stream().collect(toMap(TableState::tableId, TableState::renameCount));
     CatalogCopy.deleteCopies(context.store(), includedNames);
     return written;
   }

@@ -3,6 +3,7 @@ package io.foldlake.server.recovery;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TableState.ConsumerPosition;
 import io.foldlake.server.ServerContext;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
@@ -214,6 +215,15 @@ final class TableRecovery {
             notes.add("tag=%s is left out: snapshot_id=%d was deleted".formatted(name, snapshotId));
           }
         });
+    SortedMap<String, ConsumerPosition> consumers = new TreeMap<>(copy.consumers());
+    consumers.replaceAll((_, position) ->
+        new ConsumerPosition(
+            position.snapshotId(),
+            position.updatedAtMillis(),
+            position.version(),
+            position.keepsSnapshot()
+                && position.snapshotId() >= changelogFloor
+                && isComplete(head, headId, headId, List.of(position.snapshotId()))));
     return new TableState(
         copy.tableId(),
         copy.tableName(),
@@ -228,9 +238,10 @@ final class TableRecovery {
         changelogFloor,
         objects.findMaxEpoch(copy.collectionEpoch()) + 1,
         copy.orphanFloor(),
-        copy.consumers(),
+        consumers,
         tags,
-        copy.maxDroppedSnapshotId());
+        copy.maxDroppedSnapshotId(),
+        copy.renameCount());
   }
 
   /** Returns the manifests that can have been published after the copy, the latest first. */

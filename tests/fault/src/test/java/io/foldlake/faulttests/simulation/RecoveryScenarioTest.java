@@ -13,6 +13,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.SnapshotReader;
+import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.recovery.RecoveryReport;
 import java.nio.ByteBuffer;
@@ -122,6 +123,46 @@ class RecoveryScenarioTest {
                   readCoordinator(scenario, coordinator -> coordinator.getTableByName("dropped"))
                       .maxDroppedSnapshotId())
               .isPositive();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void swappedNamesAndKeptSnapshotSurvive(boolean isReverted) {
+    runScenario(
+        Scenario.SHORT_RETENTION,
+        scenario -> {
+          long keptId = scenario.commitRows(put(0, "first"));
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.updateConsumer(tableId, "follower", keptId, null, true));
+          String leftId = createTable(scenario, "left");
+          String rightId = createTable(scenario, "right");
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.callCoordinator((coordinator, _) -> {
+            coordinator.renameTable(leftId, "spare", 0);
+            coordinator.renameTable(rightId, "left", 0);
+            coordinator.renameTable(leftId, "right", 1);
+          });
+          createTable(scenario, "spare");
+          scenario.commitRows(put(0, "second"));
+          scenario.runTableTask(TableHandle::compactTable);
+          scenario.sleepSeconds(4);
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+            assertThat(recoverTables(scenario, false))
+                .extracting(RecoveryReport::error)
+                .containsOnlyNulls();
+          }
+
+          scenario.cluster.waitUntil("every node runs", scenario.cluster::isEveryNodeRunning);
+          assertThat(scenario.readState().snapshotFloor()).isGreaterThan(keptId);
+          assertThat(scenario.scanRows(keptId)).isEqualTo(Map.of(0L, "first"));
+          assertThat(scanTable(scenario, "left")).isEqualTo(Map.of(1L, "right"));
+          assertThat(scanTable(scenario, "right")).isEqualTo(Map.of(1L, "left"));
+          assertThat(scanTable(scenario, "spare")).isEqualTo(Map.of(1L, "spare"));
         });
   }
 

@@ -290,7 +290,7 @@ final class Scenario {
   }
 
   private static NavigableSet<Long> listRetainedIds(TableState state) {
-    NavigableSet<Long> snapshotIds = new TreeSet<>(state.tags().values());
+    NavigableSet<Long> snapshotIds = new TreeSet<>(state.listKeptSnapshotIds());
     LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).forEach(snapshotIds::add);
     return snapshotIds;
   }

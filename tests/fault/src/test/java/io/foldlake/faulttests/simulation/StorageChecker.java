@@ -131,7 +131,7 @@ final class StorageChecker {
                       log.loadSnapshot(state.headManifest()),
                       state.snapshotFloor(),
                       state.changelogFloor(),
-                      List.copyOf(new TreeSet<>(state.tags().values()))),
+                      state.listKeptSnapshotIds()),
                   object -> liveNames.add(object.getName(state.tableId())));
           boolean holds = query.apply(state.tableId(), liveNames);
           if (!holds) {

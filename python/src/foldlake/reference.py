@@ -1,0 +1,37 @@
+"""The identity of a table, which its scans, streams and writers share."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from foldlake.gateways import GatewayPool, encode_request
+
+
+@dataclass(frozen=True)
+class TableReference:
+    """Sends requests on one table id. Thread-safe."""
+
+    pool: GatewayPool
+    name: str
+    table_id: str
+    bucket_count: int
+    _consumer_versions: dict[str, int] = field(default_factory=dict, init=False)
+
+    def encode_request(self, **fields: Any) -> bytes:
+        return encode_request({"table": self.name, "table_id": self.table_id, **fields})
+
+    def run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
+        request = {"table": self.name, "table_id": self.table_id, **fields}
+        return self.pool.run_action(name, request, has_effect=has_effect)
+
+    def update_consumer(self, action: str, consumer: str, **fields: Any) -> None:
+        """Update a consumer on condition of its version, so that a late attempt undoes nothing."""
+        while True:
+            version = self._consumer_versions.get(consumer, 0)
+            reply = self.run_action(
+                action, has_effect=True, consumer=consumer, expected_version=version, **fields
+            )
+            self._consumer_versions[consumer] = reply["version"]
+            if reply["applied"]:
+                return
