@@ -28,6 +28,7 @@ import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -55,6 +56,7 @@ public final class GatewayWarmUp {
   public static void lookUpRows(
       TableService tables, Scheduler scheduler, String tableName, RowBatch keyRows) {
     String secret = UUID.randomUUID().toString();
+    Path unusedDirectory = Path.of(UUID.randomUUID().toString());
     InetAddress host = InetAddress.getLoopbackAddress();
     try (var gateway =
         new FlightGateway(
@@ -63,7 +65,8 @@ public final class GatewayWarmUp {
             new InetSocketAddress(host, 0),
             MEMORY_BYTES,
             0,
-            SqlLimits.deriveLimits(MEMORY_BYTES, 1, new ProcessMemory(() -> 0, MEMORY_BYTES)),
+            SqlLimits.deriveLimits(
+                MEMORY_BYTES, 1, unusedDirectory, new ProcessMemory(() -> 0, MEMORY_BYTES)),
             new NoNodes(),
             null,
             List.of(new SecretCheck(secret)))) {

@@ -12,6 +12,7 @@ import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -54,7 +55,7 @@ class FlightGatewayTest {
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           MEMORY_BYTES,
           MEMORY_BYTES / 4,
-          SqlLimits.deriveLimits(MEMORY_BYTES, 1, ProcessMemory.UNLIMITED),
+          SqlLimits.deriveLimits(MEMORY_BYTES, 1, Path.of("target"), ProcessMemory.UNLIMITED),
           FakeTable.createStub(NodeDescriber.class, Map.of()),
           null);
   private final RootAllocator allocator = new RootAllocator();

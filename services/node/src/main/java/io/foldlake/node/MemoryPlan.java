@@ -24,6 +24,14 @@ record MemoryPlan(
   /** G1's card tables, bitmaps and remembered sets take up to this share of the heap size. */
   private static final int COLLECTOR_OVERHEAD_PERCENT = 6;
 
+  /**
+   * Returns the memory of all running queries. They borrow half of the direct memory, which a node
+   * allocates only at its peaks; the kernel refuses their allocations while the node uses it.
+   */
+  long getQueryMemoryBytes() {
+    return sqlBytes + directBytes / 2;
+  }
+
   /** Throws INVALID_ARGUMENT if {@code limitBytes} is too small for {@code roles}. */
   static MemoryPlan divideLimit(long limitBytes, List<NodeRole> roles) {
     boolean hasTableRole = roles.contains(NodeRole.WORKER) || roles.contains(NodeRole.GATEWAY);

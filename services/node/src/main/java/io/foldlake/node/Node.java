@@ -211,8 +211,9 @@ public final class Node implements AutoCloseable {
                   plan.gatewayBytes(),
                   plan.changelogCacheBytes(),
                   SqlLimits.deriveLimits(
-                      plan.sqlBytes(),
+                      plan.getQueryMemoryBytes(),
                       runtime.availableProcessors(),
+                      config.dataDirectory(),
                       new ProcessMemory(
                           () -> isAloneInProcess ? ProcessStatistics.getResidentBytes() : 0,
                           config.memoryLimitBytes())),

@@ -4,11 +4,16 @@ import static io.foldlake.sql.DuckDb.createHandle;
 
 import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 
-/** The DuckDB instance that the queries of a node share. It stores nothing and opens no files. */
+/**
+ * A DuckDB instance that runs one query at a time, since DuckDB's limits apply to a whole instance.
+ * It stores nothing, and opens only its spill files.
+ */
 final class Database {
   /** In order, since each of the last two prevents some of the others. */
   private static final List<String> SETTINGS =
@@ -16,7 +21,6 @@ final class Database {
           "TimeZone = 'UTC'",
           "autoinstall_known_extensions = false",
           "autoload_known_extensions = false",
-          "temp_directory = ''",
           // Otherwise the memory of a failed query stays resident until later queries reuse it.
           "allocator_background_threads = true",
           // It would merge two scans of a table although they were given different filters.
@@ -28,13 +32,18 @@ final class Database {
   private final Handle instance;
   private final BufferAllocator allocator = new RootAllocator();
 
-  Database(long memoryBytes, int threadCount) {
+  Database(SqlLimits.Budget budget, Path spillDirectory) {
     try (Arena arena = Arena.ofConfined()) {
-      // By default, four threads for each core wait to read files.
-      String[] names = {
-        "threads", "async_threads", "memory_limit", "pin_threads", "disable_database_invalidation"
-      };
-      String[] values = {Integer.toString(threadCount), "0", memoryBytes + "B", "off", "true"};
+      Map<String, String> options =
+          Map.of(
+              "threads", Integer.toString(budget.threadCount()),
+              // By default, four threads for each core wait to read files.
+              "async_threads", "0",
+              "memory_limit", budget.memoryBytes() + "B",
+              "pin_threads", "off",
+              "disable_database_invalidation", "true");
+      String[] names = options.keySet().toArray(String[]::new);
+      String[] values = options.values().toArray(String[]::new);
       instance =
           createHandle(
               "instance",
@@ -48,6 +57,11 @@ final class Database {
     }
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
+      session.executeCommand(
+          "SET GLOBAL temp_directory = '%s'"
+              .formatted(spillDirectory.toString().replace("'", "''")));
+      session.executeCommand(
+          "SET GLOBAL max_temp_directory_size = '%dB'".formatted(budget.spillBytes()));
       SETTINGS.forEach(setting -> session.executeCommand("SET GLOBAL " + setting));
     }
   }

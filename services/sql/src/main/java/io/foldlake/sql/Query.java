@@ -2,6 +2,7 @@ package io.foldlake.sql;
 
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
+import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,7 @@ final class Query {
   private static final AtomicLong LAST_ID = new AtomicLong();
 
   private final long queryId = LAST_ID.incrementAndGet();
+  private final Scheduler scheduler;
   private final QueryCatalog catalog;
   private final String sql;
   private final @Nullable List<QueryParameter> parameters;
@@ -36,6 +38,7 @@ final class Query {
   private final Map<Long, TableScan> scans = new ConcurrentHashMap<>();
   private final AtomicInteger openRequestCount = new AtomicInteger();
   private final AtomicLong interruptedMillis = new AtomicLong();
+  private boolean hasSentRows;
   private Schema resultSchema = new Schema(List.of());
 
   /**
@@ -43,10 +46,12 @@ final class Query {
    * @param sink null to describe the statement without reading rows
    */
   Query(
+      Scheduler scheduler,
       QueryCatalog catalog,
       String sql,
       @Nullable List<QueryParameter> parameters,
       @Nullable ResultSink sink) {
+    this.scheduler = scheduler;
     this.catalog = catalog;
     this.sql = sql;
     this.parameters = parameters;
@@ -111,6 +116,11 @@ final class Query {
       }
     } else if (message instanceof ProcessMessage.ResultBatch(ProcessMessage.Bytes header)
         && sink != null) {
+      // A small result, such as that of a key lookup, does not wait for a prepare.
+      if (hasSentRows) {
+        scheduler.getCommitGate().awaitTurn();
+      }
+      hasSentRows = true;
       CompletableFuture<?> readiness = sink.sendBatch(header.viewBytes(), body.viewBytes());
       if (!readiness.isDone()) {
         CompletableFuture.anyOf(readiness, outcome).join();
@@ -191,7 +201,7 @@ final class Query {
     List<ColumnType> types =
         open.columnIndexes().stream().map(index -> columns.get(index).type()).toList();
     long scanId = LAST_ID.incrementAndGet();
-    scans.put(scanId, new TableScan(this, types, splits));
+    scans.put(scanId, new TableScan(scheduler, this, types, splits));
     return new ProcessMessage.Scan(scanId, splits.size());
   }
 }

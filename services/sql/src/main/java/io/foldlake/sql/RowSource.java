@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.WorkClass;
 import java.util.Iterator;
 import java.util.List;
 
@@ -11,6 +12,10 @@ interface RowSource {
   /** Rows that one thread reads. Opening and iterating can block. */
   interface Split {
     Iterator<RowBatch> openSplit();
+
+    default WorkClass getWorkClass() {
+      return WorkClass.BULK;
+    }
   }
 
   List<ColumnDefinition> getColumns();

@@ -8,6 +8,7 @@ import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
@@ -15,8 +16,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,18 @@ record SnapshotSource(
     implements RowSource {
   private static final int MAX_LOOKUP_KEY_COUNT = 8192;
   private static final int KEYS_PER_SPLIT = 512;
+
+  private record LookupSplit(Supplier<RowBatch> lookup) implements Split {
+    @Override
+    public Iterator<RowBatch> openSplit() {
+      return List.of(lookup.get()).iterator();
+    }
+
+    @Override
+    public WorkClass getWorkClass() {
+      return WorkClass.INTERACTIVE;
+    }
+  }
 
   @Override
   public List<ColumnDefinition> getColumns() {
@@ -54,7 +69,7 @@ record SnapshotSource(
           .mapToObj(index ->
               keys.sliceRows(
                   index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
-          .<Split>map(splitKeys -> () -> List.of(lookUpRows(splitKeys, columnIndexes)).iterator())
+          .<Split>map(splitKeys -> new LookupSplit(() -> lookUpRows(splitKeys, columnIndexes)))
           .toList();
     }
     SnapshotReader reader = catalog.openSnapshot(table, snapshotId);

@@ -44,6 +44,8 @@ public final class SqlEngine implements AutoCloseable {
             new LinkedBlockingQueue<>(limits.maxQueuedCount()),
             Thread.ofPlatform().name("foldlake-sql-", 0).daemon().factory());
     threads.allowCoreThreadTimeOut(true);
+    // A node that was killed leaves its spill files.
+    SqlProcess.deleteFiles(limits.spillDirectory(), _ -> true);
   }
 
   /** Sends the result of a statement to {@code sink}. Cancelling the future stops the query. */
@@ -81,7 +83,8 @@ public final class SqlEngine implements AutoCloseable {
           "the statement has length=%d; limit=%d",
           sql.length(), StatementGuard.MAX_STATEMENT_LENGTH);
     }
-    Query query = new Query(new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
+    Query query =
+        new Query(scheduler, new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
     CompletableFuture<QueryDescription> outcome = query.getOutcome();
     Runnable task = () -> runQuery(query);
     try {

@@ -1,37 +1,49 @@
 package io.foldlake.sql;
 
 import io.foldlake.common.FoldlakeException;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
  * The resources of the queries of one node.
  *
- * @param memoryBytes DuckDB's memory, which the running queries share
- * @param threadCount the threads that can work on one query
+ * @param budget what each running query has to itself
+ * @param spillDirectory holds only the temporary files of queries
  * @param timeout from the arrival of a query until its last row is sent
  */
 public record SqlLimits(
-    long memoryBytes,
-    int threadCount,
+    Budget budget,
+    Path spillDirectory,
     int maxRunningCount,
     int maxQueuedCount,
     Duration timeout,
     ProcessMemory processMemory) {
-  /** About what one thread needs for the partial hash tables of an aggregate. */
-  private static final long THREAD_BYTES = 24 << 20;
+  /** About what one thread needs to spill an aggregate, a sort or a window. */
+  private static final long THREAD_BYTES = 40 << 20;
+
+  /** A node runs more than the least number of queries if each keeps this much memory. */
+  private static final long AMPLE_QUERY_BYTES = 1 << 30;
+
+  /** The limits of one query's DuckDB instance. */
+  public record Budget(long memoryBytes, long spillBytes, int threadCount) {}
 
   static FoldlakeException createMemoryError(String cause) {
     return FoldlakeException.limitExceeded(
-        "the SQL memory of this gateway is exhausted: %s", cause);
+        "the query needs more memory or spill space than this gateway gives it: %s", cause);
   }
 
+  /** Divides {@code memoryBytes} and a tenth of the disk among the running queries. */
   public static SqlLimits deriveLimits(
-      long memoryBytes, int coreCount, ProcessMemory processMemory) {
-    int threadCount = Math.clamp(memoryBytes / THREAD_BYTES, 1, coreCount);
+      long memoryBytes, int coreCount, Path dataDirectory, ProcessMemory processMemory) {
+    int maxRunningCount = Math.clamp(memoryBytes / AMPLE_QUERY_BYTES, 4, 16);
+    long queryBytes = memoryBytes / maxRunningCount;
     return new SqlLimits(
-        memoryBytes,
-        threadCount,
-        Math.clamp(threadCount, 4, 16),
+        new Budget(
+            queryBytes,
+            dataDirectory.toFile().getTotalSpace() / 10 / maxRunningCount,
+            Math.clamp(queryBytes / THREAD_BYTES, 1, coreCount)),
+        dataDirectory.resolve("sql-spill"),
+        maxRunningCount,
         512,
         Duration.ofMinutes(10),
         processMemory);

@@ -1,7 +1,9 @@
 package io.foldlake.sql;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,6 +71,7 @@ final class SqlProcess {
 
   private final Scheduler scheduler;
   private final ProcessMemory nodeMemory;
+  private final Path spillDirectory;
   private final Path directory = Files.createTempDirectory("foldlake-sql-");
   private final ServerSocketChannel listener =
       ServerSocketChannel.open(StandardProtocolFamily.UNIX);
@@ -81,10 +85,13 @@ final class SqlProcess {
   SqlProcess(Scheduler scheduler, SqlLimits limits) throws IOException {
     this.scheduler = scheduler;
     this.nodeMemory = limits.processMemory();
+    this.spillDirectory = limits.spillDirectory();
     try {
+      Files.createDirectories(spillDirectory);
       listener.bind(UnixDomainSocketAddress.of(directory.resolve(SOCKET_NAME)), 1024);
-      process = createLauncher(limits).start();
-    } catch (IOException e) {
+      // A process inherits the priority of the thread that starts it.
+      process = Futures.join(scheduler.submit(WorkClass.BULK, () -> startProcess(limits)));
+    } catch (IOException | RuntimeException e) {
       releaseResources();
       throw e;
     }
@@ -94,7 +101,7 @@ final class SqlProcess {
     watchMemory();
   }
 
-  private ProcessBuilder createLauncher(SqlLimits limits) {
+  private Process startProcess(SqlLimits limits) {
     List<String> command =
         new ArrayList<>(
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -103,8 +110,12 @@ final class SqlProcess {
     Stream.of(
             SqlProcessMain.class.getName(),
             directory,
-            limits.memoryBytes(),
-            limits.threadCount(),
+            spillDirectory.toAbsolutePath(),
+            limits.budget().memoryBytes(),
+            Math.min(
+                limits.budget().spillBytes(),
+                spillDirectory.toFile().getUsableSpace() / 2 / limits.maxRunningCount()),
+            limits.budget().threadCount(),
             limits.maxRunningCount())
         .forEach(argument -> command.add(argument.toString()));
     var launcher =
@@ -115,7 +126,11 @@ final class SqlProcess {
     launcher.environment().keySet().retainAll(Set.of("LD_LIBRARY_PATH", "LC_ALL", "LANG"));
     launcher.environment().putAll(ENVIRONMENT);
     launcher.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    return launcher;
+    try {
+      return launcher.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void startThread(Runnable task) {
@@ -269,6 +284,7 @@ final class SqlProcess {
 
   private void releaseResources() {
     deleteFiles(directory, _ -> true);
+    deleteFiles(spillDirectory, _ -> true);
     idleConnections.forEach(ProcessConnection::close);
     try {
       listener.close();
@@ -277,13 +293,15 @@ final class SqlProcess {
     }
   }
 
-  /** Deletes the selected files of a directory, and the directory if that empties it. */
+  /** Deletes the selected files below a directory, and the directory if that empties it. */
   static void deleteFiles(Path directory, Predicate<Path> isSelected) {
-    try (Stream<Path> files = Files.list(directory)) {
-      files.filter(isSelected).forEach(file -> file.toFile().delete());
-    } catch (IOException e) {
-      LOG.debug("the other process has deleted directory={}", directory, e);
+    try (Stream<Path> files = Files.walk(directory)) {
+      files
+          .filter(isSelected)
+          .sorted(Comparator.reverseOrder())
+          .forEach(file -> file.toFile().delete());
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("directory={} is already deleted", directory, e);
     }
-    directory.toFile().delete();
   }
 }

@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +25,7 @@ public final class SqlProcessMain {
   private final Path socket;
   private final NodeClient node;
   private final Map<Long, Execution> executions = new ConcurrentHashMap<>();
-  private final CompletableFuture<Database> database = new CompletableFuture<>();
+  private final CompletableFuture<List<Database>> databases = new CompletableFuture<>();
   private volatile @Nullable DataLimit dataLimit;
 
   private SqlProcessMain(Path directory) {
@@ -33,8 +35,8 @@ public final class SqlProcessMain {
   }
 
   /**
-   * Takes the directory of the node's socket, DuckDB's memory and thread count, and the number of
-   * query threads.
+   * Takes the directories of the node's socket and of spill files, the components of a query's
+   * budget, and the number of query threads.
    */
   public static void main(String[] arguments) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
@@ -47,17 +49,29 @@ public final class SqlProcessMain {
     });
     var process = new SqlProcessMain(Path.of(arguments[0]));
     Thread.ofPlatform().name("interrupts").start(process::readInterrupts);
-    for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
+    int threadCount = Integer.parseInt(arguments[5]);
+    for (int index = 0; index < threadCount; index++) {
+      int threadIndex = index;
       Thread.ofPlatform()
           .name("query-" + index)
           .stackSize(THREAD_STACK_BYTES)
-          .start(process::serveQueries);
+          .start(() -> process.serveQueries(threadIndex));
     }
-    process.openDatabase(Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
+    process.openDatabases(
+        Path.of(arguments[1]),
+        new SqlLimits.Budget(
+            Long.parseLong(arguments[2]),
+            Long.parseLong(arguments[3]),
+            Integer.parseInt(arguments[4])),
+        threadCount);
   }
 
-  private void openDatabase(long memoryBytes, int threadCount) throws IOException {
-    var opened = new Database(memoryBytes, threadCount);
+  private void openDatabases(Path spillDirectory, SqlLimits.Budget budget, int databaseCount)
+      throws IOException {
+    List<Database> opened =
+        IntStream.range(0, databaseCount)
+            .mapToObj(index -> new Database(budget, spillDirectory.resolve("query-" + index)))
+            .toList();
     // The driver has unpacked its library there, and would delete it only at an orderly exit.
     SqlProcess.deleteFiles(directory, file -> !file.equals(socket));
     if (ProcessMemory.IS_LINUX) {
@@ -65,7 +79,7 @@ public final class SqlProcessMain {
       Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");
       dataLimit = new DataLimit();
     }
-    database.complete(opened);
+    databases.complete(opened);
   }
 
   private void readInterrupts() {
@@ -82,8 +96,8 @@ public final class SqlProcessMain {
     }
   }
 
-  private void serveQueries() {
-    Database opened = database.join();
+  private void serveQueries(int threadIndex) {
+    Database opened = databases.join().get(threadIndex);
     try (ProcessConnection connection = ProcessConnection.openConnection(socket);
         var body = new NativeBuffer()) {
       connection.sendMessage(new ProcessMessage.Ready());

@@ -2,6 +2,9 @@ package io.foldlake.sql;
 
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -18,12 +21,17 @@ final class TableScan {
   /** Bounds the time for which a selective filter delays the rows that it has found. */
   private static final int MAX_MESSAGE_BATCH_COUNT = 16;
 
+  private final Scheduler scheduler;
+  private final WorkClass workClass;
   private final Query query;
   private final List<ColumnType> types;
   private final Queue<RowSource.Split> splits;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
-  TableScan(Query query, List<ColumnType> types, List<RowSource.Split> splits) {
+  TableScan(
+      Scheduler scheduler, Query query, List<ColumnType> types, List<RowSource.Split> splits) {
+    this.scheduler = scheduler;
+    this.workClass = splits.isEmpty() ? WorkClass.BULK : splits.getFirst().getWorkClass();
     this.query = query;
     this.types = types;
     this.splits = new ConcurrentLinkedQueue<>(splits);
@@ -31,7 +39,10 @@ final class TableScan {
 
   /** Appends the next chunks of a cursor to {@code output}, and returns whether more can follow. */
   boolean encodeRows(int cursorIndex, NativeBuffer output) {
-    return cursors.computeIfAbsent(cursorIndex, _ -> new Cursor()).encodeRows(output);
+    Cursor cursor = cursors.computeIfAbsent(cursorIndex, _ -> new Cursor());
+    return workClass.isElastic()
+        ? Futures.join(scheduler.submit(workClass, () -> cursor.encodeRows(output)))
+        : cursor.encodeRows(output);
   }
 
   /** The position of one of DuckDB's tasks. */
@@ -42,6 +53,9 @@ final class TableScan {
 
     synchronized boolean encodeRows(NativeBuffer output) {
       for (int batchCount = 0; output.getSizeBytes() < MESSAGE_BYTES; ) {
+        if (workClass.isElastic()) {
+          scheduler.getCommitGate().awaitTurn();
+        }
         query.checkNotFailed();
         if (nextRow < batch.rowCount()) {
           nextRow += ChunkEncoder.encodeChunk(types, batch, nextRow, output);

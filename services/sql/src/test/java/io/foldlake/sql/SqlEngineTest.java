@@ -44,10 +44,13 @@ class SqlEngineTest {
 
   private final SystemScheduler scheduler = new SystemScheduler();
 
+  @TempDir private Path spillDirectory;
+
   /** Collects the first column. */
   private static final class CollectingSink implements ResultSink {
     final List<String> values = new ArrayList<>();
     final CompletableFuture<Schema> schema = new CompletableFuture<>();
+    final CompletableFuture<?> firstBatch = new CompletableFuture<>();
     CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
 
     @Override
@@ -71,6 +74,7 @@ class SqlEngineTest {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+      firstBatch.complete(null);
       return readiness;
     }
   }
@@ -81,8 +85,15 @@ class SqlEngineTest {
   }
 
   private SqlEngine createEngine(Duration timeout) {
+    return createEngine(1, timeout, ProcessMemory.UNLIMITED);
+  }
+
+  private SqlEngine createEngine(int maxRunningCount, Duration timeout, ProcessMemory memory) {
+    var budget = new SqlLimits.Budget(64 << 20, 256 << 20, 1);
     return new SqlEngine(
-        null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, timeout, ProcessMemory.UNLIMITED));
+        null,
+        scheduler,
+        new SqlLimits(budget, spillDirectory, maxRunningCount, 1, timeout, memory));
   }
 
   private static List<String> runQuery(SqlEngine engine, String sql, QueryParameter... parameters) {
@@ -130,7 +141,7 @@ class SqlEngineTest {
               runQuery(
                   engine,
                   "SELECT concat_ws(',', current_setting('threads'), current_setting('enable_external_access'), current_setting('lock_configuration'))"))
-          .containsExactly("2,false,true");
+          .containsExactly("1,false,true");
       assertThatThrownBy(() -> runQuery(engine, "SELECT " + "(".repeat(100_000)))
           .hasMessageContaining("bracket_depth=100000");
       assertThat(output).doesNotExist();
@@ -162,17 +173,53 @@ class SqlEngineTest {
   }
 
   @Test
-  void refusesQueryAboveMemoryLimitAndRunsTheNext() {
+  void spillsWithinTheQuotaAndRunsTheNextQuery() throws IOException {
+    Files.writeString(spillDirectory.resolve("file-of-a-killed-node"), "");
     try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      assertThat(spillDirectory).doesNotExist();
+      assertThat(runQuery(engine, "SELECT count(DISTINCT range) FROM range(4000000)"))
+          .containsExactly("4000000");
       assertThatThrownBy(
               () -> runQuery(engine, "SELECT count(DISTINCT range) FROM range(1000000000)"))
           .hasMessageStartingWith("LIMIT_EXCEEDED");
       assertThat(runQuery(engine, "SELECT count(*) FROM range(5)")).containsExactly("5");
     }
+    assertThat(spillDirectory).doesNotExist();
+  }
+
+  @Test
+  void givesEachQueryItsOwnMemory() {
+    // A list cannot spill, and two of this size exceed one budget.
+    String sql =
+        "SELECT len(items) + range FROM (SELECT list(range) items FROM range(%d)), range(%d)";
+    try (SqlEngine engine = createEngine(2, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
+      var stalledSink = new CollectingSink();
+      stalledSink.readiness = new CompletableFuture<>();
+      var stalled =
+          engine.executeQuery(null, sql.formatted(1_500_000, 1L << 40), List.of(), stalledSink);
+      CompletableFuture.anyOf(stalledSink.firstBatch, stalled).join();
+      assertThatThrownBy(() -> runQuery(engine, sql.formatted(20_000_000, 1)))
+          .hasMessageStartingWith("LIMIT_EXCEEDED");
+      assertThat(runQuery(engine, sql.formatted(1_500_000, 1))).containsExactly("1500000");
+      assertThat(stalled).isNotDone();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void runsItsProcessAtTheElasticPriority() throws IOException {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      runQuery(engine, "SELECT 1");
+      long processId = listChildProcesses().iterator().next().pid();
+      String status = Files.readString(Path.of("/proc/" + processId + "/stat"));
+      int niceFieldIndex = 18;
+      assertThat(Integer.parseInt(status.split(" ", -1)[niceFieldIndex]))
+          .isGreaterThanOrEqualTo(10);
+    }
   }
 
   private SqlEngine createEngine(ProcessMemory memory) {
-    return new SqlEngine(null, scheduler, new SqlLimits(64 << 20, 2, 1, 1, LONG_TIMEOUT, memory));
+    return createEngine(1, LONG_TIMEOUT, memory);
   }
 
   private static Set<ProcessHandle> listChildProcesses() {
