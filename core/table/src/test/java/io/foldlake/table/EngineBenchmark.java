@@ -2,11 +2,16 @@ package io.foldlake.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.TableEngine.CompactionTask;
+import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.SortedRun;
@@ -14,10 +19,11 @@ import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.lang.foreign.Arena;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,29 +40,36 @@ import java.util.stream.LongStream;
 /**
  * Measures the engine on one thread, without a network or a disk. Arguments: row count, bucket
  * count, changes per snapshot, snapshot count, cache MiB, hot fraction, Zipf exponent,
- * max_sorted_runs.
+ * max_sorted_runs, and optionally a directory for row files, which are read past the cache of the
+ * operating system.
  */
 public final class EngineBenchmark {
   private static final int LOAD_BATCH_ROW_COUNT = 400_000;
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
   private final OffHeapStore store = new OffHeapStore();
   private final Map<String, Long> stageNanos = new LinkedHashMap<>();
   private final List<BucketState> buckets = new ArrayList<>();
   private final TableDefinition definition;
   private final TableEngine engine;
+  private final TableMemory memory;
   private List<CompactionTask> tasks = List.of();
   private long snapshotId;
   private long runCountSum;
+  private long allocatedBytes;
+  private final BucketPreloader preloader;
   private int maxRunCount;
 
-  private EngineBenchmark(int bucketCount, long cacheBytes, String maxSortedRuns) {
+  private EngineBenchmark(int bucketCount, TableMemory memory, String maxSortedRuns) {
+    this.memory = memory;
     definition =
         new TableDefinition(
             ShipmentTraffic.SCHEMA,
             bucketCount,
             TableOptions.parseOptions(Map.of("max_sorted_runs", maxSortedRuns)));
-    engine =
-        new TableEngine("benchmark", store, new TableMemory(cacheBytes), new SeededScheduler(1));
+    engine = new TableEngine("benchmark", store, memory, new SeededScheduler(1));
+    preloader = engine.createPreloader();
     IntStream.range(0, bucketCount)
         .forEach(bucket -> buckets.add(new BucketState(bucket, 0, 0, List.of())));
   }
@@ -64,17 +78,34 @@ public final class EngineBenchmark {
     long rowCount = Long.parseLong(arguments[0]);
     int changeCount = Integer.parseInt(arguments[2]);
     int snapshotCount = Integer.parseInt(arguments[3]);
-    var benchmark =
-        new EngineBenchmark(
-            Integer.parseInt(arguments[1]), Long.parseLong(arguments[4]) << 20, arguments[7]);
-    var traffic =
-        new ShipmentTraffic(
-            rowCount, Double.parseDouble(arguments[5]), Double.parseDouble(arguments[6]));
-    benchmark.measureCommits(
-        "load", traffic, (int) (rowCount / LOAD_BATCH_ROW_COUNT), LOAD_BATCH_ROW_COUNT);
-    benchmark.measureCommits("warm-up", traffic, snapshotCount / 4, changeCount);
-    benchmark.measureCommits("traffic", traffic, snapshotCount, changeCount);
-    benchmark.measureReads(traffic);
+    long cacheBytes = Long.parseLong(arguments[4]) << 20;
+    try (var scheduler = new SystemScheduler()) {
+      TableMemory memory =
+          arguments.length > 8
+              ? new TableMemory(cacheBytes, openUncachedDisk(Path.of(arguments[8])), scheduler)
+              : new TableMemory(cacheBytes);
+      var benchmark = new EngineBenchmark(Integer.parseInt(arguments[1]), memory, arguments[7]);
+      var traffic =
+          new ShipmentTraffic(
+              rowCount, Double.parseDouble(arguments[5]), Double.parseDouble(arguments[6]));
+      benchmark.measureCommits(
+          "load", traffic, (int) (rowCount / LOAD_BATCH_ROW_COUNT), LOAD_BATCH_ROW_COUNT);
+      benchmark.measureCommits("warm-up", traffic, snapshotCount / 4, changeCount);
+      benchmark.measureCommits("traffic", traffic, snapshotCount, changeCount);
+      benchmark.measureReads(traffic);
+    }
+  }
+
+  private static Disk openUncachedDisk(Path directory) {
+    Disk disk = new LocalDisk(directory);
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) ->
+                method.getName().equals("getCacheableBytes")
+                    ? (Object) 0L
+                    : method.invoke(disk, arguments));
   }
 
   private void measureCommits(
@@ -82,6 +113,7 @@ public final class EngineBenchmark {
     stageNanos.clear();
     store.writtenBytes.clear();
     store.putCount = 0;
+    allocatedBytes = 0;
     runCountSum = 0;
     maxRunCount = 0;
     long startNanos = getOtherThreadNanos();
@@ -94,13 +126,15 @@ public final class EngineBenchmark {
     stageNanos.replaceAll((stage, nanos) -> nanos / totalCount);
     store.writtenBytes.replaceAll((kind, sizeBytes) -> sizeBytes / totalCount);
     System.out.printf(
-        "%s: ns/change %s bytes/change %s objects/snapshot %.1f runs mean %.1f max %d%n",
+        "%s: ns/change %s bytes/change %s objects/snapshot %.1f runs mean %.1f max %d allocated/change %d %s%n",
         phase,
         stageNanos,
         store.writtenBytes,
         (double) store.putCount / snapshotCount,
         (double) runCountSum / snapshotCount / buckets.size(),
-        maxRunCount);
+        maxRunCount,
+        allocatedBytes / totalCount,
+        memory.getCounters());
   }
 
   /**
@@ -136,6 +170,7 @@ public final class EngineBenchmark {
     }
     if (snapshotId % 16 == 0) {
       store.deleteDeadObjects(buckets);
+      preloader.preloadBuckets(definition.schema(), buckets);
     }
   }
 
@@ -187,13 +222,15 @@ public final class EngineBenchmark {
 
   private <T> T measureStage(String stage, Supplier<T> action) {
     long startNanos = getThreadNanos() - store.putNanos;
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     T result = action.get();
+    allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
     stageNanos.merge(stage, getThreadNanos() - store.putNanos - startNanos, Long::sum);
     return result;
   }
 
   private static long getThreadNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static long getOtherThreadNanos() {
@@ -205,7 +242,7 @@ public final class EngineBenchmark {
   private static final class OffHeapStore implements ObjectStore {
     private record StoredObject(Arena arena, ByteBuffer content, int sweepCount) {}
 
-    private final Map<String, StoredObject> objects = new HashMap<>();
+    private final Map<String, StoredObject> objects = new ConcurrentHashMap<>();
     private final Map<String, Long> writtenBytes = new TreeMap<>();
     private String stage = "";
     private long putNanos;
@@ -221,7 +258,7 @@ public final class EngineBenchmark {
       writtenBytes.merge(kind.equals("parquet") ? stage : kind, (long) sizeBytes, Long::sum);
       putCount++;
       if (!kind.equals("changelog")) {
-        Arena arena = Arena.ofConfined();
+        Arena arena = Arena.ofShared();
         ByteBuffer copy = arena.allocate(sizeBytes).asByteBuffer();
         content.forEach(buffer -> copy.put(buffer.duplicate()));
         objects.put(name, new StoredObject(arena, copy.flip(), sweepCount));
