@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** Loops that copy the rows of columns. */
 public final class Columns {
   private static final int PREFETCH_ROW_COUNT = 256;
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_PREFETCHED_COLUMN_BYTES = 4 << 20;
 
   private Columns() {}
 
@@ -50,37 +48,45 @@ public final class Columns {
   private static BytesColumn selectBytes(
       BytesColumn column, int[] rowIndexes, int from, int rowCount, long @Nullable [] validity) {
     int[] sourceOffsets = column.offsets();
+    int[] starts = new int[rowCount];
     int[] offsets = new int[rowCount + 1];
     long sizeBytes = 0;
     for (int row = 0; row < rowCount; row++) {
       int sourceRow = rowIndexes[from + row];
+      starts[row] = sourceOffsets[sourceRow];
       sizeBytes += sourceOffsets[sourceRow + 1] - sourceOffsets[sourceRow];
       offsets[row + 1] = (int) sizeBytes;
     }
-    byte[] source = column.data();
     byte[] data = Bytes.allocatePadded(sizeBytes);
-    if (sizeBytes >= sourceOffsets[column.rowCount()] / 2
-        && sizeBytes <= MAX_PREFETCHED_COLUMN_BYTES) {
-      data[0] = prefetchColumn(source, sourceOffsets[column.rowCount()]);
-    }
-    for (int row = 0; row < rowCount; row++) {
-      Bytes.copyValue(
-          source,
-          sourceOffsets[rowIndexes[from + row]],
-          data,
-          offsets[row],
-          offsets[row + 1] - offsets[row]);
+    for (int first = 0; first < rowCount; first += PREFETCH_ROW_COUNT) {
+      int end = Math.min(rowCount, first + PREFETCH_ROW_COUNT);
+      data[offsets[first]] = prefetchValues(column.data(), starts, first, end);
+      copyValues(column.data(), starts, offsets, data, first, end);
     }
     return new BytesColumn(rowCount, offsets, data, validity);
   }
 
-  /** Reading a column in order is several times as fast as missing each of its cache lines. */
-  private static byte prefetchColumn(byte[] data, int sizeBytes) {
+  /**
+   * Loads the values at {@code starts[from, to)} in a loop that is short enough for the processor
+   * to overlap its cache misses. The caller stores the result in a byte that is overwritten or
+   * padding, which keeps the compiler from removing the loads.
+   */
+  static byte prefetchValues(byte[] source, int[] starts, int from, int to) {
     int sum = 0;
-    for (int offset = 0; offset < sizeBytes; offset += CACHE_LINE_BYTES) {
-      sum += data[offset];
+    for (int index = from; index < to; index++) {
+      int start = starts[index];
+      if (start < source.length - Bytes.PADDING_BYTES) {
+        sum += source[start] + source[start + Bytes.PADDING_BYTES];
+      }
     }
     return (byte) sum;
+  }
+
+  private static void copyValues(
+      byte[] source, int[] starts, int[] offsets, byte[] data, int from, int to) {
+    for (int row = from; row < to; row++) {
+      Bytes.copyValue(source, starts[row], data, offsets[row], offsets[row + 1] - offsets[row]);
+    }
   }
 
   /** Returns the rows {@code [from, to)}. */
@@ -113,6 +119,16 @@ public final class Columns {
    */
   public static Column gatherRows(
       Column[] sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
+    return gatherRows(sources, sourceIndexes, rowIndexes, rowCount, null);
+  }
+
+  /** Also uses the {@code plan} of these arguments, if there is one. */
+  static Column gatherRows(
+      Column[] sources,
+      int[] sourceIndexes,
+      int[] rowIndexes,
+      int rowCount,
+      @Nullable GatherPlan plan) {
     if (sources.length == 1) {
       return selectRows(sources[0], rowIndexes, 0, rowCount);
     }
@@ -128,6 +144,9 @@ public final class Columns {
             Bitmaps.getBit(sourceValidities[sourceIndexes[row]], rowIndexes[row]) << row;
       }
       validity = Bitmaps.normalizeValidity(validity, rowCount);
+    }
+    if (plan != null) {
+      return plan.gatherColumn(sources, validity);
     }
     return sources[0] instanceof LongColumn
         ? gatherLongs(sources, sourceIndexes, rowIndexes, rowCount, validity)
@@ -191,9 +210,6 @@ public final class Columns {
     return sizeBytes;
   }
 
-  /**
-   * The copy loop is too long for the processor to overlap many cache misses; this one is short.
-   */
   private static byte prefetchValues(
       byte[][] sourceData, int[] sourceIndexes, int[] starts, int from, int to) {
     int sum = 0;
@@ -207,7 +223,7 @@ public final class Columns {
     return (byte) sum;
   }
 
-  private static void copyValues(
+  static void copyValues(
       byte[][] sourceData,
       int[] sourceIndexes,
       int[] starts,

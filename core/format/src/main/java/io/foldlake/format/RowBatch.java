@@ -50,10 +50,11 @@ public record RowBatch(int rowCount, List<Column> columns) {
   public static RowBatch gatherRows(
       List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
     Column[][] sourceColumns = transposeBatches(sources);
+    GatherPlan plan = GatherPlan.planGather(sources.size(), sourceIndexes, rowIndexes, rowCount);
     Column[] gathered = new Column[sourceColumns.length];
     for (int index = 0; index < gathered.length; index++) {
       gathered[index] =
-          Columns.gatherRows(sourceColumns[index], sourceIndexes, rowIndexes, rowCount);
+          Columns.gatherRows(sourceColumns[index], sourceIndexes, rowIndexes, rowCount, plan);
     }
     return new RowBatch(rowCount, List.of(gathered));
   }

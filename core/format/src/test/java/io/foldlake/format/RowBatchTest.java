@@ -39,14 +39,16 @@ class RowBatchTest {
     assertThat(getRows(table.rows.selectRows(rows, 30, 170)))
         .isEqualTo(Arrays.stream(rows, 30, 170).mapToObj(row -> getRow(table.rows, row)).toList());
 
-    int[] sources = random.ints(200, 0, parts.size()).toArray();
+    // Few rows are gathered one by one, and many by source in several blocks.
+    int gatheredCount = 5 * rowCount;
+    int[] sources = random.ints(gatheredCount + 50, 0, parts.size()).toArray();
     int[] sourceRows =
         Arrays.stream(sources)
             .map(source -> random.nextInt(parts.get(source).rowCount()))
             .toArray();
-    assertThat(getRows(RowBatch.gatherRows(parts, sources, sourceRows, 150)))
+    assertThat(getRows(RowBatch.gatherRows(parts, sources, sourceRows, gatheredCount)))
         .isEqualTo(
-            IntStream.range(0, 150)
+            IntStream.range(0, gatheredCount)
                 .mapToObj(row -> getRow(parts.get(sources[row]), sourceRows[row]))
                 .toList());
   }
