@@ -229,22 +229,36 @@ final class BlockWriter {
     int matchState = matchCoder.getFinalState(MATCH_LENGTH_CODES[lengths >>> 16] & 0x3F);
     writeExtraBits(lengths);
     output.writeBits(offsetValue, offsetBitCount);
+    long bits = 0;
+    int bitCount = 0;
+    int pairCount = 0;
     for (int index = to - 1; index > from; index--) {
       lengths = getLengths(index);
       int literalCode = LITERAL_LENGTH_CODES[lengths & 0xFFFF];
       int matchCode = MATCH_LENGTH_CODES[lengths >>> 16];
       int literalBitCount = literalCoder.countBits(literalState, literalCode & 0x3F);
       int matchBitCount = matchCoder.countBits(matchState, matchCode & 0x3F);
-      output.writeBits(
-          literalState << matchBitCount | (matchState & ~(-1 << matchBitCount)),
-          literalBitCount + matchBitCount);
+      int stateBits =
+          (literalState & ~(-1 << literalBitCount)) << matchBitCount
+              | (matchState & ~(-1 << matchBitCount));
+      bits |= (long) stateBits << bitCount;
+      bitCount += literalBitCount + matchBitCount;
       literalState =
           literalCoder.getNextState(literalState >>> literalBitCount, literalCode & 0x3F);
       matchState = matchCoder.getNextState(matchState >>> matchBitCount, matchCode & 0x3F);
-      if ((literalCode | matchCode) > 0xFF) {
-        writeExtraBits(lengths);
+      boolean hasExtraBits = (literalCode | matchCode) > 0xFF;
+      // Three pairs of states fit one write.
+      if (hasExtraBits || ++pairCount == 3) {
+        output.writeBits(bits, bitCount);
+        bits = 0;
+        bitCount = 0;
+        pairCount = 0;
+        if (hasExtraBits) {
+          writeExtraBits(lengths);
+        }
       }
     }
+    output.writeBits(bits, bitCount);
     output.writeBits(matchState, matchCoder.getTableLog());
     output.writeBits(literalState, literalCoder.getTableLog());
     output.writeBits(1, 1);
