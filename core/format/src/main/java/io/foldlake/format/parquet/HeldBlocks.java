@@ -1,6 +1,9 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.format.Bytes;
 import io.foldlake.runtime.Disk;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class HeldBlocks {
+  private static final int MAX_IDLE_PAGE_COUNT = 1024;
+
   final Disk disk;
 
   /** Set while the row files are so large that the operating system's cache would rarely hit. */
@@ -23,11 +28,40 @@ final class HeldBlocks {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicInteger sweepCount = new AtomicInteger();
 
+  private final Deque<byte[]> idlePages = new ArrayDeque<>();
+
   private record Held(RowBlock block, int sweepCount) {}
 
   HeldBlocks(Disk disk, long capacityBytes) {
     this.disk = disk;
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns an array for a block of {@code length} bytes and its padding, with any content. */
+  byte[] allocateBlock(int length) {
+    if (length == RowBlock.PAGE_BYTES) {
+      synchronized (idlePages) {
+        if (!idlePages.isEmpty()) {
+          return idlePages.removeLast();
+        }
+      }
+    }
+    return Bytes.allocatePadded(length);
+  }
+
+  /** Keeps the arrays of {@code blocks}, which nobody reads any more. Equal ones are adjacent. */
+  @SuppressWarnings("ReferenceEquality")
+  void recycleBlocks(RowBlock[] blocks) {
+    long maxPageCount = Math.min(MAX_IDLE_PAGE_COUNT, capacityBytes / 8 / RowBlock.PAGE_BYTES);
+    synchronized (idlePages) {
+      for (int index = 0; index < blocks.length && idlePages.size() < maxPageCount; index++) {
+        byte[] data = blocks[index].data;
+        if (data.length == RowBlock.PAGE_BYTES + Bytes.PADDING_BYTES
+            && (index == 0 || data != blocks[index - 1].data)) {
+          idlePages.addLast(data);
+        }
+      }
+    }
   }
 
   long getSpareBytes() {

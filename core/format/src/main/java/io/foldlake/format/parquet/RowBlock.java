@@ -18,7 +18,7 @@ final class RowBlock {
 
   final int firstRow;
   final int rowCount;
-  private final byte[] data;
+  final byte[] data;
   private final int[] columnStarts;
 
   /** {@code data} is a verified block, followed by padding. */

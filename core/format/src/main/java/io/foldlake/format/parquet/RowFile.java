@@ -84,6 +84,7 @@ final class RowFile {
       }
     }
     if (count == 0) {
+      heldBlocks.recycleBlocks(keyBlocks);
       return 0;
     }
     TableSchema keySchema = store.keyIndex.keySchema;
@@ -100,6 +101,7 @@ final class RowFile {
         heldBlocks.addBlock(getHeldId(~row), block.extractRow(row - block.firstRow));
       }
     }
+    heldBlocks.recycleBlocks(keyBlocks);
     return foundCount;
   }
 
@@ -134,8 +136,12 @@ final class RowFile {
   /** Returns for each key the last block of {@code range} whose first key is not greater. */
   int[] selectBlocks(KeyColumn keys, int[] keyIndexes, int keyCount, RowRange range) {
     int[] blockIndexes = new int[keyCount];
-    int low = index.findBlock(range.fromRow());
-    int lastBlock = index.findBlock(range.toRow() - 1);
+    int blockCount = index.firstKeys.rowCount();
+    int low = range.fromRow() == 0 ? 0 : index.findBlock(range.fromRow());
+    int lastBlock =
+        range.toRow() == store.directory.rowCount()
+            ? blockCount - 1
+            : index.findBlock(range.toRow() - 1);
     for (int key = 0; key < keyCount; key++) {
       for (int high = lastBlock; low < high; ) {
         int middle = (low + high + 1) >>> 1;
@@ -163,7 +169,7 @@ final class RowFile {
     return new Disk.RangeRead(
         input,
         (long) RowBlock.PAGE_BYTES * index.firstPages[block],
-        ByteBuffer.wrap(Bytes.allocatePadded(length), 0, length));
+        ByteBuffer.wrap(heldBlocks.allocateBlock(length), 0, length));
   }
 
   /**

@@ -136,6 +136,17 @@ class RowFileTest {
           .isEqualTo(Arrays.copyOf(keyIndexes, foundCount))
           .isEqualTo(IntStream.range(fromRow, toRow).toArray());
 
+      // A second search reads into the arrays of the first.
+      assertThat(
+              file.findRows(
+                  keys,
+                  keys.computeHashes(),
+                  keyIndexes,
+                  foundCount,
+                  new RowRange(fromRow, toRow),
+                  foundRows))
+          .isEqualTo(foundCount);
+
       // The search left its rows in memory, as far as they fit.
       RowBatch found = file.gatherRows(columns, rows, 0, rowCount);
       for (int column = 0; column < columns.size(); column++) {
