@@ -83,6 +83,21 @@ final class CompactionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 100})
+  void keepsOnlyTombstonesOfOlderKeysInYoungMerge(int olderKeyCount) {
+    createTable(4000, 1, 8, SizeLimits.DEFAULT);
+    table.commitWrites(engine, putRange(100 - olderKeyCount, 4000 - 100, 1));
+    table.commitWrites(engine, putRange(0, 100, 2));
+    table.commitWrites(
+        engine, IntStream.range(0, 100).mapToObj(ModelTable::delete).toArray(Write[]::new));
+    table.commitWrites(engine, putRange(100, 200, 3));
+    table.planCompactions(engine, false).forEach(CompactionTask::runTask);
+    table.commitWrites(engine, put(200, 4));
+    assertThat(getMaxRunCount()).isEqualTo(3);
+    assertThat(getSlices().stream().mapToInt(Slice::tombstoneCount).sum()).isEqualTo(olderKeyCount);
+  }
+
   @Test
   void mergesYoungRunsWhileLargeMergeIsStalled() {
     createTable(1000, 1, 4, LIMITS);

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -24,6 +25,8 @@ import org.roaringbitmap.RoaringBitmap;
  * drops the tombstones that hide nothing, and records where each live row goes.
  */
 final class MergeOutput {
+  private static final int SAMPLED_TOMBSTONE_COUNT = 12;
+
   private final SliceStore store;
   private final TableSchema schema;
   private final boolean keepsTombstones;
@@ -116,7 +119,8 @@ final class MergeOutput {
 
   /**
    * Keeps a tombstone while an older run holds its key, marked or not, and always if it holds a
-   * version. Returns the pending rows that remain tombstones.
+   * version. If a sample shows none to drop, it keeps all, for a later merge to decide. Returns the
+   * pending rows that remain tombstones.
    */
   private BitSet dropUnneededTombstones(List<RowBatch> batches, List<SortedRun> currentOlderRuns) {
     BitSet[] sourceTombstones =
@@ -131,15 +135,11 @@ final class MergeOutput {
       return tombstones;
     }
     int[] indexes = tombstones.stream().toArray();
-    RowBatch keyRows =
-        RowBatch.gatherRows(
-            batches.stream().map(batch -> batch.selectColumns(schema.keyIndexes())).toList(),
-            Arrays.stream(indexes).map(index -> sourceIndexes[index]).toArray(),
-            Arrays.stream(indexes).map(index -> rowIndexes[index]).toArray(),
-            indexes.length);
-    boolean[] isNeeded =
-        KeySearch.findStoredKeys(
-            store, schema, KeyColumn.encodeKeys(schema, keyRows), currentOlderRuns);
+    if (indexes.length >= 2 * SAMPLED_TOMBSTONE_COUNT
+        && areSampledKeysStored(batches, indexes, currentOlderRuns)) {
+      return tombstones;
+    }
+    boolean[] isNeeded = findStoredKeys(batches, indexes, currentOlderRuns);
     BitSet keptTombstones = new BitSet();
     int keptCount = 0;
     int tombstoneIndex = 0;
@@ -155,6 +155,26 @@ final class MergeOutput {
     }
     rowCount = keptCount;
     return keptTombstones;
+  }
+
+  /** A search in a large table is a disk read, and most workloads delete only old keys. */
+  private boolean areSampledKeysStored(
+      List<RowBatch> batches, int[] indexes, List<SortedRun> runs) {
+    int[] sample = new int[SAMPLED_TOMBSTONE_COUNT];
+    Arrays.setAll(sample, index -> indexes[index * (indexes.length - 1) / (sample.length - 1)]);
+    boolean[] isStored = findStoredKeys(batches, sample, runs);
+    return IntStream.range(0, isStored.length).allMatch(index -> isStored[index]);
+  }
+
+  /** Returns for each of the pending rows {@code indexes} whether {@code runs} hold its key. */
+  private boolean[] findStoredKeys(List<RowBatch> batches, int[] indexes, List<SortedRun> runs) {
+    RowBatch keyRows =
+        RowBatch.gatherRows(
+            batches.stream().map(batch -> batch.selectColumns(schema.keyIndexes())).toList(),
+            Arrays.stream(indexes).map(index -> sourceIndexes[index]).toArray(),
+            Arrays.stream(indexes).map(index -> rowIndexes[index]).toArray(),
+            indexes.length);
+    return KeySearch.findStoredKeys(store, schema, KeyColumn.encodeKeys(schema, keyRows), runs);
   }
 
   /**
