@@ -51,7 +51,7 @@ public final class Compaction {
       List<Slice> slices,
       List<Slice> writtenSlices,
       List<RowMapping> mappings,
-      RoaringBitmap tombstonePositions,
+      OutputPositions tombstonePositions,
       DeletedPositions carriedPositions,
       Set<Long> startRunIds) {}
 
@@ -165,7 +165,7 @@ public final class Compaction {
             new RowMapping(
                 id,
                 DeletedPositions.computeDeletionVector(startPositions, id),
-                new RoaringBitmap()));
+                new OutputPositions()));
         inputsByRun
             .computeIfAbsent(input.runIndex(), runIndex -> new ArrayList<>())
             .add(new RunCursor.Input(input.slice(), mappings.getLast()));
@@ -186,7 +186,7 @@ public final class Compaction {
         DeletedPositions.computeUnion(
             positionStore.loadPositions(plan.inputs()), target -> !rewrittenIds.contains(target));
     Set<Long> startRunIds = startRuns.stream().map(SortedRun::runId).collect(Collectors.toSet());
-    RoaringBitmap tombstonePositions = mergeOutput.getTombstonePositions();
+    OutputPositions tombstonePositions = mergeOutput.getTombstonePositions();
     return () -> {
       List<Slice> slices = new ArrayList<>();
       List<Slice> writtenSlices = new ArrayList<>();
@@ -239,7 +239,7 @@ public final class Compaction {
       }
     }
     laterPositions.addAll(positionStore.loadPositions(laterPublishedRuns));
-    RoaringBitmap deletedPositions = merged.tombstonePositions().clone();
+    OutputPositions deletedPositions = merged.tombstonePositions().copyPositions();
     for (RowMapping mapping : merged.mappings()) {
       mapping.translateRows(
           DeletedPositions.computeDeletionVector(laterPositions, mapping.input()),
@@ -261,13 +261,11 @@ public final class Compaction {
   }
 
   /** Converts positions in the concatenation of {@code slices} into rows of each slice. */
-  private static DeletedPositions dividePositions(RoaringBitmap positions, List<Slice> slices) {
+  private static DeletedPositions dividePositions(OutputPositions positions, List<Slice> slices) {
     Map<SliceId, RoaringBitmap> rowsByTarget = new LinkedHashMap<>();
     long start = 0;
     for (Slice slice : slices) {
-      rowsByTarget.put(
-          SliceId.of(slice),
-          RoaringBitmap.addOffset(positions.selectRange(start, start + slice.rowCount()), -start));
+      rowsByTarget.put(SliceId.of(slice), positions.selectRows(start, slice.rowCount()));
       start += slice.rowCount();
     }
     return new DeletedPositions(rowsByTarget);

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Receives references to the rows that a merge selects, and copies them by column in batches. It
@@ -32,7 +31,7 @@ final class MergeOutput {
   private final boolean keepsTombstones;
   private final Supplier<List<SortedRun>> olderRuns;
   private final List<RunCursor.Candidates> sources = new ArrayList<>();
-  private final RoaringBitmap tombstonePositions = new RoaringBitmap();
+  private final OutputPositions tombstonePositions = new OutputPositions();
   private final long maxBatchBytes;
   private final int[] sourceIndexes;
   private final int[] rowIndexes;
@@ -41,7 +40,8 @@ final class MergeOutput {
   private int rowCount;
   private long pendingBytes;
   private long retiredBytes;
-  private int writtenRowCount;
+  private long windowStart;
+  private int windowRowCount;
 
   /**
    * {@code olderRuns} returns the runs that precede the inputs, in any published state since the
@@ -104,7 +104,11 @@ final class MergeOutput {
           .appendRows(
               new ChangeBatch(
                   RowBatch.gatherRows(batches, sourceIndexes, rowIndexes, rowCount), tombstones));
-      writtenRowCount = Math.addExact(writtenRowCount, rowCount);
+      windowRowCount += rowCount;
+      if (windowRowCount >= store.getLimits().getPositionWindowRowCount()) {
+        windowStart += windowRowCount;
+        windowRowCount = 0;
+      }
     }
     sources.clear();
     rowCount = 0;
@@ -113,7 +117,7 @@ final class MergeOutput {
   }
 
   /** Returns the positions of the copied tombstones among all rows written. */
-  RoaringBitmap getTombstonePositions() {
+  OutputPositions getTombstonePositions() {
     return tombstonePositions;
   }
 
@@ -194,15 +198,15 @@ final class MergeOutput {
     }
     int[] positions = new int[rowCount];
     for (int index = 0; index < rowCount; index++) {
-      positions[groupEnds[groups[index]]++] = writtenRowCount + index;
+      positions[groupEnds[groups[index]]++] = windowRowCount + index;
     }
     int start = 0;
     for (int group = 0; group <= tombstoneGroup; group++) {
-      RoaringBitmap bitmap =
+      OutputPositions target =
           group == tombstoneGroup
               ? tombstonePositions
               : sources.get(group).mapping().outputPositions();
-      bitmap.addN(positions, start, groupEnds[group] - start);
+      target.getOffsets(windowStart).addN(positions, start, groupEnds[group] - start);
       start = groupEnds[group];
     }
   }

@@ -10,12 +10,12 @@ import org.roaringbitmap.RoaringBitmap;
  * @param startVector the slice's deletion vector when the merge began
  * @param outputPositions positions among all rows that the merge writes
  */
-record RowMapping(SliceId input, RoaringBitmap startVector, RoaringBitmap outputPositions) {
+record RowMapping(SliceId input, RoaringBitmap startVector, OutputPositions outputPositions) {
   /**
    * Adds to {@code output} the output positions of those {@code deletedRows} that the merge copied.
    */
-  void translateRows(RoaringBitmap deletedRows, RoaringBitmap output) {
+  void translateRows(RoaringBitmap deletedRows, OutputPositions output) {
     RoaringBitmap.andNot(deletedRows, startVector)
-        .forEach((int row) -> output.add(outputPositions.select(row - startVector.rank(row))));
+        .forEach((int row) -> outputPositions.copyPosition(row - startVector.rank(row), output));
   }
 }

@@ -30,6 +30,11 @@ public record SizeLimits(long sliceBytes, int batchRowCount) {
     return sliceBytes / 16;
   }
 
+  /** Returns the number of output rows after which a merge starts new bitmaps of positions. */
+  public int getPositionWindowRowCount() {
+    return Math.clamp((long) batchRowCount * batchRowCount, 1, 1 << 30);
+  }
+
   /** Returns the most before-images in memory at a time, and where a changelog file ends. */
   public long getChangelogBytes() {
     return sliceBytes;
