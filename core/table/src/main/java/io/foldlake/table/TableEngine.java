@@ -45,6 +45,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -129,6 +130,9 @@ public final class TableEngine {
      * next {@link #planCompactions} can plan the inputs again.
      */
     void runTask();
+
+    /** Replaces {@link #runTask}, as if that had failed. */
+    void cancelTask();
   }
 
   private record BatchTask(CompactionBatch batch) implements CompactionTask {
@@ -140,6 +144,11 @@ public final class TableEngine {
     @Override
     public void runTask() {
       batch.runCompactions();
+    }
+
+    @Override
+    public void cancelTask() {
+      batch.cancelUnfinishedCompactions();
     }
   }
 
@@ -216,17 +225,17 @@ public final class TableEngine {
    * run each one. Forgets compactions of other buckets, with inputs that are no longer live, or of
    * epochs below {@code orphanFloor}.
    *
-   * @param isFull whether to merge every bucket into one run without deleted rows; a bucket that is
-   *     busy now is merged in a later call
+   * @param needsFullMerge whether to merge a bucket into one run without deleted rows. A bucket
+   *     that is busy is skipped, so the caller repeats the request until the merge is published
    */
   public List<CompactionTask> planCompactions(
       TableDefinition definition,
       List<BucketState> buckets,
       long epoch,
       long orphanFloor,
-      boolean isFull) {
+      IntPredicate needsFullMerge) {
     return compactionManager
-        .planCompactions(internDefinition(definition), buckets, epoch, orphanFloor, isFull)
+        .planCompactions(internDefinition(definition), buckets, epoch, orphanFloor, needsFullMerge)
         .stream()
         .<CompactionTask>map(BatchTask::new)
         .toList();

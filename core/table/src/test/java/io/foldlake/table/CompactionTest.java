@@ -250,7 +250,7 @@ final class CompactionTest {
     table.planCompactions(engine, false).forEach(CompactionTask::runTask);
     assertThat(engine.hasFinishedCompactions()).isTrue();
     List<CompactionTask> tasks =
-        engine.planCompactions(table.definition, table.getHead().buckets(), 1, 1, false);
+        engine.planCompactions(table.definition, table.getHead().buckets(), 1, 1, _ -> false);
     assertThat(engine.hasFinishedCompactions()).isFalse();
     tasks.forEach(CompactionTask::runTask);
     assertThat(
@@ -266,7 +266,7 @@ final class CompactionTest {
                 .file()
                 .epoch())
         .isEqualTo(1);
-    engine.planCompactions(table.definition, List.of(), 1, 1, false);
+    engine.planCompactions(table.definition, List.of(), 1, 1, _ -> false);
     assertThat(engine.hasPendingCompactions()).isFalse();
   }
 

@@ -163,7 +163,8 @@ public final class EngineBenchmark {
             return task;
           });
     }
-    tasks = measureStage("plan", () -> engine.planCompactions(definition, buckets, 0, 0, false));
+    tasks =
+        measureStage("plan", () -> engine.planCompactions(definition, buckets, 0, 0, _ -> false));
     for (BucketState bucket : buckets) {
       runCountSum += bucket.runs().size();
       maxRunCount = Math.max(maxRunCount, bucket.runs().size());

@@ -343,7 +343,7 @@ final class ModelTable {
   }
 
   List<CompactionTask> planCompactions(TableEngine engine, boolean isFull) {
-    return engine.planCompactions(definition, getHead().buckets(), epoch, 0, isFull);
+    return engine.planCompactions(definition, getHead().buckets(), epoch, 0, _ -> isFull);
   }
 
   /** Plans, runs and installs compactions until none is left. */
@@ -352,7 +352,7 @@ final class ModelTable {
     for (int round = 0; engine.hasPendingCompactions(); round++) {
       assertThat(round).as("compaction rounds").isLessThan(500);
       assertThat(commitWrites(engine)).isEmpty();
-      planCompactions(engine, false).forEach(CompactionTask::runTask);
+      planCompactions(engine, isFull).forEach(CompactionTask::runTask);
     }
   }
 

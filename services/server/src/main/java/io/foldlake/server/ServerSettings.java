@@ -48,6 +48,11 @@ public record ServerSettings(
         Duration.ZERO);
   }
 
+  /** Returns the heap for an owner's waiting lookups, and for each queue of its merges. */
+  public long getTaskQueueBytes() {
+    return prepareBytes / 8;
+  }
+
   /** Returns these settings with the overrides of the system properties that fault tests set. */
   public ServerSettings applyTestProperties() {
     return new ServerSettings(

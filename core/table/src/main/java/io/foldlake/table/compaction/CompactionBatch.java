@@ -44,10 +44,14 @@ public final class CompactionBatch {
     try {
       mergeAndStore();
     } finally {
-      compactions.stream()
-          .filter(compaction -> compaction.getOutput() == null)
-          .forEach(Compaction::cancelMerge);
+      cancelUnfinishedCompactions();
     }
+  }
+
+  public void cancelUnfinishedCompactions() {
+    compactions.stream()
+        .filter(compaction -> compaction.getOutput() == null)
+        .forEach(Compaction::cancelMerge);
   }
 
   private void mergeAndStore() {

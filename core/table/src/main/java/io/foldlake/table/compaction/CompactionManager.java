@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ public final class CompactionManager {
   private final Object completionLock = new Object();
 
   private final List<Runnable> deferredReleases = new ArrayList<>();
-  private final Set<Integer> fullMergeBuckets = new TreeSet<>();
+
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
   private final LargeMergePacer pacer;
@@ -58,28 +58,22 @@ public final class CompactionManager {
     pacer = new LargeMergePacer(store.getLimits());
   }
 
-  /**
-   * Forgets the obsolete compactions and returns new ones. A full merge stays requested until it is
-   * planned.
-   */
+  /** Forgets the obsolete compactions and returns new ones. */
   public List<CompactionBatch> planCompactions(
       TableDefinition definition,
       List<BucketState> buckets,
       long epoch,
       long orphanFloor,
-      boolean isFull) {
+      IntPredicate needsFullMerge) {
     planningLock.lock();
     try {
       SortedMap<Integer, BucketState> states = new TreeMap<>();
       buckets.forEach(state -> states.put(state.bucket(), state));
       forgetObsoleteCompactions(states, orphanFloor);
-      fullMergeBuckets.retainAll(states.keySet());
-      if (isFull) {
-        fullMergeBuckets.addAll(states.keySet());
-      }
-      List<Compaction> planned = planBuckets(definition, List.copyOf(states.values()), epoch);
+      List<Compaction> planned =
+          planBuckets(definition, List.copyOf(states.values()), epoch, needsFullMerge);
       pendingCompactions = Stream.concat(pendingCompactions.stream(), planned.stream()).toList();
-      isFullMergeWaiting = !fullMergeBuckets.isEmpty();
+
       return groupCompactions(definition, planned);
     } finally {
       planningLock.unlock();
@@ -110,7 +104,7 @@ public final class CompactionManager {
       pendingCompactions.forEach(Compaction::cancelMerge);
       pendingCompactions = List.of();
       deferredReleases.clear();
-      fullMergeBuckets.clear();
+
       pacer.startPlan(List.of());
       isFullMergeWaiting = false;
     } finally {
@@ -153,7 +147,10 @@ public final class CompactionManager {
   }
 
   private List<Compaction> planBuckets(
-      TableDefinition definition, List<BucketState> states, long epoch) {
+      TableDefinition definition,
+      List<BucketState> states,
+      long epoch,
+      IntPredicate needsFullMerge) {
     SizeLimits limits = store.getLimits();
     MergePolicy policy = new MergePolicy(definition.options().maxSortedRuns());
     Map<Integer, List<Compaction>> pendingByBucket =
@@ -166,10 +163,11 @@ public final class CompactionManager {
         pendingCompactions.stream().filter(compaction -> !compaction.isSmall()).count();
     List<Compaction> planned = new ArrayList<>();
     pacer.startPlan(states);
+    boolean hasWaitingFullMerge = false;
     for (BucketState state : states) {
       boolean allowsLarge =
           largeCount < MAX_PENDING_LARGE_COUNT
-              && (!pacer.isThrottling() || fullMergeBuckets.contains(state.bucket()));
+              && (!pacer.isThrottling() || needsFullMerge.test(state.bucket()));
       BucketPlanner planner =
           new BucketPlanner(
               definition,
@@ -177,9 +175,8 @@ public final class CompactionManager {
               pendingByBucket.getOrDefault(state.bucket(), List.of()),
               limits,
               policy);
-      if (fullMergeBuckets.contains(state.bucket()) && planner.planFullMerge(allowsLarge)) {
-        fullMergeBuckets.remove(state.bucket());
-      }
+      hasWaitingFullMerge |=
+          needsFullMerge.test(state.bucket()) && !planner.planFullMerge(allowsLarge);
       planner.planMerges(allowsLarge);
       planner.planRelocations(sparseFiles);
       try {
@@ -201,6 +198,7 @@ public final class CompactionManager {
         }
       }
     }
+    isFullMergeWaiting = hasWaitingFullMerge;
     return planned;
   }
 

@@ -245,7 +245,10 @@ final class Committer {
       isOrphanFloorHeld = false;
     }
     compactions.sendAssignments(
-        getLatestState(), head, assignment.getBucketsByOwner(), !fullCompactions.isEmpty());
+        getLatestState(),
+        head,
+        assignment.getBucketsByOwner(),
+        FullCompaction.collectRemainingBuckets(fullCompactions));
     long waitNanos = getNanosUntilAttempt();
     if (waitNanos > 0) {
       scheduler.await(currentWakeup, Duration.ofNanos(Math.min(waitNanos, MAX_WAIT_NANOS)));

@@ -52,7 +52,7 @@ final class CompactionTracker {
       TableState state,
       Snapshot head,
       SortedMap<String, BitSet> bucketsByOwner,
-      boolean isFullCompaction) {
+      BitSet fullMergeBuckets) {
     long nowNanos = context.scheduler().getNanoTime();
     SortedMap<String, OwnerProtocol.AssignRequest> requests = new TreeMap<>();
     synchronized (this) {
@@ -71,7 +71,7 @@ final class CompactionTracker {
                 buckets,
                 state.collectionEpoch(),
                 state.orphanFloor(),
-                isFullCompaction);
+                fullMergeBuckets.toLongArray());
         if (owner.lastRequest != null
             && hasSameInputs(owner.lastRequest, request)
             && nowNanos - owner.nextRequestNanos < 0) {
@@ -103,7 +103,7 @@ final class CompactionTracker {
     return Arrays.equals(first.buckets().buckets(), second.buckets().buckets())
         && Arrays.equals(first.buckets().versions(), second.buckets().versions())
         && first.orphanFloor() == second.orphanFloor()
-        && first.isFullCompaction() == second.isFullCompaction();
+        && Arrays.equals(first.fullMergeBuckets(), second.fullMergeBuckets());
   }
 
   private void recordResponse(String nodeId, OwnerProtocol.@Nullable AssignResponse response) {

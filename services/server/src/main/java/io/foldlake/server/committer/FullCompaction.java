@@ -24,6 +24,13 @@ final class FullCompaction {
     remainingBuckets.set(0, start.getBuckets().size());
   }
 
+  /** Returns the buckets that any of {@code requests} still waits for. */
+  static BitSet collectRemainingBuckets(List<FullCompaction> requests) {
+    BitSet buckets = new BitSet();
+    requests.forEach(request -> buckets.or(request.remainingBuckets));
+    return buckets;
+  }
+
   void recordCommits(BitSet buckets) {
     writtenBuckets.or(buckets);
   }

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the compaction tasks of all tables on one node. Small merges have their own queue, so that
- * they never wait for a large one; large ones run at a low priority. The queues are bounded by the
- * number of runs that exist.
+ * they never wait for a large one; large ones run at a low priority. A task that finds its queue
+ * full is planned again later.
  */
 final class CompactionRunner {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionRunner.class);
@@ -32,16 +32,25 @@ final class CompactionRunner {
     long memoryLimit = Math.max(1, settings.cacheBytes() / CACHE_BYTES_PER_TASK);
     smallTasks =
         new TaskQueue(
-            scheduler::execute, (int) Math.min(settings.coreCount() + 1, 2 * memoryLimit));
+            scheduler::execute,
+            (int) Math.min(settings.coreCount() + 1, 2 * memoryLimit),
+            settings.getTaskQueueBytes());
     largeTasks =
         new TaskQueue(
             scheduler.getExecutor(WorkClass.BACKGROUND),
-            Math.clamp(memoryLimit, 1, Math.max(1, settings.coreCount() / 2)));
+            Math.clamp(memoryLimit, 1, Math.max(1, settings.coreCount() / 2)),
+            settings.getTaskQueueBytes());
   }
 
   void submitTask(String tableName, TableEngine.CompactionTask task, Runnable onCompletion) {
-    (task.isSmall() ? smallTasks : largeTasks)
-        .addTask(() -> runTask(tableName, task, onCompletion));
+    try {
+      (task.isSmall() ? smallTasks : largeTasks)
+          .addTask(() -> runTask(tableName, task, onCompletion), 0);
+    } catch (FoldlakeException e) {
+      LOG.debug("a compaction of table={} is postponed: {}", tableName, e.getMessage());
+      task.cancelTask();
+      onCompletion.run();
+    }
   }
 
   private void runTask(String tableName, TableEngine.CompactionTask task, Runnable onCompletion) {

@@ -13,6 +13,7 @@ import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.metadata.BucketState;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -109,7 +110,7 @@ final class OwnedTable {
                 states,
                 request.epoch(),
                 request.orphanFloor(),
-                request.isFullCompaction())) {
+                BitSet.valueOf(request.fullMergeBuckets())::get)) {
       synchronized (runningEpochs) {
         runningEpochs.add(request.epoch());
       }

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
  * asked to.
  */
 public final class OwnerService {
-  /** As long as a gateway waits for a few keys. It bounds the queue of an overloaded owner. */
+  /** As long as a gateway waits for a few keys. */
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(10);
 
   private final ServerContext context;
@@ -51,7 +51,9 @@ public final class OwnerService {
     this.counters = counters;
     lookupTasks =
         new TaskQueue(
-            context.scheduler().getExecutor(WorkClass.INTERACTIVE), 2 * settings.coreCount());
+            context.scheduler().getExecutor(WorkClass.INTERACTIVE),
+            2 * settings.coreCount(),
+            settings.getTaskQueueBytes());
     preparer = new Preparer(context, settings, counters);
     compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
     Transport transport = context.transport();
@@ -114,7 +116,7 @@ public final class OwnerService {
           }
           return lookUpRows(request);
         },
-        lookupTasks::addTask);
+        task -> lookupTasks.addTask(task, request.keyRows().getSizeBytes()));
   }
 
   private TableEngine.LookupResult lookUpRows(OwnerProtocol.LookupRequest request) {

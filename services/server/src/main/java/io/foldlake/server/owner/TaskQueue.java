@@ -1,25 +1,49 @@
 package io.foldlake.server.owner;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Runs tasks, which must not throw, in order and at most {@code concurrency} at a time. */
+/**
+ * Runs tasks, which must not throw, in order and at most {@code concurrency} at a time. The waiting
+ * tasks have a bounded size.
+ */
 final class TaskQueue {
+  private static final int TASK_OVERHEAD_BYTES = 1024;
+
   private final Executor executor;
   private final int concurrency;
-  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final long capacityBytes;
+  private final Queue<Task> tasks = new ArrayDeque<>();
+  private long queuedBytes;
   private int runningCount;
 
-  TaskQueue(Executor executor, int concurrency) {
+  private record Task(Runnable action, long sizeBytes) {}
+
+  TaskQueue(Executor executor, int concurrency, long capacityBytes) {
     this.executor = executor;
     this.concurrency = concurrency;
+    this.capacityBytes = capacityBytes;
   }
 
-  void addTask(Runnable task) {
+  /**
+   * Adds a task that retains {@code sizeBytes}. Throws BACKPRESSURE if the queue is full; an empty
+   * one takes any size.
+   */
+  void addTask(Runnable action, long sizeBytes) {
     synchronized (this) {
+      Task task = new Task(action, TASK_OVERHEAD_BYTES + sizeBytes);
+      if (!tasks.isEmpty() && queuedBytes + task.sizeBytes > capacityBytes) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the owner's queue is full: taskCount=%d, queuedBytes=%d, capacityBytes=%d"
+                .formatted(tasks.size(), queuedBytes, capacityBytes));
+      }
       tasks.add(task);
+      queuedBytes += task.sizeBytes;
       if (runningCount == concurrency) {
         return;
       }
@@ -35,9 +59,12 @@ final class TaskQueue {
   }
 
   private synchronized @Nullable Runnable takeTask() {
-    if (tasks.isEmpty()) {
+    Task task = tasks.poll();
+    if (task == null) {
       runningCount--;
+      return null;
     }
-    return tasks.poll();
+    queuedBytes -= task.sizeBytes;
+    return task.action;
   }
 }

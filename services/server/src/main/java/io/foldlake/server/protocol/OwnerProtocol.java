@@ -112,6 +112,7 @@ public final class OwnerProtocol {
    * compactions.
    *
    * @param requestNumber orders the requests of one term
+   * @param fullMergeBuckets the bit set of the buckets that a requested compaction still waits for
    */
   public record AssignRequest(
       String tableId,
@@ -121,7 +122,7 @@ public final class OwnerProtocol {
       BucketVersions buckets,
       long epoch,
       long orphanFloor,
-      boolean isFullCompaction) {}
+      long[] fullMergeBuckets) {}
 
   /**
    * The state of the owner's compactions; {@code minimumEpoch} is the least epoch of those that
