@@ -3,6 +3,8 @@ package io.foldlake.server.committer;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.KeyPosition;
+import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
@@ -39,6 +41,11 @@ final class CommitGroup {
   private final List<Runnable> historyAnswers = new ArrayList<>();
   private final Map<Long, Boolean> outgrownBySchemaId = new HashMap<>();
   private final BitSet buckets = new BitSet();
+  private final Map<KeyPosition, Integer> sampleCountsByKey = new TreeMap<>(KeyPosition.ORDER);
+
+  /** Whether the rows of one key fill a chunk, which cannot be cut between them. */
+  private boolean hasFullKey;
+
   private long sizeBytes;
   private int commitCount;
   private boolean hasBacklog;
@@ -313,6 +320,7 @@ final class CommitGroup {
     isClosed |= commit.isIsolated();
     if ((isClosed && commitCount > 0)
         || sizeBytes >= limits.maxSizeBytes()
+        || hasFullKey
         || commitCount == MAX_COMMIT_COUNT) {
       hasBacklog = true;
       return false;
@@ -320,6 +328,11 @@ final class CommitGroup {
     commitsByGateway.computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>()).add(commit);
     buckets.or(commit.getBuckets());
     sizeBytes += commit.getDescriptor().sizeBytes();
+    for (SizeSample sample : commit.getDescriptor().keySamples()) {
+      hasFullKey |=
+          sampleCountsByKey.merge(sample.position(), 1, Integer::sum)
+              >= SizeSample.KEY_SAMPLES_PER_CHUNK;
+    }
     commitCount++;
     return true;
   }

@@ -8,7 +8,6 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
-import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.BucketDelta;
@@ -118,7 +117,7 @@ final class PrepareRound {
     this.state = state;
     this.base = base;
     stageGroups = new StageGroups(commits, base.getDefinition().getSchemaSnapshotId());
-    samples = estimateSizes(commits);
+    samples = SizeEstimates.estimateSizes(commits, base.getBuckets().size());
   }
 
   /**
@@ -307,32 +306,5 @@ final class PrepareRound {
     call.startNanos = context.scheduler().getNanoTime();
     call.lastProbeNanos = call.startNanos;
     calls.add(call);
-  }
-
-  /**
-   * Takes the samples of spilled commits, and spreads every other commit evenly over its buckets.
-   */
-  private List<SizeSample> estimateSizes(List<PendingCommit> commits) {
-    long[] bucketBytes = new long[base.getBuckets().size()];
-    List<SizeSample> estimates = new ArrayList<>();
-    for (PendingCommit commit : commits) {
-      BitSet buckets = commit.getBuckets();
-      estimates.addAll(commit.getDescriptor().samples());
-      if (commit.getDescriptor().samples().isEmpty() && !buckets.isEmpty()) {
-        long shareBytes = commit.getDescriptor().sizeBytes() / buckets.cardinality() + 1;
-        for (int bucket = buckets.nextSetBit(0);
-            bucket >= 0;
-            bucket = buckets.nextSetBit(bucket + 1)) {
-          bucketBytes[bucket] += shareBytes;
-        }
-      }
-    }
-    for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
-      if (bucketBytes[bucket] > 0) {
-        estimates.add(new SizeSample(KeyPosition.atBucketStart(bucket), bucketBytes[bucket]));
-      }
-    }
-    estimates.sort(SizeSample.ORDER);
-    return estimates;
   }
 }

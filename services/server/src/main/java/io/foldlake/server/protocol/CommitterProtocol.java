@@ -49,6 +49,7 @@ public final class CommitterProtocol {
    * @param previousContentHash if set, the hash that the writer's preceding sequence must have
    * @param buckets the bit set of the buckets that have rows
    * @param samples for a spilled commit, the distribution of its rows; else none
+   * @param keySamples random rows of those in memory, each for an equal size; mostly none
    * @param schemaSnapshotId identifies the schema of the staged rows
    * @param writerEpoch if set, the epoch that the writer must have
    */
@@ -62,6 +63,7 @@ public final class CommitterProtocol {
       long sizeBytes,
       long[] buckets,
       List<SizeSample> samples,
+      List<SizeSample> keySamples,
       long schemaSnapshotId,
       @Nullable TableAlteration alteration,
       @Nullable ColumnChecksums columnChecksums,
@@ -108,6 +110,7 @@ public final class CommitterProtocol {
           sizeBytes,
           buckets,
           samples,
+          keySamples,
           schemaSnapshotId,
           carried,
           null,

@@ -1,5 +1,6 @@
 package io.foldlake.server.protocol;
 
+import java.util.Arrays;
 import java.util.Comparator;
 
 /**
@@ -9,4 +10,14 @@ import java.util.Comparator;
 public record SizeSample(KeyPosition position, long sizeBytes) {
   public static final Comparator<SizeSample> ORDER =
       Comparator.comparing(SizeSample::position, KeyPosition.ORDER);
+
+  /** The number of key samples among rows that fill a chunk. */
+  public static final int KEY_SAMPLES_PER_CHUNK = 32;
+
+  public static final int MAX_KEY_BYTES = 1024;
+
+  /** Returns a position at or before {@code key} that is short enough for a sample. */
+  public static KeyPosition truncatePosition(int bucket, byte[] key) {
+    return new KeyPosition(bucket, Arrays.copyOf(key, Math.min(key.length, MAX_KEY_BYTES)));
+  }
 }

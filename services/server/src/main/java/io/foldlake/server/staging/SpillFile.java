@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
  * and checksums are in memory.
  */
 final class SpillFile {
-  private static final int MAX_SAMPLE_KEY_BYTES = 1024;
+
   private static final int BLOCKS_PER_CHUNK = 128;
 
   /** The upload waits for a spill, most of whose time is cache misses in gathering the blocks. */
@@ -117,10 +117,8 @@ final class SpillFile {
         int lastBucket = buckets[order[to - 1]];
         blocks.add(
             new Block(
-                new KeyPosition(
-                    buckets[order[from]],
-                    Arrays.copyOf(firstKey, Math.min(firstKey.length, MAX_SAMPLE_KEY_BYTES))),
-                lastKey.length < MAX_SAMPLE_KEY_BYTES
+                SizeSample.truncatePosition(buckets[order[from]], firstKey),
+                lastKey.length < SizeSample.MAX_KEY_BYTES
                     ? new KeyPosition(lastBucket, Arrays.copyOf(lastKey, lastKey.length + 1))
                     : KeyPosition.atBucketStart(lastBucket + 1),
                 offset,

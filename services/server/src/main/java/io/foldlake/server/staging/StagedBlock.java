@@ -3,7 +3,10 @@ package io.foldlake.server.staging;
 import io.foldlake.common.KeyHash;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
+import io.foldlake.server.protocol.KeyPosition;
+import io.foldlake.server.protocol.SizeSample;
 import io.foldlake.table.metadata.TableDefinition;
 
 /** Consecutive rows of one commit, with the bucket of each. */
@@ -15,6 +18,12 @@ record StagedBlock(TableSchema schema, ChangeBatch changes, int[] buckets) {
       buckets[row] = KeyHash.getBucket(hashes[row], definition.bucketCount());
     }
     return new StagedBlock(definition.schema(), changes, buckets);
+  }
+
+  KeyPosition getPosition(int row) {
+    RowBatch keyRow = changes.rows().selectColumns(schema.keyIndexes()).sliceRows(row, row + 1);
+    return SizeSample.truncatePosition(
+        buckets[row], KeyColumn.encodeKeys(schema, keyRow).getKey(0));
   }
 
   static KeyColumn encodeKeys(TableSchema schema, ChangeBatch changes) {

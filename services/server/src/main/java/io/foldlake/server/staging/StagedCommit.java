@@ -48,6 +48,7 @@ public final class StagedCommit {
   private final ReentrantLock arrivalLock = new ReentrantLock();
 
   private boolean isArriving;
+  private boolean hasSpillSpace;
   private WriteMode writeMode = WriteMode.DEFAULT;
   private long sizeBytes;
   private long rowCount;
@@ -156,13 +157,19 @@ public final class StagedCommit {
 
   private void appendRows(ChangeBatch changes) {
     long batchBytes = changes.rows().getSizeBytes();
-    sizeBytes += batchBytes;
-    if (sizeBytes > CommitBuilder.MAX_COMMIT_BYTES) {
+    long totalBytes = sizeBytes + batchBytes;
+    if (totalBytes > CommitBuilder.MAX_COMMIT_BYTES) {
       throw new FoldlakeException(
           ErrorCode.LIMIT_EXCEEDED,
           "commit size=%d bytes exceeds limit=%d bytes"
-              .formatted(sizeBytes, CommitBuilder.MAX_COMMIT_BYTES));
+              .formatted(totalBytes, CommitBuilder.MAX_COMMIT_BYTES));
     }
+    if (hasSpillSpace && !area.getSpillQuota().tryReserveSpace(stageId, totalBytes)) {
+      // A commit that waits for the disk holds no memory.
+      spillBlocks();
+      area.getSpillQuota().reserveSpace(stageId, totalBytes);
+    }
+    sizeBytes = totalBytes;
     long footprintBytes =
         batchBytes + (long) StagingArea.COLUMN_OVERHEAD_BYTES * changes.rows().columns().size();
     if (!area.tryReserveMemory(footprintBytes)) {
@@ -186,7 +193,7 @@ public final class StagedCommit {
   public boolean canAppendWithoutBlocking(long batchBytes) {
     int growthFactor =
         Math.ceilDiv(definition.schema().columns().size(), receivedSchema.columns().size());
-    return startedSpills.isEmpty()
+    return !hasSpillSpace
         && reservedBytes + growthFactor * batchBytes < area.getSettings().spillThresholdBytes()
         && area.isAtMostHalfFull();
   }
@@ -233,9 +240,13 @@ public final class StagedCommit {
     reservedBytes = 0;
   }
 
+  /** Only the first file can lack space, since later rows reserve theirs as they arrive. */
   private SpillFile addSpillFile() {
-    spillFiles.add(
-        area.createSpillFile(stageId + "-" + spillFiles.size(), definition, reservedBytes));
+    if (!hasSpillSpace && !area.getSpillQuota().tryReserveSpace(stageId, sizeBytes)) {
+      throw area.getSpillQuota().createRefusal(sizeBytes);
+    }
+    hasSpillSpace = true;
+    spillFiles.add(area.createSpillFile(stageId + "-" + spillFiles.size(), definition));
     return spillFiles.getLast();
   }
 
@@ -257,6 +268,9 @@ public final class StagedCommit {
       @Nullable Long previousContentHash,
       @Nullable String sourcePosition) {
     endArrival();
+    if (hasSpillSpace) {
+      area.getSpillQuota().recordSubmission(stageId);
+    }
     area.registerCommit(stageId, this);
     return new CommitterProtocol.CommitDescriptor(
         stageId,
@@ -268,6 +282,7 @@ public final class StagedCommit {
         sizeBytes,
         bucketBits,
         mergeSamples(),
+        sampleKeys(),
         definition.getSchemaSnapshotId(),
         null,
         writerId == null ? null : hasher.getColumnChecksums(sourcePosition),
@@ -298,6 +313,26 @@ public final class StagedCommit {
     return merged;
   }
 
+  /** Samples the rows in memory at equal distances. The hash makes the first one random. */
+  private List<SizeSample> sampleKeys() {
+    long intervalBytes =
+        Math.ceilDiv(area.getSettings().maxChunkBytes(), SizeSample.KEY_SAMPLES_PER_CHUNK);
+    long offset = Math.floorMod(hasher.getHash(), intervalBytes);
+    if (offset >= sizeBytes) {
+      return List.of();
+    }
+    List<SizeSample> samples = new ArrayList<>();
+    for (StagedBlock block : blocks) {
+      long blockBytes = block.changes().rows().getSizeBytes();
+      for (; offset < blockBytes; offset += intervalBytes) {
+        int row = (int) (offset * block.buckets().length / blockBytes);
+        samples.add(new SizeSample(block.getPosition(row), intervalBytes));
+      }
+      offset -= blockBytes;
+    }
+    return samples;
+  }
+
   void selectRows(RowSelection selection) throws IOException {
     for (SpillFile file : spillFiles) {
       file.selectRows(selection);
@@ -312,11 +347,14 @@ public final class StagedCommit {
     endArrival();
     area.unregisterCommit(stageId);
     area.releaseMemory(reservedBytes);
-    if (!spillFiles.isEmpty()) {
+    if (hasSpillSpace) {
       var _ =
           CompletableFuture.allOf(startedSpills.toArray(CompletableFuture[]::new))
               .whenCompleteAsync(
-                  (_, _) -> spillFiles.forEach(this::deleteSpillFile),
+                  (_, _) -> {
+                    spillFiles.forEach(this::deleteSpillFile);
+                    area.getSpillQuota().releaseSpace(stageId);
+                  },
                   area.getScheduler()::execute);
     }
   }

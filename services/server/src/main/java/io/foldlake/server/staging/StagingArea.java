@@ -40,12 +40,12 @@ public final class StagingArea {
   /** A commit that has waited this long for memory spills the commits that are still arriving. */
   private static final Duration SPILL_DELAY = Duration.ofMillis(500);
 
-  private static final long MIN_FREE_DISK_BYTES = 512L << 20;
   private static final long MAX_INLINE_FETCH_BYTES = 4 << 20;
 
   private final Scheduler scheduler;
   private final Disk disk;
   private final ServerSettings settings;
+  private final SpillQuota spillQuota;
   private final Map<Long, StagedCommit> commits = new ConcurrentHashMap<>();
   private final AtomicLong nextStageId;
   private final Set<StagedCommit> arrivingCommits = new LinkedHashSet<>();
@@ -57,6 +57,7 @@ public final class StagingArea {
     scheduler = context.scheduler();
     this.disk = disk;
     this.settings = settings;
+    spillQuota = new SpillQuota(scheduler, disk);
     // A random start keeps the ids of a restarted gateway apart from those that a committer still
     // holds.
     nextStageId = new AtomicLong(scheduler.generateRandomLong() >>> 2);
@@ -205,18 +206,11 @@ public final class StagingArea {
     released.complete(null);
   }
 
-  SpillFile createSpillFile(String path, TableDefinition definition, long sizeBytes) {
-    try {
-      long freeBytes = disk.getFreeBytes();
-      if (freeBytes - sizeBytes < Math.min(MIN_FREE_DISK_BYTES, disk.getCapacityBytes() / 16)) {
-        throw new FoldlakeException(
-            ErrorCode.BACKPRESSURE,
-            "the gateway's disk has no space for a large commit: freeBytes=" + freeBytes);
-      }
-    } catch (IOException e) {
-      throw new FoldlakeException(
-          ErrorCode.BACKPRESSURE, "the gateway's spill directory is not usable: " + e, e);
-    }
+  SpillQuota getSpillQuota() {
+    return spillQuota;
+  }
+
+  SpillFile createSpillFile(String path, TableDefinition definition) {
     return new SpillFile(disk, path, definition);
   }
 

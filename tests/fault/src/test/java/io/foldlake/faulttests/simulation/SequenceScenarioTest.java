@@ -55,6 +55,7 @@ class SequenceScenarioTest {
                   0,
                   new long[0],
                   List.of(),
+                  List.of(),
                   0,
                   null,
                   null,
