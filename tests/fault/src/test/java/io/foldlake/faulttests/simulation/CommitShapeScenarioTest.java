@@ -2,19 +2,16 @@ package io.foldlake.faulttests.simulation;
 
 import static io.foldlake.faulttests.simulation.Scenario.TABLE;
 import static io.foldlake.faulttests.simulation.Scenario.delete;
+import static io.foldlake.faulttests.simulation.Scenario.getBucket;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
-import io.foldlake.common.KeyHash;
-import io.foldlake.format.KeyColumn;
-import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,14 +109,6 @@ class CommitShapeScenarioTest {
           assertThat(delayed).isNotDone();
           Scenario.assertFailure(ErrorCode.BACKPRESSURE, () -> Futures.join(delayed));
         });
-  }
-
-  private static int getBucket(long key) {
-    TableDefinition definition = TABLE.createDefinition(2, Map.of());
-    RowBatchBuilder keys = new RowBatchBuilder(definition.schema().getKeyColumns());
-    keys.addRow(key);
-    return KeyHash.getBucket(
-        KeyColumn.encodeKeys(definition.schema(), keys.buildBatch()).computeHashes()[0], 2);
   }
 
   private static CompletableFuture<CommitResult> submitLargeCommit(

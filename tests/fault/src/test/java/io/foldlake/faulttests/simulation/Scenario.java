@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.KeyHash;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.format.KeyColumn;
+import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
@@ -21,6 +24,7 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
 /**
@@ -53,6 +58,7 @@ final class Scenario {
   private static final String TABLE_ID = "54820cd25c4ca867";
 
   private static final int MACHINE_COUNT = 4;
+  private static final int LOOKUP_KEY_COUNT = 200;
   private static final long MEMORY_BYTES = 640 << 10;
   private static final List<String> KIND_NAMES = createKindNames();
 
@@ -95,29 +101,50 @@ final class Scenario {
       Map<String, String> options,
       Duration compactionDelay,
       Consumer<Scenario> steps) {
+    runScenario(
+        table,
+        table.createDefinition(2, options),
+        createSettings(SizeLimits.DEFAULT, compactionDelay),
+        steps);
+  }
+
+  /** Runs a scenario whose table has many buckets, and large merges from 32 KiB. */
+  static void runWideScenario(int bucketCount, Consumer<Scenario> steps) {
+    runScenario(
+        TABLE,
+        TABLE.createDefinition(bucketCount, Map.of()),
+        createSettings(new SizeLimits(64 << 10, 256), Duration.ZERO),
+        steps);
+  }
+
+  private static ServerSettings createSettings(SizeLimits sizeLimits, Duration compactionDelay) {
+    return new ServerSettings(
+        2,
+        MEMORY_BYTES,
+        MEMORY_BYTES,
+        MEMORY_BYTES,
+        16 << 10,
+        64 << 10,
+        256 << 10,
+        1 << 20,
+        sizeLimits,
+        Duration.ofHours(1),
+        compactionDelay);
+  }
+
+  private static void runScenario(
+      SimulatedTable table,
+      TableDefinition definition,
+      ServerSettings settings,
+      Consumer<Scenario> steps) {
     EventLoop loop = new EventLoop(1);
-    ServerSettings settings =
-        new ServerSettings(
-            2,
-            MEMORY_BYTES,
-            MEMORY_BYTES,
-            MEMORY_BYTES,
-            16 << 10,
-            64 << 10,
-            256 << 10,
-            1 << 20,
-            SizeLimits.DEFAULT,
-            Duration.ofHours(1),
-            compactionDelay);
     Scenario scenario = new Scenario(new SimulatedCluster(loop, MACHINE_COUNT, settings), table);
     loop.runUntil(
         scenario.cluster.startTask(() -> {
           scenario.cluster.awaitStart();
           scenario.cluster.callGateway(
               scenario.cluster.chooseNode(),
-              service ->
-                  service.createTable(
-                      SimulatedTable.NAME, TABLE_ID, table.createDefinition(2, options), false));
+              service -> service.createTable(SimulatedTable.NAME, TABLE_ID, definition, false));
           scenario.cluster.waitUntil(
               "the table has a committer", () -> scenario.readState().committerNodeId() != null);
           steps.accept(scenario);
@@ -139,6 +166,15 @@ final class Scenario {
     return LongStream.range(fromKey, toKey)
         .mapToObj(key -> put(key, value))
         .toArray(History.Operation[]::new);
+  }
+
+  /** Returns the bucket of a key in a table with two. */
+  static int getBucket(long key) {
+    TableDefinition definition = TABLE.createDefinition(2, Map.of());
+    RowBatchBuilder keys = new RowBatchBuilder(definition.schema().getKeyColumns());
+    keys.addRow(key);
+    return KeyHash.getBucket(
+        KeyColumn.encodeKeys(definition.schema(), keys.buildBatch()).computeHashes()[0], 2);
   }
 
   static void assertFailure(ErrorCode expectedCode, Runnable action) {
@@ -233,6 +269,19 @@ final class Scenario {
         table ->
             Futures.join(
                 simulatedTable.submitCommit(table, writerId, sequence, List.of(operations))));
+  }
+
+  /** Sends one commit once, and returns whether it was acknowledged. */
+  boolean tryCommit(SimulatedNode node, History.Operation... operations) {
+    try {
+      sendCommit(node, null, 0, operations);
+      return true;
+    } catch (FoldlakeException e) {
+      if (!e.getCode().isRetryable()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Commits without a writer id, and folds the new changes. */
@@ -341,12 +390,13 @@ final class Scenario {
       assertThat(scanRows(snapshotId))
           .as("a scan of snapshotId=%d", snapshotId)
           .isEqualTo(expected);
-      assertThat(
-              queryTable(table ->
-                      simulatedTable.lookUpRows(table, snapshotId, 0, List.copyOf(changedKeys)))
-                  .rows())
-          .as("lookups at snapshotId=%d", snapshotId)
-          .isEqualTo(expected);
+      Map<Long, String> foundRows = new TreeMap<>();
+      for (List<Long> keys :
+          changedKeys.stream().gather(Gatherers.windowFixed(LOOKUP_KEY_COUNT)).toList()) {
+        foundRows.putAll(
+            queryTable(table -> simulatedTable.lookUpRows(table, snapshotId, 0, keys)).rows());
+      }
+      assertThat(foundRows).as("lookups at snapshotId=%d", snapshotId).isEqualTo(expected);
     }
     checkStoredObjects(findCommitter());
   }

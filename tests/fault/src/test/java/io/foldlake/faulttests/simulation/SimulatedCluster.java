@@ -239,6 +239,10 @@ final class SimulatedCluster {
     return Futures.join(response);
   }
 
+  SimulatedNode getLeader() {
+    return leader;
+  }
+
   private void reviewLeader() {
     if (leader == null || !leader.getProcess().equals(leaderProcess) || !hasQuorum(leader)) {
       List<SimulatedNode> candidates = coordinatorNodes.stream().filter(this::hasQuorum).toList();

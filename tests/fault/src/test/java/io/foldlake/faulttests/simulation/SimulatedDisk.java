@@ -33,6 +33,7 @@ final class SimulatedDisk {
   private double errorProbability;
   private long maxLatencyNanos = 1_000_000;
   private boolean isFull;
+  private Duration lookupLatency = Duration.ZERO;
 
   private static final class FileContent {
     byte[] bytes = new byte[0];
@@ -47,6 +48,11 @@ final class SimulatedDisk {
     this.errorProbability = errorProbability;
     maxLatencyNanos = maxLatency.toNanos();
     this.isFull = isFull;
+  }
+
+  /** Makes the size of a file as slow to get as when its inode is not cached. */
+  void setLookupLatency(Duration latency) {
+    lookupLatency = latency;
   }
 
   /** A process reads the capacity at its start. */
@@ -319,6 +325,9 @@ final class SimulatedDisk {
 
     @Override
     public long getFileSizeBytes(String path) throws IOException {
+      if (!lookupLatency.isZero()) {
+        process.sleep(lookupLatency);
+      }
       return getFile(path).bytes.length;
     }
 

@@ -34,7 +34,14 @@ final class SimulatedNetwork {
   private final Set<List<String>> blockedLinks = new HashSet<>();
   private double faultProbability;
   private long addedDelayNanos;
+  private final Map<String, Traffic> trafficByMethod = new HashMap<>();
   private RpcMethod<?, ?> duplicatedMethod;
+
+  /** The calls of one method between different nodes. */
+  static final class Traffic {
+    long requestCount;
+    int maxResponseBytes;
+  }
 
   SimulatedNetwork(EventLoop loop) {
     this.loop = loop;
@@ -52,6 +59,10 @@ final class SimulatedNetwork {
    */
   void resetConnections(String address) {
     List.copyOf(endpoints.get(address).openCalls.values()).forEach(Runnable::run);
+  }
+
+  Traffic getTraffic(String methodName) {
+    return trafficByMethod.computeIfAbsent(methodName, _ -> new Traffic());
   }
 
   void blockLink(String from, String to) {
@@ -166,6 +177,7 @@ final class SimulatedNetwork {
             method, request, (response, failure) -> completeCall(result, response, failure));
       } else {
         byte[] message = encodeMessage(method, request);
+        getTraffic(method.name()).requestCount++;
         for (int copy = method.equals(duplicatedMethod) ? 2 : 1; copy > 0; copy--) {
           sendMessage(
               address,
@@ -212,11 +224,14 @@ final class SimulatedNetwork {
                     if (server.process.takeStep()) {
                       server.openCalls.remove(callNumber);
                       byte[] reply = failure == null ? encodeMessage(method, response) : null;
+                      int replyBytes = reply == null ? 0 : reply.length;
+                      Traffic traffic = getTraffic(method.name());
+                      traffic.maxResponseBytes = Math.max(traffic.maxResponseBytes, replyBytes);
                       sendMessage(
                           target,
                           address,
                           method.workClass(),
-                          reply == null ? 0 : reply.length,
+                          replyBytes,
                           () ->
                               process.runLater(
                                   0,
