@@ -45,6 +45,11 @@ public interface Scheduler {
     return new CommitGate(this);
   }
 
+  /** Returns the node's budget. A scheduler that does not share one never limits retries. */
+  default RetryBudget getRetryBudget() {
+    return new RetryBudget(this);
+  }
+
   default Executor getExecutor(WorkClass workClass) {
     return task -> execute(workClass, task);
   }

@@ -35,6 +35,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   private final ScheduledThreadPoolExecutor timer;
   private final Map<WorkClass, WorkerPool> pools = new EnumMap<>(WorkClass.class);
   private final CommitGate commitGate = new CommitGate(this);
+  private final RetryBudget retryBudget = new RetryBudget(this);
   private volatile boolean isClosed;
 
   public SystemScheduler() {
@@ -97,6 +98,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   @Override
   public CommitGate getCommitGate() {
     return commitGate;
+  }
+
+  @Override
+  public RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   @Override

@@ -8,8 +8,11 @@ import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.Backoff;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the coordinator leader and sends it requests, again after each failure or leader change.
+ * Finds the coordinator leader and sends it requests, again after each leader change, and after a
+ * failure within the {@link RetryBudget}.
  *
  * <p>While a response is late, the other members are probed. They hold a probe until they are
  * elected, so a request leaves a paused leader as soon as its successor exists. Thread-safe.
@@ -37,7 +41,7 @@ final class LeaderConnection {
   private static final Duration PROBE_DELAY = Duration.ofMillis(270);
 
   private static final Duration PROBE_TIMEOUT = CoordinatorProtocol.PROBE_HOLD_TIME.plusMillis(200);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(25);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMillis(100);
 
   /** Deduplication needs a recent state version; an older one is fetched again. */
@@ -73,10 +77,12 @@ final class LeaderConnection {
    */
   <Q, R> R callLeader(
       RpcMethod<Q, R> method, Function<LeaderInfo, Q> createRequest, Duration firstAttemptTimeout) {
-    long deadlineNanos = scheduler.getNanoTime() + REQUEST_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(scheduler, REQUEST_TIMEOUT);
+    RetryBudget budget = scheduler.getRetryBudget();
+    long attemptedTerm = -1;
     Duration attemptTimeout = firstAttemptTimeout;
     RuntimeException lastFailure = null;
-    while (scheduler.getNanoTime() - deadlineNanos < 0) {
+    while (backoff.hasTimeLeft()) {
       CompletableFuture<LeaderInfo> discovery = getLeader();
       if (!discovery.isDone()) {
         probeMembers();
@@ -84,10 +90,18 @@ final class LeaderConnection {
         continue;
       }
       LeaderInfo target = discovery.join();
+      // A node has one heartbeat in flight, whose delay would get it suspected.
+      if (target.term() != attemptedTerm) {
+        budget.recordFirstAttempt();
+      } else if (method.workClass() != WorkClass.CONTROL && !budget.tryAcquireRetry()) {
+        scheduler.sleep(backoff.takeDelay());
+        continue;
+      }
+      attemptedTerm = target.term();
       long startNanos = scheduler.getNanoTime();
       CompletableFuture<R> response =
           transport.call(target.address(), method, createRequest.apply(target), attemptTimeout);
-      if (!awaitResponse(response, target, deadlineNanos)) {
+      if (!awaitResponse(response, target, backoff)) {
         continue;
       }
       try {
@@ -104,7 +118,7 @@ final class LeaderConnection {
       if (scheduler.getNanoTime() - startNanos >= attemptTimeout.toNanos()) {
         attemptTimeout = attemptTimeout.multipliedBy(2);
       } else {
-        scheduler.sleep(RETRY_INTERVAL);
+        scheduler.sleep(backoff.takeDelay());
       }
     }
     throw new FoldlakeException(
@@ -123,18 +137,17 @@ final class LeaderConnection {
   /**
    * Returns false if a later leader is found or the deadline passes before the response arrives.
    */
-  private boolean awaitResponse(
-      CompletableFuture<?> response, LeaderInfo target, long deadlineNanos) {
+  private boolean awaitResponse(CompletableFuture<?> response, LeaderInfo target, Backoff backoff) {
     Duration waitTime = PROBE_DELAY;
     for (int waitCount = 0; !scheduler.await(response, waitTime); waitCount++) {
       LeaderInfo current = getLeader().getNow(target);
-      if (current.term() > target.term() || scheduler.getNanoTime() - deadlineNanos >= 0) {
+      if (current.term() > target.term() || !backoff.hasTimeLeft()) {
         return false;
       }
-      if (waitCount % DISCOVERY_INTERVAL.dividedBy(RETRY_INTERVAL) == 0) {
+      if (waitCount % DISCOVERY_INTERVAL.dividedBy(LEADER_CHECK_INTERVAL) == 0) {
         probeMembers();
       }
-      waitTime = RETRY_INTERVAL;
+      waitTime = LEADER_CHECK_INTERVAL;
     }
     return true;
   }

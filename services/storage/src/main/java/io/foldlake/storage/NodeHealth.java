@@ -27,11 +27,6 @@ final class NodeHealth {
   private static final long READ_PENALTY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_DETACHED_BYTES = 64L << 20;
 
-  /** A transfer is late only at this multiple of the usual time. */
-  private static final int LATENESS_FACTOR = 4;
-
-  private static final int MAX_DELAY_FACTOR = 16;
-
   /** The conditions of a node, in order of preference for a put. */
   enum Condition {
     HEALTHY,
@@ -51,22 +46,20 @@ final class NodeHealth {
   private final Scheduler scheduler;
   private final StorageCluster cluster;
   private final Map<String, NodeState> states = new ConcurrentHashMap<>();
-  private double delayFactor;
+  private final HedgeDelay writeDelay = new HedgeDelay();
+  private final HedgeDelay readDelay = new HedgeDelay();
 
   NodeHealth(Scheduler scheduler, StorageCluster cluster) {
     this.scheduler = scheduler;
     this.cluster = cluster;
   }
 
-  /** Stretches a delay while all transfers are slow, when a hedge would only add to the load. */
-  synchronized long scaleDelay(long nominalNanos) {
-    return (long) (nominalNanos * Math.max(1, delayFactor));
+  HedgeDelay getWriteDelay() {
+    return writeDelay;
   }
 
-  synchronized void recordTransferTime(long transferNanos, long nominalDelayNanos) {
-    double sample =
-        Math.min(MAX_DELAY_FACTOR, (double) LATENESS_FACTOR * transferNanos / nominalDelayNanos);
-    delayFactor += (sample - delayFactor) / 4;
+  HedgeDelay getReadDelay() {
+    return readDelay;
   }
 
   Condition getCondition(String nodeId) {
@@ -154,7 +147,8 @@ final class NodeHealth {
                     nodeId, StorageProtocol.PROBE, new ProbeRequest(testsWrite), PROBE_TIMEOUT));
         state.isBelowReserve = response.isBelowReserve();
         if (testsWrite
-            && scheduler.getNanoTime() - startNanos <= scaleDelay(MAX_HEALTHY_PROBE_NANOS)) {
+            && scheduler.getNanoTime() - startNanos
+                <= writeDelay.scaleDelay(MAX_HEALTHY_PROBE_NANOS)) {
           state.isSlow = false;
         }
       } else {

@@ -4,7 +4,9 @@ import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.RpcException;
+import io.foldlake.runtime.Backoff;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ReadRequest;
 import io.foldlake.storage.StorageProtocol.ReadResponse;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range from any holder: the local copy on the calling task, else other holders in turn,
- * with a hedged request whenever the latest one is late. Thread-safe.
+ * with a hedged request whenever the latest one is late and the {@link RetryBudget} allows it.
+ * Thread-safe.
  */
 final class ReplicaReader {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -38,7 +41,8 @@ final class ReplicaReader {
   private final NodeHealth health;
   private final @Nullable LocalObjects localObjects;
 
-  private record Attempt(String nodeId, CompletableFuture<ReadResponse> response) {}
+  private record Attempt(
+      String nodeId, long startNanos, CompletableFuture<ReadResponse> response) {}
 
   ReplicaReader(
       Scheduler scheduler,
@@ -97,13 +101,10 @@ final class ReplicaReader {
         return range;
       }
     }
-    StringJoiner causes = new StringJoiner("; ").setEmptyValue("the placement map has no members");
-    failures.forEach(
-        (nodeId, failure) -> causes.add(nodeId + ": " + StorageCluster.describeFailure(failure)));
     throw new FoldlakeException(
         ErrorCode.DATA_UNAVAILABLE,
         "No intact copy of object %s is reachable at offset=%d; %s"
-            .formatted(name, request.offset(), causes));
+            .formatted(name, request.offset(), describeFailures(failures)));
   }
 
   /** The local node is first unless it is a spare, which rarely has a copy. */
@@ -143,32 +144,35 @@ final class ReplicaReader {
         failures.put(nodeId, e);
       }
     }
-    Duration hedgeDelay =
-        Duration.ofNanos(
-            StorageProtocol.computeHedgeDelayNanos(
-                HEDGE_DELAY_NANOS,
-                request.projection() == null
-                    ? Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES)
-                    : request.maxLength(),
-                scheduler.getWorkClass()));
+    long nominalDelayNanos =
+        StorageProtocol.computeHedgeDelayNanos(
+            HEDGE_DELAY_NANOS,
+            request.projection() == null
+                ? Math.min(request.maxLength(), StorageProtocol.MAX_READ_BYTES)
+                : request.maxLength(),
+            scheduler.getWorkClass());
+    Duration hedgeDelay = Duration.ofNanos(health.getReadDelay().scaleDelay(nominalDelayNanos));
+    Backoff backoff = new Backoff(scheduler, READ_TIMEOUT);
+    List<String> askedIds = new ArrayList<>();
     List<Attempt> attempts = new ArrayList<>();
     while (!attempts.isEmpty() || !holderIds.isEmpty()) {
-      String nextId = holderIds.pollFirst();
-      if (nextId != null) {
-        Duration timeout = cluster.isAlive(nextId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT;
-        attempts.add(
-            new Attempt(
-                nextId,
-                cluster.callNode(
-                    nextId,
-                    StorageProtocol.READ.withWorkClass(scheduler.getWorkClass()),
-                    request,
-                    timeout)));
+      boolean awaitsBudget = !holderIds.isEmpty() && !chargeAttempt(askedIds, failures);
+      if (awaitsBudget && attempts.isEmpty() && !backoff.hasTimeLeft()) {
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED,
+            "Cannot read object %s: the node's retry budget is exhausted; %s"
+                .formatted(request.name(), describeFailures(failures)));
+      }
+      if (!holderIds.isEmpty() && !awaitsBudget) {
+        askedIds.add(holderIds.removeFirst());
+        attempts.add(startAttempt(askedIds.getLast(), request));
       }
       CompletableFuture<?> anyResponse =
           CompletableFuture.anyOf(
               attempts.stream().map(Attempt::response).toArray(CompletableFuture[]::new));
-      if (!scheduler.await(anyResponse, holderIds.isEmpty() ? READ_TIMEOUT : hedgeDelay)) {
+      if (awaitsBudget) {
+        scheduler.await(anyResponse, backoff.takeDelay());
+      } else if (!scheduler.await(anyResponse, holderIds.isEmpty() ? READ_TIMEOUT : hedgeDelay)) {
         attempts.forEach(attempt -> health.recordLateRead(attempt.nodeId()));
       }
       for (Iterator<Attempt> iterator = attempts.iterator(); iterator.hasNext(); ) {
@@ -177,6 +181,12 @@ final class ReplicaReader {
           iterator.remove();
           ObjectRange range = decodeResponse(attempt, failures);
           if (range != null) {
+            if (!cluster.isLocal(attempt.nodeId()) && !scheduler.getWorkClass().isElastic()) {
+              health
+                  .getReadDelay()
+                  .recordTransferTime(
+                      scheduler.getNanoTime() - attempt.startNanos(), nominalDelayNanos);
+            }
             if (group.getReplicaIds().stream()
                 .anyMatch(nodeId -> lacksCopy(failures.get(nodeId)))) {
               cluster.requestRepair(attempt.nodeId(), request.name());
@@ -189,12 +199,41 @@ final class ReplicaReader {
     return null;
   }
 
+  /** Asking the next holder after one that is dead or has no copy is no retry. */
+  private boolean chargeAttempt(List<String> askedIds, Map<String, Throwable> failures) {
+    RetryBudget budget = scheduler.getRetryBudget();
+    for (String nodeId : askedIds) {
+      if (cluster.isAlive(nodeId) && !lacksCopy(failures.get(nodeId))) {
+        return budget.tryAcquireRetry();
+      }
+    }
+    budget.recordFirstAttempt();
+    return true;
+  }
+
+  private Attempt startAttempt(String nodeId, ReadRequest request) {
+    return new Attempt(
+        nodeId,
+        scheduler.getNanoTime(),
+        cluster.callNode(
+            nodeId,
+            StorageProtocol.READ.withWorkClass(scheduler.getWorkClass()),
+            request,
+            cluster.isAlive(nodeId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT));
+  }
+
+  private static String describeFailures(Map<String, Throwable> failures) {
+    StringJoiner causes = new StringJoiner("; ").setEmptyValue("the placement map has no members");
+    failures.forEach(
+        (nodeId, failure) -> causes.add(nodeId + ": " + StorageCluster.describeFailure(failure)));
+    return causes.toString();
+  }
+
   private static boolean lacksCopy(@Nullable Throwable failure) {
     return failure != null && StorageCluster.hasErrorCode(failure, ErrorCode.DATA_UNAVAILABLE);
   }
 
-  private static @Nullable ObjectRange decodeResponse(
-      Attempt attempt, Map<String, Throwable> failures) {
+  private @Nullable ObjectRange decodeResponse(Attempt attempt, Map<String, Throwable> failures) {
     try {
       ReadResponse response = Futures.join(attempt.response());
       if (ObjectFormat.computeChecksum(response.content()) != response.checksum()) {
@@ -203,6 +242,9 @@ final class ReplicaReader {
       return new ObjectRange(response.objectSizeBytes(), response.content().slice());
     } catch (RpcException | FoldlakeException e) {
       failures.put(attempt.nodeId(), e);
+      if (!lacksCopy(e)) {
+        health.recordLateRead(attempt.nodeId());
+      }
       return null;
     }
   }

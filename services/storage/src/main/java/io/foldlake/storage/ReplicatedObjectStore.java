@@ -8,39 +8,31 @@ import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.rpc.Empty;
-import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.Transport;
-import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Backoff;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ListRequest;
 import io.foldlake.storage.StorageProtocol.ListResponse;
 import io.foldlake.storage.StorageProtocol.Names;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The client of the replicated file service, on any node. Thread-safe. */
 public final class ReplicatedObjectStore implements ObjectStore {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedObjectStore.class);
-  private static final long MAP_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final Duration MAP_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration MAP_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CONCURRENT_DELETE_COUNT = 32;
 
@@ -153,7 +145,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     cluster
         .listDrainedNodeIds(placement)
         .forEach(nodeId -> namesByNodeId.put(nodeId, List.copyOf(names)));
-    runOnLiveNodes(
+    cluster.runOnLiveNodes(
         namesByNodeId.keySet(),
         MAX_CONCURRENT_DELETE_COUNT,
         nodeId -> {
@@ -182,7 +174,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     Placement placement = cluster.getPlacement();
     Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
     nodeIds.addAll(placement.getMap().listNodeIds());
-    runOnLiveNodes(
+    cluster.runOnLiveNodes(
         nodeIds,
         MAX_CONCURRENT_LIST_COUNT,
         nodeId -> {
@@ -267,13 +259,13 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   /** Returns a placement whose generation is newer than {@code supersededVersion}. */
   private Placement waitForPlacement(long supersededVersion) {
-    long startNanos = scheduler.getNanoTime();
+    Backoff backoff = new Backoff(scheduler, MAP_TIMEOUT);
     for (int attempt = 0; ; attempt++) {
       Placement placement = cluster.getPlacement();
       if (placement.getGenerationVersion() > supersededVersion) {
         return placement;
       }
-      if (scheduler.getNanoTime() - startNanos > MAP_TIMEOUT_NANOS) {
+      if (!backoff.hasTimeLeft()) {
         throw new FoldlakeException(
             ErrorCode.TEMPORARILY_REFUSED,
             supersededVersion == 0
@@ -285,7 +277,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
       if (attempt == 0) {
         cluster.refreshView();
       } else {
-        scheduler.sleep(MAP_POLL_INTERVAL);
+        scheduler.sleep(backoff.takeDelay());
       }
     }
   }
@@ -305,32 +297,5 @@ public final class ReplicatedObjectStore implements ObjectStore {
       content.put(range.content());
     }
     return content.flip();
-  }
-
-  /**
-   * Runs {@code action} concurrently for each node that is not suspected, and skips those that
-   * fail.
-   */
-  private void runOnLiveNodes(
-      Collection<String> nodeIds, int maxTaskCount, Consumer<String> action) {
-    Deque<CompletableFuture<Empty>> tasks = new ArrayDeque<>();
-    for (String nodeId : nodeIds) {
-      if (tasks.size() == maxTaskCount) {
-        Futures.join(tasks.removeFirst());
-      }
-      if (cluster.isAlive(nodeId)) {
-        tasks.add(scheduler.submit(() -> runOnNode(nodeId, action)));
-      }
-    }
-    tasks.forEach(Futures::join);
-  }
-
-  private static Empty runOnNode(String nodeId, Consumer<String> action) {
-    try {
-      action.accept(nodeId);
-    } catch (RpcException | FoldlakeException e) {
-      LOG.debug("Skipping storage node {}", nodeId, e);
-    }
-    return new Empty();
   }
 }

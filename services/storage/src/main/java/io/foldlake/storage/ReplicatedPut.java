@@ -7,6 +7,8 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
+import io.foldlake.runtime.Backoff;
+import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.NodeHealth.Condition;
 import io.foldlake.storage.StorageProtocol.WriteRequest;
@@ -26,7 +28,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>It uploads to the replicas in parallel and starts a spare for each upload that fails or is
  * late. It ends with copies in {@code replicaCount} failure domains, or in a majority of that
  * number once no timely upload remains. An upload is late relative to the last copy that was
- * completed, so uniformly slow disks delay a put without degrading it.
+ * completed, so uniformly slow disks or links delay a put without degrading it. Uploads beyond the
+ * replica count wait for the {@link RetryBudget}.
  */
 final class ReplicatedPut {
   private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
@@ -39,6 +42,7 @@ final class ReplicatedPut {
   private final Scheduler scheduler;
   private final StorageCluster cluster;
   private final NodeHealth health;
+  private final RetryBudget budget;
   private final EncodedObject object;
   private final Placement placement;
   private final PlacementGroup group;
@@ -49,6 +53,7 @@ final class ReplicatedPut {
   private final long hedgeDelayNanos;
   private final AtomicBoolean hasRemoteCopy = new AtomicBoolean();
   private final List<Member> unusedMembers = new ArrayList<>();
+  private final List<String> usedNodeIds = new ArrayList<>();
   private final List<Upload> pendingUploads = new ArrayList<>();
   private final List<Member> durableMembers = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -80,6 +85,7 @@ final class ReplicatedPut {
     this.scheduler = scheduler;
     this.cluster = cluster;
     this.health = health;
+    budget = scheduler.getRetryBudget();
     this.object = object;
     this.placement = placement;
     group = placement.getGroup(groupIndex);
@@ -89,7 +95,7 @@ final class ReplicatedPut {
     nominalDelayNanos =
         StorageProtocol.computeHedgeDelayNanos(
             HEDGE_DELAY_NANOS, object.getSizeBytes(), writeMethod.workClass());
-    hedgeDelayNanos = health.scaleDelay(nominalDelayNanos);
+    hedgeDelayNanos = health.getWriteDelay().scaleDelay(nominalDelayNanos);
     unusedMembers.addAll(group.replicas());
     unusedMembers.addAll(group.spares());
   }
@@ -99,6 +105,7 @@ final class ReplicatedPut {
    * BACKPRESSURE or TEMPORARILY_REFUSED.
    */
   boolean writeCopies() {
+    Backoff backoff = new Backoff(scheduler, CHUNK_TIMEOUT);
     while (true) {
       collectResults();
       int copyCount = collectDomains(false).size();
@@ -109,7 +116,15 @@ final class ReplicatedPut {
         detachUploads(false);
         return false;
       }
-      startUploads();
+      if (!startUploads()) {
+        if (backoff.hasTimeLeft()) {
+          awaitProgress(backoff.takeDelay().toNanos());
+          continue;
+        }
+        if (pendingUploads.isEmpty()) {
+          failures.add("the node's retry budget is exhausted");
+        }
+      }
       if (copyCount >= quorumCount && collectDomains(true).size() == copyCount) {
         break;
       }
@@ -124,7 +139,7 @@ final class ReplicatedPut {
                     replicaCount,
                     String.join("; ", failures)));
       }
-      awaitProgress();
+      awaitProgress(HEDGE_DELAY_NANOS);
     }
     detachUploads(true);
     if (!durableMembers.containsAll(group.replicas())) {
@@ -158,6 +173,9 @@ final class ReplicatedPut {
       if (StorageCluster.hasErrorCode(failure, ErrorCode.BACKPRESSURE)) {
         isDiskFull = true;
         health.recordBelowReserve(nodeId);
+      } else if (!budget.hasSurplus()) {
+        // Later puts start with a spare, since a holder that always fails would take the budget.
+        health.recordLateWrite(nodeId);
       }
       return;
     }
@@ -177,8 +195,9 @@ final class ReplicatedPut {
   /** Returns the time until {@code upload} is late. */
   private long computeRemainingNanos(Upload upload, long nowNanos) {
     long elapsedNanos = nowNanos - upload.startNanos;
-    return durableMembers.isEmpty()
-        ? 2 * hedgeDelayNanos - elapsedNanos
+    // The local copy says nothing about the network.
+    return durableMembers.stream().allMatch(member -> cluster.isLocal(member.nodeId()))
+        ? HedgeDelay.LATENESS_FACTOR * hedgeDelayNanos - elapsedNanos
         : hedgeDelayNanos - Math.min(elapsedNanos, nowNanos - lastCopyNanos);
   }
 
@@ -196,14 +215,14 @@ final class ReplicatedPut {
 
   /**
    * Starts uploads, on the best nodes first, until enough failure domains are expected to have a
-   * copy.
+   * copy. Returns false if one has to wait for the budget.
    */
-  private void startUploads() {
+  private boolean startUploads() {
     Set<String> expectedDomains = collectDomains(true);
     for (Condition condition : Condition.values()) {
       for (Iterator<Member> iterator = unusedMembers.iterator(); iterator.hasNext(); ) {
         if (expectedDomains.size() >= replicaCount) {
-          return;
+          return true;
         }
         Member member = iterator.next();
         // A node that recovered since its condition's turn is taken in the current one.
@@ -212,23 +231,40 @@ final class ReplicatedPut {
           continue;
         }
         boolean isTimely = condition.compareTo(Condition.SLOW) < 0;
-        if (isTimely
-            || expectedDomains.size() < quorumCount
-            || (condition == Condition.SLOW
-                && health.canDetachUpload(member.nodeId(), getRetainedBytes()))) {
+        boolean isNeeded = isTimely || expectedDomains.size() < quorumCount;
+        if (!isNeeded
+            && (condition != Condition.SLOW
+                || !health.canDetachUpload(member.nodeId(), getRetainedBytes()))) {
+          continue;
+        }
+        if (chargeUpload(isNeeded)) {
           iterator.remove();
           startUpload(member).isLate = !isTimely;
           if (isTimely) {
             expectedDomains.add(member.failureDomain());
           }
+        } else if (isNeeded) {
+          return false;
         }
       }
     }
+    return true;
+  }
+
+  /** Returns whether the budget allows one more upload. */
+  private boolean chargeUpload(boolean isNeeded) {
+    if (usedNodeIds.size() < replicaCount
+        || usedNodeIds.stream().filter(cluster::isAlive).count() < replicaCount) {
+      budget.recordFirstAttempt();
+      return true;
+    }
+    return (isNeeded || budget.hasSurplus()) && budget.tryAcquireRetry();
   }
 
   private Upload startUpload(Member member) {
     Upload upload = new Upload(member, scheduler.getNanoTime());
     pendingUploads.add(upload);
+    usedNodeIds.add(member.nodeId());
     int chunkBytes =
         cluster.isLocal(member.nodeId()) ? LOCAL_CHUNK_BYTES : ObjectFormat.CHUNK_BYTES;
     long uploadId = scheduler.generateRandomLong();
@@ -260,21 +296,23 @@ final class ReplicatedPut {
             });
   }
 
-  /** The fastest remote copy shows how slow all transfers are, even if one holder is slower. */
   private void recordTransferTime(Upload upload) {
     if (!cluster.isLocal(upload.member.nodeId())
         && !writeMethod.workClass().isElastic()
         && !hasRemoteCopy.getAndSet(true)) {
-      health.recordTransferTime(scheduler.getNanoTime() - upload.startNanos, nominalDelayNanos);
+      health
+          .getWriteDelay()
+          .recordTransferTime(scheduler.getNanoTime() - upload.startNanos, nominalDelayNanos);
     }
   }
 
   /**
-   * Blocks until an upload ends or becomes late, and at most one hedge delay, to notice suspicions.
+   * Blocks until an upload ends or becomes late, and at most {@code maxNanos}, to notice
+   * suspicions.
    */
-  private void awaitProgress() {
+  private void awaitProgress(long maxNanos) {
     long nowNanos = scheduler.getNanoTime();
-    long timeoutNanos = HEDGE_DELAY_NANOS;
+    long timeoutNanos = maxNanos;
     for (Upload upload : pendingUploads) {
       if (!upload.isLate) {
         timeoutNanos = Math.min(timeoutNanos, computeRemainingNanos(upload, nowNanos));

@@ -7,16 +7,21 @@ import io.foldlake.cluster.Placement;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,6 +133,32 @@ final class StorageCluster {
       }
     }
     return Futures.join(response);
+  }
+
+  /**
+   * Runs {@code action} concurrently for each node that is not suspected, and skips those that
+   * fail.
+   */
+  void runOnLiveNodes(Collection<String> nodeIds, int maxTaskCount, Consumer<String> action) {
+    Deque<CompletableFuture<Empty>> tasks = new ArrayDeque<>();
+    for (String nodeId : nodeIds) {
+      if (tasks.size() == maxTaskCount) {
+        Futures.join(tasks.removeFirst());
+      }
+      if (isAlive(nodeId)) {
+        tasks.add(scheduler.submit(() -> runOnNode(nodeId, action)));
+      }
+    }
+    tasks.forEach(Futures::join);
+  }
+
+  private static Empty runOnNode(String nodeId, Consumer<String> action) {
+    try {
+      action.accept(nodeId);
+    } catch (RpcException | FoldlakeException e) {
+      LOG.debug("Skipping storage node {}", nodeId, e);
+    }
+    return new Empty();
   }
 
   /** Asks a holder to restore the replicas of an object. Periodic repair covers a lost request. */

@@ -11,6 +11,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.storage.StorageProtocol.WriteRequest;
@@ -57,6 +58,10 @@ class HedgedPutTest {
   private final Scheduler scheduler = createStub(Scheduler.class, this::callScheduler);
   private final Map<String, Long> latencyMillisByNodeId = new HashMap<>();
   private final List<String> uploadNodeIds = new ArrayList<>();
+
+  /** Its clock stands still, so only first attempts refill it. */
+  private final RetryBudget budget = new RetryBudget(createStub(Scheduler.class, (_, _) -> 0L));
+
   private StorageCluster cluster;
   private NodeHealth health;
   private WorkClass workClass = WorkClass.COMMIT;
@@ -105,6 +110,7 @@ class HedgedPutTest {
     return switch (methodName) {
       case "getNanoTime", "generateRandomLong" -> nowNanos;
       case "getWorkClass" -> workClass;
+      case "getRetryBudget" -> budget;
       case "schedule" -> (Runnable) () -> {};
       case "await" -> awaitFuture((CompletableFuture<?>) arguments[0], (Duration) arguments[1]);
       default -> throw new AssertionError("unexpected method=" + methodName);
@@ -181,6 +187,23 @@ class HedgedPutTest {
     assertThat(putObject()).isLessThanOrEqualTo(expectedMaxMillis);
     assertThat(uploadNodeIds).hasSize(4).doesNotHaveDuplicates().containsAll(replicaIds);
     assertThat(putObject()).isEqualTo(uniformMillis);
+  }
+
+  @Test
+  void hedgesATenthOfTheUploadsWhileEveryPutHasLateHolder() {
+    while (budget.tryAcquireRetry()) {
+      // Takes the initial credit.
+    }
+    int uploadCount = 0;
+    for (int index = 0; index < 200; index++) {
+      // A new client does not know the late holder.
+      startClient("client");
+      latencyMillisByNodeId.put(replicaIds.getLast(), 400L);
+      putObject();
+      uploadCount += uploadNodeIds.size();
+    }
+
+    assertThat(uploadCount).isBetween(650, 670);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.CommitGate;
+import io.foldlake.runtime.RetryBudget;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
@@ -19,6 +20,7 @@ final class SimulatedProcess implements Scheduler {
   private final EventLoop loop;
   private final SimulatedHardware hardware;
   private final CommitGate commitGate = new CommitGate(this);
+  private final RetryBudget retryBudget = new RetryBudget(this);
 
   private final long monotonicOffsetNanos;
   private final long maxBackgroundDelayNanos;
@@ -152,6 +154,11 @@ final class SimulatedProcess implements Scheduler {
   @Override
   public CommitGate getCommitGate() {
     return commitGate;
+  }
+
+  @Override
+  public RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   @Override
