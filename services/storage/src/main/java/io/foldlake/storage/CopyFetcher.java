@@ -2,9 +2,11 @@ package io.foldlake.storage;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.storage.StorageProtocol.CopyState;
+import io.foldlake.storage.StorageProtocol.FetchRequest;
 import io.foldlake.storage.StorageProtocol.OfferRequest;
 import io.foldlake.storage.StorageProtocol.OfferResponse;
 import java.io.IOException;
@@ -12,9 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
@@ -30,7 +30,10 @@ final class CopyFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(CopyFetcher.class);
   private static final long FETCH_BYTES_PER_SECOND = 64L << 20;
   private static final long VERIFY_BYTES_PER_SECOND = 256L << 20;
-  private static final long MAX_VERIFY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** A slow disk answers a part of an offer, since the whole would time out at every attempt. */
+  private static final long MAX_OFFER_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final int MAX_QUEUED_COUNT = 1 << 15;
 
   /** Most objects are small, so round trips and syncs limit a refill long before its bytes do. */
@@ -47,8 +50,8 @@ final class CopyFetcher {
   private final RateLimiter fetchLimiter;
   private final RateLimiter verifyLimiter;
 
-  /** The id of a node that has a copy, by name. Guarded by this, as are the fields below. */
-  private final LinkedHashMap<String, String> queuedSources = new LinkedHashMap<>();
+  /** Guarded by this, as are the fields below. */
+  private final FetchQueue queue = new FetchQueue(MAX_QUEUED_COUNT);
 
   private final Set<String> activeNames = new HashSet<>();
   private int taskCount;
@@ -80,7 +83,7 @@ final class CopyFetcher {
     checkGeneration(request);
     long startNanos = scheduler.getNanoTime();
     Set<String> uploadingNames = uploads.listUploadingNames();
-    boolean hasSpace = !space.isBelowReserve();
+
     Set<String> verifiedNamespaces = new TreeSet<>();
     List<CopyState> states = new ArrayList<>();
     for (String name : request.names()) {
@@ -97,11 +100,8 @@ final class CopyFetcher {
         states.add(CopyState.UPLOADING);
       } else {
         states.add(CopyState.MISSING);
-        if (hasSpace) {
-          enqueueFetch(name, request.sourceNodeId());
-        }
       }
-      if (request.verifiesContent() && scheduler.getNanoTime() - startNanos > MAX_VERIFY_NANOS) {
+      if (scheduler.getNanoTime() - startNanos > MAX_OFFER_NANOS) {
         break;
       }
     }
@@ -113,12 +113,20 @@ final class CopyFetcher {
     return new OfferResponse(states);
   }
 
-  void enqueueFetch(String name, String sourceNodeId) {
+  Empty handleFetch(FetchRequest request) {
+    cluster.checkReceiver(request.nodeId());
+    if (!space.isBelowReserve()) {
+      request.fetches().forEach(this::enqueueFetch);
+    }
+    return new Empty();
+  }
+
+  void enqueueFetch(FetchQueue.Fetch fetch) {
     synchronized (this) {
-      if (activeNames.contains(name) || queuedSources.size() >= MAX_QUEUED_COUNT) {
+      if (activeNames.contains(fetch.name())) {
         return;
       }
-      queuedSources.put(name, sourceNodeId);
+      queue.addFetch(fetch);
       if (taskCount == MAX_TASK_COUNT) {
         return;
       }
@@ -146,24 +154,24 @@ final class CopyFetcher {
 
   private void drainQueue() {
     while (true) {
-      Map.Entry<String, String> next;
+      FetchQueue.Fetch next;
       synchronized (this) {
-        next = isClosed ? null : queuedSources.pollFirstEntry();
+        next = isClosed ? null : queue.takeFetch();
         if (next == null) {
           taskCount--;
           return;
         }
-        activeNames.add(next.getKey());
+        activeNames.add(next.name());
       }
       try {
-        restoreCopy(next.getKey(), next.getValue());
+        restoreCopy(next.name(), next.sourceNodeId());
       } catch (CancellationException e) {
         return;
       } catch (IOException | RuntimeException e) {
-        LOG.debug("Cannot restore the copy of object {}", next.getKey(), e);
+        LOG.debug("Cannot restore the copy of object {}", next.name(), e);
       } finally {
         synchronized (this) {
-          activeNames.remove(next.getKey());
+          activeNames.remove(next.name());
         }
       }
     }

@@ -1,19 +1,22 @@
 package io.foldlake.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cluster.Placement;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.storage.StorageProtocol.CopyState;
+import io.foldlake.storage.StorageProtocol.FetchRequest;
 import io.foldlake.storage.StorageProtocol.OfferRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,7 @@ final class RepairPass {
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration VERIFY_TIMEOUT = Duration.ofSeconds(60);
   private static final int VERIFY_BATCH_NAME_COUNT = 256;
+  private static final int MAX_CONCURRENT_CALL_COUNT = 8;
 
   /** The names that one pass has in memory with their replicas' answers. */
   private static final int BATCH_NAME_COUNT = StorageProtocol.MAX_BATCH_NAME_COUNT;
@@ -37,7 +41,7 @@ final class RepairPass {
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final Placement placement;
-  private final Set<String> failedNodeIds = new HashSet<>();
+  private final Set<String> failedNodeIds = ConcurrentHashMap.newKeySet();
   private final List<String> trimmableNames = new ArrayList<>();
   private final List<String> deletedNames = new ArrayList<>();
   private long underReplicatedCount;
@@ -66,7 +70,9 @@ final class RepairPass {
           names.remove(name);
         }
       }
-      for (Copy copy : collectStates(batch, false)) {
+      List<Copy> copies = collectStates(batch, false);
+      requestFetches(copies);
+      for (Copy copy : copies) {
         if (evaluateCopy(copy)) {
           names.remove(copy.name());
         }
@@ -98,6 +104,31 @@ final class RepairPass {
 
   long getUnderReplicatedCount() {
     return underReplicatedCount;
+  }
+
+  /** Follows the offers, since only the answers of all replicas give an object's copy count. */
+  private void requestFetches(List<Copy> copies) {
+    Map<String, List<FetchQueue.Fetch>> fetchesByNodeId = new TreeMap<>();
+    for (Copy copy : copies) {
+      int copyCount = 1 + Collections.frequency(copy.states().values(), CopyState.PRESENT);
+      for (String nodeId : copy.replicaIds()) {
+        if (copy.states().get(nodeId) == CopyState.MISSING
+            && !copy.states().containsValue(CopyState.DELETED)) {
+          fetchesByNodeId
+              .computeIfAbsent(nodeId, _ -> new ArrayList<>())
+              .add(new FetchQueue.Fetch(copy.name(), cluster.getLocalNodeId(), copyCount));
+        }
+      }
+    }
+    cluster.runOnLiveNodes(
+        fetchesByNodeId.keySet(),
+        MAX_CONCURRENT_CALL_COUNT,
+        nodeId ->
+            cluster.awaitResponse(
+                nodeId,
+                StorageProtocol.FETCH,
+                new FetchRequest(nodeId, requireNonNull(fetchesByNodeId.get(nodeId))),
+                OFFER_TIMEOUT));
   }
 
   /** Acts on the replicas' answers, and returns whether the copy needs no further work. */
@@ -150,7 +181,7 @@ final class RepairPass {
     for (String name : names) {
       List<String> replicaIds =
           placement.getGroup(ObjectName.parseName(name).computeGroupIndex()).getReplicaIds();
-      Copy copy = new Copy(name, replicaIds, new HashMap<>());
+      Copy copy = new Copy(name, replicaIds, new ConcurrentHashMap<>());
       copies.add(copy);
       for (String nodeId : replicaIds) {
         if (!cluster.isLocal(nodeId)) {
@@ -158,8 +189,11 @@ final class RepairPass {
         }
       }
     }
-    copiesByNodeId.forEach(
-        (nodeId, nodeCopies) -> offerToReplica(nodeId, nodeCopies, verifiesContent));
+    cluster.runOnLiveNodes(
+        copiesByNodeId.keySet(),
+        MAX_CONCURRENT_CALL_COUNT,
+        nodeId ->
+            offerToReplica(nodeId, requireNonNull(copiesByNodeId.get(nodeId)), verifiesContent));
     return copies;
   }
 
@@ -171,12 +205,7 @@ final class RepairPass {
         && isGenerationCurrent()) {
       List<String> names = copies.stream().skip(answeredCount).map(Copy::name).toList();
       OfferRequest request =
-          new OfferRequest(
-              nodeId,
-              placement.getGenerationVersion(),
-              cluster.getLocalNodeId(),
-              names,
-              verifiesContent);
+          new OfferRequest(nodeId, placement.getGenerationVersion(), names, verifiesContent);
       try {
         Duration timeout = verifiesContent ? VERIFY_TIMEOUT : OFFER_TIMEOUT;
         for (CopyState state :

@@ -90,6 +90,7 @@ public final class StorageNode implements AutoCloseable {
     registerHandler(transport, StorageProtocol.LIST, this::handleList);
     registerHandler(transport, StorageProtocol.PROBE, this::handleProbe);
     registerHandler(transport, StorageProtocol.OFFER, fetcher::handleOffer);
+    registerHandler(transport, StorageProtocol.FETCH, fetcher::handleFetch);
     registerHandler(transport, StorageProtocol.REPAIR_OBJECTS, this::handleRepairObjects);
     registerHandler(
         transport,
@@ -275,7 +276,8 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void restoreDamagedCopy(String name) {
-    fetcher.enqueueFetch(name, cluster.getLocalNodeId());
+    int copyCount = cluster.getPlacement().getMap().replicaCount() - 1;
+    fetcher.enqueueFetch(new FetchQueue.Fetch(name, cluster.getLocalNodeId(), copyCount));
   }
 
   private void reportStatus() {

@@ -29,10 +29,14 @@ final class StorageProtocol {
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>("storage.probe", ProbeRequest.class, ProbeResponse.class);
 
-  /** Asks a replica for the state of its copies. It fetches those that it lacks. */
+  /** Asks a replica for the state of its copies. */
   static final RpcMethod<OfferRequest, OfferResponse> OFFER =
       new RpcMethod<>(
           "storage.offer", OfferRequest.class, OfferResponse.class, WorkClass.BACKGROUND);
+
+  /** Asks a replica to fetch copies that it lacks. It answers once they are queued. */
+  static final RpcMethod<FetchRequest, Empty> FETCH =
+      new RpcMethod<>("storage.fetch", FetchRequest.class, Empty.class, WorkClass.BACKGROUND);
 
   /** Asks a holder to offer some objects to their replicas. */
   static final RpcMethod<Names, Empty> REPAIR_OBJECTS =
@@ -100,14 +104,12 @@ final class StorageProtocol {
 
   /** With {@code verifiesContent}, PRESENT means that the copy was read in full and is durable. */
   record OfferRequest(
-      String nodeId,
-      long generationVersion,
-      String sourceNodeId,
-      List<String> names,
-      boolean verifiesContent) {}
+      String nodeId, long generationVersion, List<String> names, boolean verifiesContent) {}
 
-  /** The states of a prefix of the offered names; a verification stops at its time limit. */
+  /** The states of a prefix of the offered names; the replica stops at its time limit. */
   record OfferResponse(List<CopyState> states) {}
+
+  record FetchRequest(String nodeId, List<FetchQueue.Fetch> fetches) {}
 
   /** The state of one replica's copy. */
   enum CopyState {

@@ -84,7 +84,7 @@ class StorageProtocolTest {
         ErrorCode.TEMPORARILY_REFUSED,
         "nodeId=n9");
     for (long version : new long[] {0, 2}) {
-      OfferRequest offer = new OfferRequest("n0", version, "n1", List.of(NAME), true);
+      OfferRequest offer = new OfferRequest("n0", version, List.of(NAME), true);
       assertFailure(
           () -> sendRequest(StorageProtocol.OFFER, offer),
           ErrorCode.TEMPORARILY_REFUSED,
