@@ -45,6 +45,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private volatile @Nullable StorageStatus storageStatus;
   private volatile long answeredAtNanos;
   private volatile boolean isClosed;
+  private boolean isLastHeartbeatAnswered;
   private long suspicionTerm = -1;
   private long suspicionVersion = -1;
 
@@ -146,6 +147,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
                 .callLeader(
                     CoordinatorProtocol.HEARTBEAT, this::createHeartbeat, HEARTBEAT_TIMEOUT));
         answeredAtNanos = client.getScheduler().getNanoTime();
+        isLastHeartbeatAnswered = true;
         registration.complete(null);
       } catch (FoldlakeException e) {
         LOG.warn("nodeId={} cannot reach the coordinator: {}", localNode.nodeId(), e.getMessage());
@@ -160,6 +162,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private Heartbeat createHeartbeat(LeaderInfo leader) {
     lock.lock();
     try {
+      boolean followsAnswer = isLastHeartbeatAnswered;
+      isLastHeartbeatAnswered = false;
       boolean isSameTerm = leader.term() == suspicionTerm;
       return new Heartbeat(
           leader.term(),
@@ -170,7 +174,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           storageStatus,
           client.hasSeenOpenCatalog(),
           client.getScheduler().getCurrentTimeMillis(),
-          client.getClock().findInheritedTimeMillis(leader.term()));
+          client.getClock().findInheritedTimeMillis(leader.term()),
+          followsAnswer);
     } finally {
       lock.unlock();
     }

@@ -104,6 +104,7 @@ final class CoordinatorProtocol {
    * @param suspectedNodeIds the sender's suspicions, in its first heartbeat of a term only
    * @param hasSeenOpenCatalog whether any leader has served its catalog since the sender's start
    * @param inheritedTimeMillis the sender's cluster time, if it stems from an earlier term
+   * @param followsAnswer whether the sender got the answer to its previous heartbeat
    */
   record Heartbeat(
       long term,
@@ -114,7 +115,8 @@ final class CoordinatorProtocol {
       @Nullable StorageStatus storage,
       boolean hasSeenOpenCatalog,
       long wallClockMillis,
-      @Nullable Long inheritedTimeMillis) {}
+      @Nullable Long inheritedTimeMillis,
+      boolean followsAnswer) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in

@@ -2,6 +2,7 @@ package io.foldlake.coordinator;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementPlanner;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -50,6 +51,9 @@ public final class CoordinatorService implements AutoCloseable {
   private static final Duration PLANNING_INTERVAL = Duration.ofMillis(250);
   private static final Duration FIRST_PLANNING_INTERVAL = Duration.ofMillis(100);
 
+  /** A leader whose answers reach no other member's node for this long steps down. */
+  private static final Duration STARVATION_TIMEOUT = Duration.ofSeconds(3);
+
   private final Transport transport;
   private final Scheduler scheduler;
   private final String nodeId;
@@ -64,6 +68,10 @@ public final class CoordinatorService implements AutoCloseable {
   private final ReentrantLock clockLock = new ReentrantLock();
 
   private volatile @Nullable ClusterMonitor monitor;
+
+  /** The start of the term, or when another member's node last confirmed an answer. */
+  private volatile long confirmedAnswerNanos;
+
   private volatile boolean isClosed;
 
   /**
@@ -162,7 +170,38 @@ public final class CoordinatorService implements AutoCloseable {
         current.getGate().addWitness(node.address(), log.listMemberAddresses());
       }
     }
+    if (heartbeat.followsAnswer() && isOtherCoordinator(current.findNode(heartbeat.nodeId()))) {
+      confirmedAnswerNanos = scheduler.getNanoTime();
+    }
     return current.receiveHeartbeat(heartbeat);
+  }
+
+  private boolean isOtherCoordinator(@Nullable NodeInfo node) {
+    return node != null
+        && node.roles().contains(NodeRole.COORDINATOR)
+        && !node.nodeId().equals(nodeId);
+  }
+
+  /**
+   * Raft's own messages can keep a term on a node that is too busy to answer any request. The other
+   * members are the witnesses, since a leader without them loses its term anyway.
+   */
+  private void stepDownIfStarved(ClusterMonitor current) {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - confirmedAnswerNanos < STARVATION_TIMEOUT.toNanos() || !isLeading(current)) {
+      return;
+    }
+    confirmedAnswerNanos = nowNanos;
+    List<String> addresses = log.listMemberAddresses();
+    if (current.getStatus(nodeId).view().nodes().values().stream()
+        .anyMatch(node -> isOtherCoordinator(node) && addresses.contains(node.address()))) {
+      LOG.warn(
+          "nodeId={} gives up term={}: no other coordinator got an answer to a heartbeat within timeout={} ms",
+          nodeId,
+          current.getLeadership().term(),
+          STARVATION_TIMEOUT.toMillis());
+      log.stepDown();
+    }
   }
 
   private static PendingCheck readPendingCheck(ReadRequest request, ClusterMonitor current) {
@@ -359,6 +398,7 @@ public final class CoordinatorService implements AutoCloseable {
       if (!checksCatalog || leadership.state().getVersion() == 0) {
         started.getGate().openGate();
       }
+      confirmedAnswerNanos = scheduler.getNanoTime();
       monitor = started;
       probes = List.copyOf(heldProbes.values());
       heldProbes.clear();
@@ -376,6 +416,7 @@ public final class CoordinatorService implements AutoCloseable {
     CompletableFuture<Void> suspicion = CompletableFuture.completedFuture(null);
     while (isLeading(current)) {
       scheduler.sleep(ClusterMonitor.TICK_INTERVAL);
+      stepDownIfStarved(current);
       if (current.advanceTick() && suspicion.isDone()) {
         // A leader that is itself cut off fails the confirmation and so suspects no node.
         suspicion =

@@ -58,6 +58,10 @@ public final class InMemoryLogGroup {
     leader = null;
   }
 
+  public synchronized boolean hasLeader() {
+    return leader != null;
+  }
+
   public CoordinatorState getState() {
     return state;
   }
@@ -105,6 +109,15 @@ public final class InMemoryLogGroup {
       return current == null || current.term() != expectedTerm
           ? CompletableFuture.failedFuture(ReplicatedLog.createNotLeaderException(address))
           : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void stepDown() {
+      synchronized (InMemoryLogGroup.this) {
+        if (getLeadership() != null) {
+          deposeLeader();
+        }
+      }
     }
 
     @Override

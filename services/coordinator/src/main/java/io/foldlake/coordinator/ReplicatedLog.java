@@ -59,6 +59,9 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> confirmLeadership(long term, @Nullable TermReport report);
 
+  /** Starts to end this member's leadership, so that the group elects again. Does not block. */
+  void stepDown();
+
   /** Blocks until {@code address} is not a member. */
   void removeMember(String address);
 

@@ -41,7 +41,16 @@ class ClusterMonitorTest {
       ClusterMonitor monitor, String nodeId, String... suspectedNodeIds) {
     return monitor.receiveHeartbeat(
         new Heartbeat(
-            1, nodeId, state.getViewVersion(), 0, List.of(suspectedNodeIds), null, false, 0, null));
+            1,
+            nodeId,
+            state.getViewVersion(),
+            0,
+            List.of(suspectedNodeIds),
+            null,
+            false,
+            0,
+            null,
+            false));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -105,7 +114,8 @@ class ClusterMonitorTest {
                   null,
                   false,
                   wallClockMillis[index],
-                  null));
+                  null,
+                  false));
       assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }

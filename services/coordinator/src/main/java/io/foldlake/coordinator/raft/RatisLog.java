@@ -232,6 +232,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         : check.confirmLeadership(report);
   }
 
+  @Override
+  public void stepDown() {
+    RatisServer server = storage.findServer();
+    if (server != null) {
+      server.stepDown();
+    }
+  }
+
   private Empty addMember(JoinRequest request) {
     gate.requireClusterId(request.clusterId());
     requireQuorumCheck();

@@ -28,6 +28,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -42,13 +43,18 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server, from opening its storage to closing it. */
 final class RatisServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisServer.class);
+
   /** The same in every cluster; {@link RecoveryGate} tells clusters apart. */
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
   private static final int MAX_CONSECUTIVE_FAILURE_COUNT = 30;
+  private static final long STEP_DOWN_TIMEOUT_MILLIS = 5_000;
 
   private record CachedConfiguration(RaftConfiguration source, Configuration value) {}
 
@@ -255,6 +261,23 @@ final class RatisServer implements AutoCloseable {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(
           RecoveryGate.createRefusal("The entry was not appended: " + e));
+    }
+  }
+
+  /** Names no successor: an ordinary election follows, which passes the recovery gate. */
+  void stepDown() {
+    try {
+      var _ =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  clientId,
+                  server.getId(),
+                  GROUP_ID,
+                  nextCallId.incrementAndGet(),
+                  null,
+                  STEP_DOWN_TIMEOUT_MILLIS));
+    } catch (IOException e) {
+      LOG.warn("Cannot step down: {}", e.toString());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.coordinator.raft;
 
+import static io.foldlake.coordinator.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,21 @@ class RatisGroupTest {
       }
       group.network.healLinks();
       group.assertMemberHoldsAllCommits(leader);
+    }
+  }
+
+  @Test
+  void startsAnotherTermAfterTheLeaderStepsDown() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(2);
+      RatisLog log = group.getLog(group.awaitLeader());
+      ReplicatedLog.Leadership leadership = log.getLeadership();
+
+      log.stepDown();
+
+      waitUntil("the term ends", () -> !Objects.equals(leadership, log.getLeadership()));
+      group.commitSnapshots(2);
+      group.assertNoCommitLost();
     }
   }
 

@@ -244,8 +244,15 @@ final class SimulatedCluster {
   }
 
   private void reviewLeader() {
-    if (leader == null || !leader.getProcess().equals(leaderProcess) || !hasQuorum(leader)) {
-      List<SimulatedNode> candidates = coordinatorNodes.stream().filter(this::hasQuorum).toList();
+    boolean hasSteppedDown = !logGroup.hasLeader();
+    if (leader == null
+        || hasSteppedDown
+        || !leader.getProcess().equals(leaderProcess)
+        || !hasQuorum(leader)) {
+      List<SimulatedNode> candidates =
+          coordinatorNodes.stream()
+              .filter(node -> hasQuorum(node) && !(hasSteppedDown && node.equals(leader)))
+              .toList();
       leader =
           candidates.isEmpty() ? null : candidates.get(loop.getRandom().nextInt(candidates.size()));
       if (leader == null) {

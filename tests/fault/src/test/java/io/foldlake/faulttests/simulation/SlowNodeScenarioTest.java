@@ -1,0 +1,185 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.putRange;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that are slow and have not failed. */
+class SlowNodeScenarioTest {
+  private static final int OBJECT_COUNT = 200;
+
+  @Test
+  void hedgesNothingUnderUniformDelay() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNetwork network = scenario.cluster.getNetwork();
+          SimulatedNode client = scenario.cluster.chooseNode();
+          scenario.sleepSeconds(5);
+          long remoteCopyCount =
+              IntStream.range(0, OBJECT_COUNT)
+                  .mapToLong(index ->
+                      client.getStore().getReplicaNodeIds("objects", index).stream()
+                          .filter(nodeId -> !nodeId.equals(client.getNodeId()))
+                          .count())
+                  .sum();
+          long initialCount = network.getTraffic("storage.write").requestCount;
+
+          network.setAddedDelay(Duration.ofMillis(300));
+          runRequests(scenario, client, index -> putObject(client, index));
+
+          assertThat(network.getTraffic("storage.write").requestCount - initialCount)
+              .isEqualTo(remoteCopyCount);
+          network.setAddedDelay(Duration.ZERO);
+        });
+  }
+
+  @Test
+  void hedgesFewReadsOnceAllAreSlow() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNetwork network = scenario.cluster.getNetwork();
+          SimulatedNode client = scenario.cluster.chooseNode();
+          int key =
+              IntStream.range(0, 100)
+                  .filter(index ->
+                      !client
+                          .getStore()
+                          .getReplicaNodeIds("objects", index)
+                          .contains(client.getNodeId()))
+                  .findFirst()
+                  .orElseThrow();
+          client.getProcess().submit(() -> putObject(client, key)).join();
+          scenario.sleepSeconds(5);
+          long initialCount = network.getTraffic("storage.read").requestCount;
+
+          network.setAddedDelay(Duration.ofMillis(150));
+          runRequests(scenario, client, _ -> client.getStore().readObject(getName(key)));
+
+          assertThat(network.getTraffic("storage.read").requestCount - initialCount)
+              .isLessThan(OBJECT_COUNT * 11 / 10);
+          network.setAddedDelay(Duration.ZERO);
+        });
+  }
+
+  private static String getName(int index) {
+    return "objects/" + index + "/content";
+  }
+
+  private static boolean putObject(SimulatedNode client, int index) {
+    client.getStore().put(getName(index), List.of(ByteBuffer.allocate(1000)));
+    return true;
+  }
+
+  private static void runRequests(Scenario scenario, SimulatedNode client, IntConsumer request) {
+    var load =
+        new OpenLoopLoad(
+            scenario.cluster,
+            Duration.ofMillis(40),
+            index ->
+                scenario.cluster.callGateway(
+                    client,
+                    _ -> {
+                      request.accept(index);
+                      return true;
+                    }));
+    assertThat(load.measureGoodput(OBJECT_COUNT)).isEqualTo(1);
+  }
+
+  @Test
+  void replacesStarvedCoordinatorLeader() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          scenario.sleepSeconds(12);
+          SimulatedNode leader = cluster.getLeader();
+          SimulatedNode gateway = scenario.findOtherNode(leader);
+
+          leader.getHardware().setProcessorSlowdown(2000);
+          new OpenLoopLoad(
+                  cluster,
+                  Duration.ofMillis(100),
+                  key -> scenario.tryCommit(gateway, put(key, "a")))
+              .measureRecoveryTime(20, Duration.ofSeconds(10));
+
+          assertThat(cluster.getLeader()).isNotEqualTo(leader);
+          leader.getHardware().setProcessorSlowdown(1);
+        });
+  }
+
+  @Test
+  void repairsObjectsWithOneCopyFirst() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          IntStream.range(0, 3).forEach(_ -> cluster.addNode());
+          scenario.sleepSeconds(10);
+          SimulatedNode client = cluster.getNodes().getFirst();
+          putObjects(client, 600);
+
+          cluster.destroyNode(cluster.getNodes().getLast());
+          cluster.destroyNode(cluster.getNodes().getLast());
+          cluster.getNodes().forEach(node -> node.getHardware().setDiskSlowdown(1000));
+          long initialCount = countObjects(cluster, 2);
+          assertThat(countObjects(cluster, 1)).isGreaterThan(50);
+          cluster.waitUntil("no object has one copy", () -> countObjects(cluster, 1) == 0);
+
+          assertThat(countObjects(cluster, 2)).isGreaterThan(initialCount / 2);
+          cluster.waitUntil("no object has two copies", () -> countObjects(cluster, 2) == 0);
+          cluster.getNodes().forEach(node -> node.getHardware().setDiskSlowdown(1));
+        });
+  }
+
+  private static void putObjects(SimulatedNode client, int objectCount) {
+    client
+        .getProcess()
+        .submit(() -> IntStream.range(0, objectCount).allMatch(index -> putObject(client, index)))
+        .join();
+  }
+
+  private static long countObjects(SimulatedCluster cluster, int copyCount) {
+    Map<String, Integer> copyCounts = new HashMap<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.hashDurableObjects("objects")
+          .keySet()
+          .forEach(name -> copyCounts.merge(name, 1, Integer::sum));
+    }
+    return Collections.frequency(copyCounts.values(), copyCount);
+  }
+
+  @Test
+  void drainsNodeWhileAnotherHasSlowDisk() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          SimulatedNode drained = cluster.getNodes().getLast();
+          scenario.commitRows(putRange(0, 10, "a"));
+          putObjects(drained, 400);
+
+          // An offer of all names takes longer than its timeout.
+          cluster.getNodes().getFirst().getDisk().setLookupLatency(Duration.ofMillis(40));
+          scenario.callCoordinator(
+              (coordinator, _) -> coordinator.setNodeDraining(drained.getNodeId(), true));
+
+          cluster.waitUntil(
+              "the drained node has no objects",
+              Duration.ofSeconds(150),
+              () -> drained.hashDurableObjects("objects").isEmpty());
+        });
+  }
+}
