@@ -3,8 +3,9 @@
 import json
 import os
 import subprocess
-from datetime import date, datetime
+from datetime import date, datetime, time
 from decimal import Decimal
+from uuid import UUID
 
 import pyarrow as pa
 from conftest import PROJECT_ROOT
@@ -26,6 +27,7 @@ class PyIceberg:
     """Loads tables from one gateway and reads their files from another."""
 
     has_nanoseconds = True
+    has_times = True
 
     def __init__(self, cluster):
         self.catalog = open_catalog(cluster, **{"s3.endpoint": get_http_url(cluster, 1)})
@@ -63,6 +65,8 @@ def parse_value(text, data_type):
         pa.types.is_decimal: Decimal,
         pa.types.is_binary: bytes.fromhex,
         pa.types.is_date: date.fromisoformat,
+        pa.types.is_time: time.fromisoformat,
+        pa.uuid().equals: lambda text: UUID(text).bytes,
     }
     return next(parse for accepts, parse in parsers.items() if accepts(data_type))(text)
 
@@ -72,7 +76,7 @@ class SqlEngine:
 
     def __init__(self, cluster, name):
         self.name = name
-        self.has_nanoseconds = name == "trino"
+        self.has_nanoseconds = self.has_times = name == "trino"
         module = PROJECT_ROOT / "tests/engine" / name
         self.process = subprocess.Popen(
             [

@@ -149,7 +149,7 @@ def test_masks_compacted_slices_of_a_shared_file(cluster, client, engine):
     assert rows.sort_by("id").to_pydict() == {"id": list(range(80)), "value": ["second"] + ["first"] * 79}
 
 
-def create_generators(generator):
+def create_generators(generator, engine):
     """Return types, each with a function of an upper bound, which selects the encoding."""
 
     def draw_integer(bit_count):
@@ -170,6 +170,9 @@ def create_generators(generator):
     yield pa.string(), lambda bound: f"é{generator.randrange(bound)}"
     yield pa.string(), lambda bound: f"{generator.randrange(bound)} {'compressible ' * 8}"
     yield pa.binary(), lambda bound: generator.randbytes(generator.randrange(min(bound, 20)))
+    if engine.has_times:
+        yield pa.time64("us"), lambda bound: generator.randrange(min(bound, 86_400_000_000))
+    yield pa.uuid(), lambda bound: generator.randbytes(16)
     yield pa.date32(), draw_integer(17)
     for unit, bit_count in [("s", 32), ("ms", 42), ("us", 52), ("ns", 62)]:
         for time_zone in [None, "Europe/Paris"]:
@@ -180,7 +183,7 @@ def test_reads_every_type_and_encoding(client, engine):
     generator = random.Random(2)
     generators = [
         (data_type, draw)
-        for data_type, draw in create_generators(generator)
+        for data_type, draw in create_generators(generator, engine)
         if engine.has_nanoseconds or getattr(data_type, "unit", None) != "ns"
     ]
     schema = pa.schema(

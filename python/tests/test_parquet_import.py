@@ -69,13 +69,12 @@ def test_creates_a_column_that_holds_the_limits_of_each_type(import_file, tmp_pa
         "wide": (build_decimals(pa.decimal256(76, 2)), pa.string()),
         "nulls": (pa.nulls(3), pa.string()),
         "fixed": (pa.array([b"\0\xff", b"ab", None], pa.binary(2)), pa.binary()),
+        "millis": (pa.array([0, 86_399_999, None], pa.time32("ms")), pa.time64("us")),
+        "uuid": (pa.array([IDENTIFIER.bytes, None, None], pa.uuid()), pa.uuid()),
         "json": (pa.array(["{}", "1.10", None], pa.json_()), pa.string()),
     }
     texts = {
-        "millis": (pa.array([0, 86_399_999, None], pa.time32("ms")), ["00:00:00", "23:59:59.999", None]),
-        "micros": (pa.array([0, 1, None], pa.time64("us")), ["00:00:00", "00:00:00.000001", None]),
         "nanos": (pa.array([0, 1, None], pa.time64("ns")), ["00:00:00", "00:00:00.000000001", None]),
-        "uuid": (pa.array([IDENTIFIER.bytes, None, None], pa.uuid()), [str(IDENTIFIER), None, None]),
     }
     expected = {
         **unchanged,
@@ -175,7 +174,7 @@ def test_reads_the_types_that_only_duckdb_writes(import_file, tmp_path):
     _, rows = import_file()
     errors, _ = import_file({"span": "string", "clock": "string", "local": pa.timestamp("ns", "Asia/Tokyo")})
 
-    assert rows.to_pylist() == [{"span": "P14M2DT3.500S", "clock": "12:00:00Z", "local": NOON}]
+    assert rows.to_pylist() == [{"span": "P14M2DT3.500S", "clock": NOON.time(), "local": NOON}]
     assert "column=local has nanoseconds without a time zone" in errors
 
 

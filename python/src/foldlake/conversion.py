@@ -9,6 +9,7 @@ from typing import Any, TypeAlias
 import pyarrow as pa
 
 from foldlake.errors import InvalidArgumentError
+from foldlake.objects import convert_objects
 from foldlake.temporal import correct_temporal_columns
 
 Rows: TypeAlias = Any
@@ -23,6 +24,7 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
     try:
         if pandas is not None and isinstance(rows, pandas.DataFrame):
             # A named index holds data, such as the key. An unnamed one only numbers the rows.
+            rows = _convert_pandas_objects(pandas, rows)
             table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
             return correct_temporal_columns(table, lambda name: _find_pandas_objects(rows, name))
         if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
@@ -31,6 +33,7 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
                 return schema.empty_table()
             rows = {name: [row.get(name) for row in rows] for name in names}
         if isinstance(rows, Mapping):
+            rows = {**rows, **_convert_object_columns({name: _find_objects(rows[name]) for name in rows})}
             return correct_temporal_columns(pa.table(rows), lambda name: _find_objects(rows[name]))
         return pa.table(rows)
     except InvalidArgumentError:
@@ -39,6 +42,23 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
         raise InvalidArgumentError(
             f"cannot convert rows of type={type(rows).__name__} to Arrow: {error}"
         ) from error
+
+
+def _convert_object_columns(columns: Mapping[str, Sequence[Any] | None]) -> dict[str, pa.Array]:
+    arrays = {name: convert_objects(values) for name, values in columns.items() if values is not None}
+    return {name: array for name, array in arrays.items() if array is not None}
+
+
+def _convert_pandas_objects(pandas: Any, frame: Any) -> Any:
+    names = [name for name in (*frame.columns, *frame.index.names) if isinstance(name, str)]
+    arrays = _convert_object_columns({name: _find_pandas_objects(frame, name) for name in names})
+    if index_names := [name for name in arrays if name not in frame.columns]:
+        frame = frame.reset_index(index_names)
+    return (
+        frame.assign(**{name: pandas.arrays.ArrowExtensionArray(arrays[name]) for name in arrays})
+        if arrays
+        else frame
+    )
 
 
 def _find_objects(column: Any) -> Sequence[Any] | None:

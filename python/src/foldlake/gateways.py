@@ -10,6 +10,7 @@ import math
 import random
 import threading
 import time
+import uuid
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -55,11 +56,11 @@ def _convert_to_json(value: Any) -> Any:
         return {name: _convert_to_json(item) for name, item in value.items() if item is not None}
     if isinstance(value, list | tuple | set | frozenset | range):
         return [_convert_to_json(item) for item in value]
-    if isinstance(value, datetime.date):
+    if isinstance(value, datetime.date | datetime.time):
         return value.isoformat()
     if isinstance(value, bytes):
         return base64.b64encode(value).decode()
-    if isinstance(value, decimal.Decimal):
+    if isinstance(value, decimal.Decimal | uuid.UUID):
         return str(value)
     if isinstance(value, float) and not math.isfinite(value):
         return json.dumps(value)

@@ -25,6 +25,8 @@ def correct_temporal_columns(table: pa.Table, get_objects: Callable[[str], Seque
         kinds = {_describe_kind(value) for value in values if value is not None}
         if len(kinds) > 1:
             raise InvalidArgumentError(f"column={field.name} mixes values of kinds={sorted(kinds)}")
+        if any(isinstance(value, datetime.time) and value.tzinfo for value in values):
+            raise InvalidArgumentError(f"column={field.name} has a time of day with a time zone")
         if any(getattr(value, "nanosecond", 0) for value in values):
             table = table.set_column(index, field.name, pa.array(values, pa.timestamp("ns", field.type.tz)))
     return table

@@ -2,18 +2,21 @@ package io.foldlake.client;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.UuidText;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.BitVector;
@@ -24,8 +27,10 @@ import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.SmallIntVector;
+import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.TinyIntVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -97,6 +102,9 @@ public final class ArrowValues {
     if (vector instanceof DateDayVector dates) {
       return LocalDate.ofEpochDay(dates.get(rowIndex));
     }
+    if (vector instanceof TimeMicroVector times) {
+      return LocalTime.ofNanoOfDay(times.get(rowIndex) * 1000);
+    }
     if (vector instanceof TimeStampVector timestamps) {
       ArrowType.Timestamp type = (ArrowType.Timestamp) vector.getField().getType();
       long unitsPerSecond = getUnitsPerSecond(type);
@@ -124,7 +132,12 @@ public final class ArrowValues {
     if (value instanceof LocalDateTime timestamp) {
       return java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(timestamp);
     }
-    return value instanceof java.time.temporal.Temporal ? value.toString() : value;
+    if (value instanceof LocalTime time) {
+      return java.time.format.DateTimeFormatter.ISO_LOCAL_TIME.format(time);
+    }
+    return value instanceof java.time.temporal.Temporal || value instanceof UUID
+        ? value.toString()
+        : value;
   }
 
   public static void writeValue(FieldVector vector, int rowIndex, @Nullable Object value) {
@@ -177,6 +190,11 @@ public final class ArrowValues {
       booleans.setSafe(rowIndex, text.equals("true") ? 1 : 0);
     } else if (vector instanceof DecimalVector decimals) {
       decimals.setSafe(rowIndex, parseDecimal(text, decimals.getScale()));
+    } else if (vector instanceof UuidVector uuids) {
+      uuids.setSafe(rowIndex, UuidText.parseUuid(text));
+    } else if (vector instanceof TimeMicroVector times) {
+      times.setSafe(
+          rowIndex, BigDecimal.valueOf(LocalTime.parse(text).toNanoOfDay(), 3).longValueExact());
     } else if (vector instanceof DateDayVector dates) {
       dates.setSafe(rowIndex, Math.toIntExact(LocalDate.parse(text).toEpochDay()));
     } else if (vector instanceof TimeStampVector timestamps) {

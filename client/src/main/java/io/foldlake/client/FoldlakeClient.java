@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.extension.UuidType;
+import org.apache.arrow.vector.types.pojo.ExtensionTypeRegistry;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ public final class FoldlakeClient implements AutoCloseable {
 
   private final GatewayPool pool;
   private @Nullable BufferAllocator allocator;
+
+  static {
+    // Arrow reads a column as a UuidVector only once that type is registered.
+    ExtensionTypeRegistry.register(UuidType.INSTANCE);
+  }
 
   private FoldlakeClient(ClientOptions options) {
     pool = new GatewayPool(options);

@@ -10,7 +10,9 @@ import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.DateDayVector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,10 @@ final class KeyBuckets {
                 .putLong(unscaled.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE)
                 .putLong(unscaled.longValue())
                 .array());
+      } else if (vector instanceof UuidVector uuids) {
+        byte[] bytes = uuids.getUnderlyingVector().getObject(0);
+        bytes[0] ^= Byte.MIN_VALUE;
+        encoding.writeBytes(bytes);
       } else if (vector instanceof VariableWidthFieldVector values) {
         writeBytes(values.get(0), index == primaryKey.size() - 1, encoding);
       } else {
@@ -60,6 +66,8 @@ final class KeyBuckets {
       return integers.getValueAsLong(0);
     } else if (vector instanceof TimeStampVector timestamps) {
       return timestamps.get(0);
+    } else if (vector instanceof TimeMicroVector times) {
+      return times.get(0);
     } else if (vector instanceof DateDayVector dates) {
       return (long) dates.get(0);
     } else if (vector instanceof BitVector booleans) {

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.client.Table;
+import io.foldlake.client.TableChange;
 import io.foldlake.client.TableDescription.ColumnDescription;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CollectionUtil;
@@ -41,6 +44,27 @@ class FlinkBatchTest {
     tables.executeSql(
         "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, %s) WITH ('bucket_count' = '4'%s)"
             .formatted(name, columns, options));
+  }
+
+  @Test
+  void readsAndWritesTimesAndUuids() throws Exception {
+    for (String name : List.of("events", "events_copy")) {
+      createTable(name, "opening TIME(3)", "");
+      cluster.client.openTable(name).alterTable(List.of(TableChange.addColumn("event", "uuid")));
+    }
+    UUID event = UUID.fromString("855a3104-b672-4349-add2-e4a75d76247a");
+    LocalTime opening = LocalTime.parse("23:59:59.999");
+    cluster.commitRows("events", List.of(1L, opening, event), Arrays.asList(2L, null, null));
+
+    tables.executeSql("INSERT INTO events_copy SELECT * FROM events").await();
+
+    assertThat(cluster.scanRows("events_copy"))
+        .containsExactlyInAnyOrder(List.of(1L, opening, event), Arrays.asList(2L, null, null));
+    assertThat(runQuery("SELECT opening, event FROM events WHERE event <> 'no uuid'"))
+        .containsExactly(Row.of(opening, event.toString()));
+    cluster.commitRows("events", List.of(3L, opening.plusNanos(1000), event));
+    assertThatThrownBy(() -> runQuery("SELECT * FROM events"))
+        .hasStackTraceContaining("whose microseconds Flink's TIME cannot hold");
   }
 
   @Test

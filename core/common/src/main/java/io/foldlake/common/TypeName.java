@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record TypeName(String kind, int precision, int scale, @Nullable String timeZone) {
   public static final String SYNTAX =
       "bool, int8, int16, int32, int64, float, double, decimal128(precision, scale), string, "
-          + "binary, date32, timestamp[unit] or timestamp[unit, tz=zone], with the unit s, ms, us or ns";
+          + "binary, uuid, date32, time64[us], timestamp[unit] or timestamp[unit, tz=zone], with the unit s, ms, us or ns";
 
   private static final Pattern DECIMAL =
       Pattern.compile("decimal(?:128)?\\((\\d{1,2}),\\s*(\\d{1,2})\\)");
@@ -42,6 +42,8 @@ public record TypeName(String kind, int precision, int scale, @Nullable String t
     return switch (text) {
       case "bool", "boolean" -> new TypeName("boolean", 0, 0, null);
       case "date32", "date32[day]", "date" -> new TypeName("date", 0, 0, null);
+      case "time64[us]", "time64", "time" -> new TypeName("time", 0, 0, null);
+      case "uuid", "extension<arrow.uuid>" -> new TypeName("uuid", 0, 0, null);
       case "int8", "int16", "int32", "int64", "float", "double", "string", "binary" ->
           new TypeName(text, 0, 0, null);
       default -> null;

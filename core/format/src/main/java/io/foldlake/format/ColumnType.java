@@ -22,7 +22,11 @@ public record ColumnType(Kind kind, int precision, int scale, @Nullable String t
     STRING,
     BINARY,
     DATE,
-    TIMESTAMP
+    TIMESTAMP,
+    /** Microseconds since midnight. */
+    TIME,
+    /** 16 bytes, in the order of its text. */
+    UUID
   }
 
   /** Returns the type of a kind that has no parameters. */
@@ -34,6 +38,12 @@ public record ColumnType(Kind kind, int precision, int scale, @Nullable String t
   public boolean isStoredAsLong() {
     return kind != Kind.STRING
         && kind != Kind.BINARY
+        && kind != Kind.UUID
         && (kind != Kind.DECIMAL || precision <= MAX_LONG_DECIMAL_PRECISION);
+  }
+
+  /** Returns whether each value in a {@link BytesColumn} of this type has 16 bytes. */
+  public boolean hasFixedLength() {
+    return kind == Kind.DECIMAL || kind == Kind.UUID;
   }
 }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between columns and Java objects, for tests and low-rate code. A value is null, or by
- * type a Boolean, Long (integers, days of a date, units of a timestamp), Float, Double, BigDecimal,
- * String or byte[]. As input, any Number is accepted where a Long, Float or Double is returned.
+ * type a Boolean, Long (integers, days of a date, units of a timestamp or time), Float, Double,
+ * BigDecimal, String or byte[] (binary, UUID). As input, any Number is accepted where a Long, Float
+ * or Double is returned.
  */
 public final class ColumnValues {
   /** The length of a decimal in a {@link BytesColumn}. */

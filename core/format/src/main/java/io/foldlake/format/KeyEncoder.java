@@ -17,7 +17,7 @@ final class KeyEncoder {
       }
       return new KeyColumn(rowCount, prefixes, null);
     }
-    if (parts.size() == 1 && !isDecimal(schema, 0)) {
+    if (parts.size() == 1 && !hasFixedLength(schema, 0)) {
       return KeyColumn.wrapEncodings((BytesColumn) parts.getFirst());
     }
 
@@ -52,7 +52,7 @@ final class KeyEncoder {
                 bytes,
                 hasZeroBytes[part],
                 isEscaped(schema, part) ? 2 : 0,
-                isDecimal(schema, part),
+                hasFixedLength(schema, part),
                 data,
                 positions);
       }
@@ -60,13 +60,13 @@ final class KeyEncoder {
     return KeyColumn.wrapEncodings(new BytesColumn(rowCount, offsets, data, null));
   }
 
-  private static boolean isDecimal(TableSchema schema, int part) {
-    return schema.columns().get(schema.keyIndexes().get(part)).type().kind()
-        == ColumnType.Kind.DECIMAL;
+  /** A UUID is encoded as a wide decimal, from which the layout of a file cannot tell it. */
+  private static boolean hasFixedLength(TableSchema schema, int part) {
+    return schema.columns().get(schema.keyIndexes().get(part)).type().hasFixedLength();
   }
 
   private static boolean isEscaped(TableSchema schema, int part) {
-    return part < schema.keyIndexes().size() - 1 && !isDecimal(schema, part);
+    return part < schema.keyIndexes().size() - 1 && !hasFixedLength(schema, part);
   }
 
   private static void addLengths(BytesColumn column, boolean hasZeroBytes, int[] lengths) {
@@ -104,7 +104,7 @@ final class KeyEncoder {
       BytesColumn column,
       boolean hasZeroBytes,
       int terminatorBytes,
-      boolean isDecimal,
+      boolean hasFixedLength,
       byte[] data,
       int[] positions) {
     int[] offsets = column.offsets();
@@ -121,7 +121,7 @@ final class KeyEncoder {
       } else {
         int length = offsets[row + 1] - offsets[row];
         System.arraycopy(source, offsets[row], data, position, length);
-        if (isDecimal) {
+        if (hasFixedLength) {
           data[position] ^= Byte.MIN_VALUE;
         }
         position += length;

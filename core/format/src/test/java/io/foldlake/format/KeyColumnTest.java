@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.format.ColumnType.Kind;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -48,6 +49,14 @@ class KeyColumnTest {
                     RandomTable.generateColumn(random, type, rowCount, false, random.nextBoolean()))
                 .toList());
     List<List<Object>> rows = ColumnValues.getRows(schema.columns(), batch);
+    for (int index = 0; index < types.size(); index++) {
+      if (types.get(index).kind() == ColumnType.Kind.UUID) {
+        for (List<Object> row : rows) {
+          // Keys order UUIDs as signed numbers.
+          row.set(index, new BigDecimal(new BigInteger((byte[]) row.get(index))));
+        }
+      }
+    }
     int[] buckets = random.ints(rowCount, 0, 1 << random.nextInt(seed % 2 == 0 ? 2 : 13)).toArray();
     KeyColumn keys = KeyColumn.encodeKeys(schema, batch);
 

@@ -24,6 +24,8 @@ public final class RandomTable {
           ColumnType.of(Kind.INT32),
           ColumnType.of(Kind.INT64),
           ColumnType.of(Kind.DATE),
+          ColumnType.of(Kind.TIME),
+          ColumnType.of(Kind.UUID),
           ColumnType.of(Kind.STRING),
           ColumnType.of(Kind.STRING),
           ColumnType.of(Kind.BINARY),
@@ -150,6 +152,12 @@ public final class RandomTable {
       case INT16 -> (short) number;
       case INT32, DATE -> (int) number;
       case INT64, TIMESTAMP -> number;
+      case TIME -> Math.floorMod(number, 86_400_000_000L);
+      case UUID ->
+          ByteBuffer.allocate(16)
+              .putLong(number)
+              .putLong(isDiverse ? random.nextLong() : 0)
+              .array();
       case FLOAT ->
           hasSpecialValues
               ? Float.intBitsToFloat((int) number | 0x400000)

@@ -3,6 +3,7 @@ package io.foldlake.gateway;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.UuidText;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import java.math.BigDecimal;
@@ -58,6 +59,13 @@ record FilterLiteral(@Nullable Object floor, @Nullable Object ceiling) {
         case STRING -> createExact(JsonRequest.readString(column.name(), value));
         case BINARY ->
             createExact(Base64.getDecoder().decode(JsonRequest.readString(column.name(), value)));
+        case UUID -> createExact(UuidText.parseUuid(JsonRequest.readString(column.name(), value)));
+        case TIME ->
+            roundToInteger(
+                BigDecimal.valueOf(
+                    LocalTime.parse(JsonRequest.readString(column.name(), value)).toNanoOfDay()),
+                BigDecimal.valueOf(1000),
+                Long.MAX_VALUE);
         case INT8 -> roundToInteger(parseNumber(value), BigDecimal.ONE, Byte.MAX_VALUE);
         case INT16 -> roundToInteger(parseNumber(value), BigDecimal.ONE, Short.MAX_VALUE);
         case INT32 -> roundToInteger(parseNumber(value), BigDecimal.ONE, Integer.MAX_VALUE);

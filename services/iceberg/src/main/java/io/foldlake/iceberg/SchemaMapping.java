@@ -42,6 +42,8 @@ final class SchemaMapping {
       case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
       case STRING -> Types.StringType.get();
       case BINARY -> Types.BinaryType.get();
+      case TIME -> Types.TimeType.get();
+      case UUID -> Types.UUIDType.get();
       case DATE -> Types.DateType.get();
       case TIMESTAMP -> {
         boolean hasZone = type.timeZone() != null;

@@ -61,7 +61,7 @@ final class ChunkEncoder {
     long valuesBytes =
         (long) rowCount * (column instanceof LongColumn ? getValueBytes(type) : STRING_BYTES);
     int contentBytes =
-        column instanceof BytesColumn bytes && type.kind() != ColumnType.Kind.DECIMAL
+        column instanceof BytesColumn bytes && !type.hasFixedLength()
             ? measureContent(bytes.offsets(), from, rowCount)
             : 0;
     long header =
@@ -72,8 +72,14 @@ final class ChunkEncoder {
     long target = header + COLUMN_HEADER_BYTES;
     switch (column) {
       case LongColumn longs -> writeLongs(type, longs.values(), from, rowCount, target);
-      case BytesColumn bytes when type.kind() == ColumnType.Kind.DECIMAL ->
-          writeWideDecimals(bytes, from, rowCount, target);
+      case BytesColumn bytes when type.hasFixedLength() ->
+          // DuckDB holds a UUID as a signed number that has the order of its bytes.
+          writeHugeIntegers(
+              bytes,
+              type.kind() == ColumnType.Kind.UUID ? Long.MIN_VALUE : 0,
+              from,
+              rowCount,
+              target);
       case BytesColumn bytes -> {
         writeStrings(bytes, from, rowCount, target);
         MemorySegment.copy(
@@ -136,7 +142,8 @@ final class ChunkEncoder {
     }
   }
 
-  private static void writeWideDecimals(BytesColumn column, int from, int rowCount, long target) {
+  private static void writeHugeIntegers(
+      BytesColumn column, long invertedBits, int from, int rowCount, long target) {
     for (int row = 0; row < rowCount; row++) {
       int offset = column.offsets()[from + row];
       boolean isNull = column.isNull(from + row);
@@ -148,7 +155,7 @@ final class ChunkEncoder {
       MEMORY.set(
           JAVA_LONG_UNALIGNED,
           address + Long.BYTES,
-          isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset));
+          isNull ? 0 : (long) BIG_ENDIAN.get(column.data(), offset) ^ invertedBits);
     }
   }
 

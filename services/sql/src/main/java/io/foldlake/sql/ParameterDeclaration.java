@@ -38,7 +38,7 @@ public record ParameterDeclaration(
     ColumnType type = use.type();
     boolean isNumber =
         switch (type.kind()) {
-          case BOOLEAN, STRING, BINARY, DATE, TIMESTAMP -> false;
+          case BOOLEAN, STRING, BINARY, DATE, TIMESTAMP, TIME, UUID -> false;
           default -> true;
         };
     return new ParameterDeclaration(
@@ -62,6 +62,7 @@ public record ParameterDeclaration(
       case TIMESTAMP -> new ColumnType(Kind.TIMESTAMP, 0, 3, type.timeZone());
       case DECIMAL ->
           new ColumnType(Kind.DECIMAL, ArrowTypes.MAX_DECIMAL_PRECISION, type.scale(), null);
+      case TIME, UUID -> SqlTypes.STRING;
       default -> type;
     };
   }

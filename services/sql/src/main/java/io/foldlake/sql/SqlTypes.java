@@ -2,6 +2,7 @@ package io.foldlake.sql;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.foldlake.common.UuidText;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.ColumnValues;
@@ -12,6 +13,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,7 +34,7 @@ final class SqlTypes {
   /** Returns the name that DuckDB gives the corresponding type. */
   static String getTypeName(ColumnType type) {
     return switch (type.kind()) {
-      case BOOLEAN, FLOAT, DOUBLE, DATE -> type.kind().name();
+      case BOOLEAN, FLOAT, DOUBLE, DATE, TIME, UUID -> type.kind().name();
       case INT8 -> "TINYINT";
       case INT16 -> "SMALLINT";
       case INT32 -> "INTEGER";
@@ -96,6 +98,8 @@ final class SqlTypes {
       case DECIMAL -> readDecimal(value, type.scale());
       case STRING -> DuckDb.getString("value_get_varchar", value);
       case BINARY -> DuckDb.getBytes("value_get_blob", value);
+      case TIME -> DuckDb.getLong("value_get_time", value);
+      case UUID -> readUuid(value);
       case DATE -> (long) (int) DuckDb.getLong("value_get_date", value);
       case TIMESTAMP -> {
         String suffix =
@@ -106,6 +110,17 @@ final class SqlTypes {
             DuckDb.getLong("value_get_timestamp" + suffix, value), getUnitFactor(type));
       }
     };
+  }
+
+  private static byte[] readUuid(long value) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment words = arena.allocate(JAVA_LONG, 2);
+      DuckDb.callFunction("value_get_uuid", value, words.address());
+      return ByteBuffer.allocate(2 * Long.BYTES)
+          .putLong(words.getAtIndex(JAVA_LONG, 1) ^ Long.MIN_VALUE)
+          .putLong(words.getAtIndex(JAVA_LONG, 0))
+          .array();
+    }
   }
 
   private static BigDecimal readDecimal(long value, int scale) {
@@ -133,6 +148,10 @@ final class SqlTypes {
     return switch (type.kind()) {
       case DECIMAL -> ((BigDecimal) value).toPlainString();
       case BINARY -> HexFormat.of().withPrefix("\\x").formatHex((byte[]) value);
+      case TIME ->
+          LocalTime.ofNanoOfDay((Long) value * 1000)
+              .format(java.time.format.DateTimeFormatter.ISO_LOCAL_TIME);
+      case UUID -> UuidText.formatUuid((byte[]) value);
       case DATE -> LocalDate.ofEpochDay((Long) value).toString().replace("+", "");
       case TIMESTAMP -> {
         long unitsPerSecond = Math.powExact(10L, type.scale());

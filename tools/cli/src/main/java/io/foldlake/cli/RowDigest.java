@@ -7,6 +7,7 @@ import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.BaseVariableWidthVector;
 import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 
@@ -67,7 +68,10 @@ final class RowDigest {
         hashes[row] =
             hashBytes(hashes[row], data, values.getStartOffset(row), values.getEndOffset(row));
       } else {
-        long width = ((BaseFixedWidthVector) vector).getTypeWidth();
+        long width =
+            vector instanceof UuidVector
+                ? UuidVector.TYPE_WIDTH
+                : ((BaseFixedWidthVector) vector).getTypeWidth();
         hashes[row] = hashBytes(hashes[row], data, row * width, (row + 1) * width);
       }
     }

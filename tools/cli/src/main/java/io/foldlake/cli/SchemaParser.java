@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -56,6 +57,8 @@ final class SchemaParser {
       case "decimal" -> new ArrowType.Decimal(type.precision(), type.scale(), 128);
       case "string" -> ArrowType.Utf8.INSTANCE;
       case "binary" -> ArrowType.Binary.INSTANCE;
+      case "time" -> new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
+      case "uuid" -> UuidType.INSTANCE;
       case "date" -> new ArrowType.Date(DateUnit.DAY);
       case "timestamp" ->
           new ArrowType.Timestamp(

@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.FlightClient;
@@ -24,7 +23,6 @@ import org.apache.arrow.flight.sql.FlightSqlClient;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeNanoVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.complex.BaseListVector;
@@ -149,8 +147,6 @@ final class SqlClient implements AutoCloseable {
     }
     Object value =
         switch (vector) {
-          case TimeMicroVector times ->
-              LocalTime.ofNanoOfDay(TimeUnit.MICROSECONDS.toNanos(times.get(row)));
           case TimeNanoVector times -> LocalTime.ofNanoOfDay(times.get(row));
           case ListVector lists -> readElements(lists, lists.getDataVector(), row);
           case FixedSizeListVector arrays -> readElements(arrays, arrays.getDataVector(), row);

@@ -7,6 +7,7 @@ import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.UuidText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -15,7 +16,6 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.apache.arrow.vector.BaseIntVector;
@@ -27,6 +27,7 @@ import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -98,7 +99,12 @@ final class ParquetColumn {
           ? new ArrowType.Int(bitWidth, true)
           : new ArrowType.Decimal(UINT64_PRECISION, 0, 128);
     }
-    return getFileType(column);
+    return switch (column.logicalType()) {
+      case LogicalType.UuidType _ -> UuidType.INSTANCE;
+      case LogicalType.TimeType type when type.unit() != LogicalType.TimeUnit.NANOS ->
+          new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
+      case null, default -> getFileType(column);
+    };
   }
 
   private static ArrowType getFileType(ColumnSchema column) {
@@ -294,7 +300,7 @@ final class ParquetColumn {
       var unit = Timestamps.getChronoUnit(convertUnit(type.unit()));
       return row ->
           TemporalText.formatTime(Duration.of(values.applyAsLong(row), unit))
-              + (type.isAdjustedToUTC() ? "Z" : "");
+              + (type.isAdjustedToUTC() && !(vectorType instanceof ArrowType.Time) ? "Z" : "");
     }
     BinaryValues values = reader.getBinaryValues();
     return row -> formatBytes(values.getBinary(row));
@@ -306,7 +312,7 @@ final class ParquetColumn {
     }
     ByteBuffer bytes = ByteBuffer.wrap(value);
     if (column.logicalType() instanceof LogicalType.UuidType) {
-      return new UUID(bytes.getLong(), bytes.getLong()).toString();
+      return UuidText.formatUuid(value);
     }
     // An interval has unsigned counts of months, days and milliseconds.
     bytes.order(ByteOrder.LITTLE_ENDIAN);

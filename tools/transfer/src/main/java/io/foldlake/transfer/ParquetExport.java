@@ -24,8 +24,11 @@ import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -87,6 +90,8 @@ final class ParquetExport {
     return switch (arrowType) {
       case ArrowType.Int type -> LogicalType.intType(type.getBitWidth(), true);
       case ArrowType.Decimal type -> LogicalType.decimal(type.getPrecision(), type.getScale());
+      case ArrowType.Time _ -> LogicalType.time(false, LogicalType.TimeUnit.MICROS);
+      case UuidType _ -> LogicalType.uuid();
       case ArrowType.Date _ -> LogicalType.date();
       case ArrowType.Timestamp type ->
           LogicalType.timestamp(
@@ -147,7 +152,11 @@ final class ParquetExport {
       case FIXED_LEN_BYTE_ARRAY -> {
         byte[][] values = new byte[nulls.length][column.typeLength()];
         for (int row = 0; row < nulls.length; row++) {
-          copyDecimalBytes(vector, row, values[row]);
+          if (vector instanceof UuidVector) {
+            vector.getDataBuffer().getBytes((long) row * UuidVector.TYPE_WIDTH, values[row]);
+          } else {
+            copyDecimalBytes(vector, row, values[row]);
+          }
         }
         target.fixed(index, values, nulls);
       }
@@ -166,6 +175,7 @@ final class ParquetExport {
   private static IntToLongFunction readIntegers(FieldVector vector) {
     return switch (vector) {
       case DateDayVector dates -> dates::get;
+      case TimeMicroVector times -> times::get;
       case DecimalVector decimals ->
           row -> decimals.getDataBuffer().getLong((long) row * DecimalVector.TYPE_WIDTH);
       case TimeStampVector timestamps ->

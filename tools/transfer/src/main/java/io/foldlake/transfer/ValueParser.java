@@ -1,10 +1,12 @@
 package io.foldlake.transfer;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.foldlake.common.UuidText;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalTime;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,7 +20,9 @@ import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -104,6 +108,10 @@ final class ValueParser {
             writeDecimal(
                 decimals, row, new BigDecimal(parseNumber(text)).setScale(decimals.getScale()));
         case BitVector booleans -> booleans.setSafe(row, parseBoolean(text) ? 1 : 0);
+        case UuidVector uuids -> uuids.setSafe(row, UuidText.parseUuid(text));
+        case TimeMicroVector times ->
+            times.setSafe(
+                row, BigDecimal.valueOf(LocalTime.parse(text).toNanoOfDay(), 3).longValueExact());
         case DateDayVector dates -> dates.setSafe(row, parseEpochDay(text));
         case TimeStampVector timestamps ->
             timestamps.setSafe(

@@ -141,6 +141,7 @@ final class TableDefinitions {
       case Utf8 -> "string";
       case Binary -> "binary";
       case Date -> "date32";
+      case Time -> "time64[us]";
       default -> throw new IllegalArgumentException("Unsupported type=" + type);
     };
   }

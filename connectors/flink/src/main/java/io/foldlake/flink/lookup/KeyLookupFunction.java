@@ -3,6 +3,7 @@ package io.foldlake.flink.lookup;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.flink.TableReference;
+import io.foldlake.flink.rows.TypeMapping;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -69,7 +70,9 @@ public final class KeyLookupFunction extends AsyncLookupFunction {
   @Override
   public CompletableFuture<Collection<RowData>> asyncLookup(RowData conditionValues) {
     for (int index = 0; index < conditionValues.getArity(); index++) {
-      if (conditionValues.isNullAt(index)) {
+      if (conditionValues.isNullAt(index)
+          || (TypeMapping.isUuid(conditionType.getTypeAt(index))
+              && !TypeMapping.isUuidText(conditionValues.getString(index)))) {
         return CompletableFuture.completedFuture(List.of());
       }
     }

@@ -16,6 +16,7 @@ import org.apache.arrow.vector.Float4Vector;
 import org.apache.arrow.vector.Float8Vector;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.SmallIntVector;
+import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.TinyIntVector;
 import org.apache.arrow.vector.VarCharVector;
@@ -133,6 +134,16 @@ public final class BatchBuilder implements AutoCloseable {
   }
 
   private static ValueCopier createCopier(FieldVector vector, int field, LogicalType type) {
+    if (TypeMapping.isUuid(type)) {
+      return (row, index) -> {
+        if (!TypeMapping.isUuidText(row.getString(field))) {
+          throw new UnrecoverableException(
+              "column=%s has value=%.60s, which is not a UUID in lower case"
+                  .formatted(vector.getName(), row.getString(field)));
+        }
+        return copyString((BinaryStringData) row.getString(field), (VarCharVector) vector, index);
+      };
+    }
     return switch (type.getTypeRoot()) {
       case VARCHAR ->
           (row, index) ->
@@ -188,6 +199,8 @@ public final class BatchBuilder implements AutoCloseable {
       case FLOAT -> (row, index) -> ((Float4Vector) vector).setSafe(index, row.getFloat(field));
       case DOUBLE -> (row, index) -> ((Float8Vector) vector).setSafe(index, row.getDouble(field));
       case DATE -> (row, index) -> ((DateDayVector) vector).setSafe(index, row.getInt(field));
+      case TIME_WITHOUT_TIME_ZONE ->
+          (row, index) -> ((TimeMicroVector) vector).setSafe(index, row.getInt(field) * 1000L);
       case DECIMAL -> {
         int precision = LogicalTypeChecks.getPrecision(type);
         int scale = LogicalTypeChecks.getScale(type);

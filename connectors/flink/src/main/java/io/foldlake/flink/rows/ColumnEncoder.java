@@ -5,10 +5,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.vector.BaseFixedWidthVector;
 import org.apache.arrow.vector.DecimalVector;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.UuidVector;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.TimestampData;
 import org.apache.flink.table.data.binary.BinaryFormat;
@@ -34,7 +36,9 @@ final class ColumnEncoder {
     FIXED,
     BYTES,
     WIDE_DECIMAL,
-    TIMESTAMP
+    TIMESTAMP,
+    TIME,
+    UUID
   }
 
   private final FieldVector vector;
@@ -51,7 +55,8 @@ final class ColumnEncoder {
     encoding =
         switch (type.getTypeRoot()) {
           case BOOLEAN -> Encoding.BIT;
-          case VARCHAR, VARBINARY -> Encoding.BYTES;
+          case VARCHAR, VARBINARY -> vector instanceof UuidVector ? Encoding.UUID : Encoding.BYTES;
+          case TIME_WITHOUT_TIME_ZONE -> Encoding.TIME;
           case DECIMAL ->
               DecimalData.isCompact(LogicalTypeChecks.getPrecision(type))
                   ? Encoding.FIXED
@@ -79,8 +84,15 @@ final class ColumnEncoder {
         int length = isNull(firstRow + row) ? 0 : getLength(firstRow + row);
         rowBytes[row] += length <= BinaryFormat.MAX_FIX_PART_DATA_SIZE ? 0 : padLength(length);
       }
-    } else if (encoding == Encoding.WIDE_DECIMAL || !TimestampData.isCompact(precision)) {
-      int valueBytes = encoding == Encoding.WIDE_DECIMAL ? WIDE_DECIMAL_BYTES : Long.BYTES;
+    } else if (encoding == Encoding.WIDE_DECIMAL
+        || encoding == Encoding.UUID
+        || !TimestampData.isCompact(precision)) {
+      int valueBytes =
+          switch (encoding) {
+            case WIDE_DECIMAL -> WIDE_DECIMAL_BYTES;
+            case UUID -> padLength(TypeMapping.UUID_TEXT_LENGTH);
+            default -> Long.BYTES;
+          };
       for (int row = 0; row < rowBytes.length; row++) {
         rowBytes[row] += isNull(firstRow + row) ? 0 : valueBytes;
       }
@@ -106,6 +118,9 @@ final class ColumnEncoder {
             case FIXED -> readWord(index * width, width);
             case BYTES -> encodeBytes(index, block, start, usedBytes, row);
             case WIDE_DECIMAL -> encodeWideDecimal(index, block, start, usedBytes, row);
+            case TIME ->
+                Timestamps.getMillisOfDay(vector.getName(), data.getLong(Long.BYTES * index));
+            case UUID -> encodeUuid(index, block, start, usedBytes, row);
             case TIMESTAMP -> encodeTimestamp(index, block, start, usedBytes, row);
           };
       LONGS.set(block, start + slotOffset, slot);
@@ -132,6 +147,13 @@ final class ColumnEncoder {
   }
 
   /** Above a precision of 3, the nanoseconds take the place of the length. */
+  private long encodeUuid(int index, byte[] block, int start, int[] usedBytes, int row) {
+    byte[] text = vector.getObject(index).toString().getBytes(StandardCharsets.US_ASCII);
+    System.arraycopy(text, 0, block, start + usedBytes[row], TypeMapping.UUID_TEXT_LENGTH);
+    return allocateBytes(usedBytes, row, padLength(TypeMapping.UUID_TEXT_LENGTH))
+        | TypeMapping.UUID_TEXT_LENGTH;
+  }
+
   private long encodeTimestamp(int index, byte[] block, int start, int[] usedBytes, int row) {
     long value = data.getLong(Long.BYTES * index);
     long millis = Timestamps.getMillis(value, precision);

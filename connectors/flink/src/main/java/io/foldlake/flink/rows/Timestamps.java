@@ -1,5 +1,7 @@
 package io.foldlake.flink.rows;
 
+import io.foldlake.flink.UnrecoverableException;
+import java.time.LocalTime;
 import org.apache.flink.table.data.TimestampData;
 
 /** Converts between Flink's timestamps and counts of Arrow's units, of precision 0, 3, 6 or 9. */
@@ -36,5 +38,15 @@ final class Timestamps {
     return millis < 0
         ? Math.addExact(Math.multiplyExact(millis + 1, unitsPerMilli), fraction - unitsPerMilli)
         : Math.addExact(Math.multiplyExact(millis, unitsPerMilli), fraction);
+  }
+
+  /** Flink holds a time of day in milliseconds, whatever its declared precision. */
+  static int getMillisOfDay(String column, long micros) {
+    if (micros % 1000 != 0) {
+      throw new UnrecoverableException(
+          "column=%s has time=%s, whose microseconds Flink's TIME cannot hold; select other columns"
+              .formatted(column, LocalTime.ofNanoOfDay(micros * 1000)));
+    }
+    return (int) (micros / 1000);
   }
 }

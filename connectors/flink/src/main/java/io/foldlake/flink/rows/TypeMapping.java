@@ -1,5 +1,6 @@
 package io.foldlake.flink.rows;
 
+import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -9,11 +10,28 @@ import org.apache.flink.table.api.DataTypes;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.VarCharType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
 
 /** Maps column types between Arrow and Flink. */
 public final class TypeMapping {
+  /** Flink has no UUID type. A string column is unbounded, so the length identifies a UUID. */
+  static final int UUID_TEXT_LENGTH = 36;
+
+  private static final Pattern UUID_TEXT =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
   private TypeMapping() {}
+
+  /** Returns whether a result of {@link #toFlinkType} stands for a UUID. */
+  public static boolean isUuid(LogicalType type) {
+    return type instanceof VarCharType text && text.getLength() == UUID_TEXT_LENGTH;
+  }
+
+  /** Returns whether a UUID column can have this text. Other spellings differ from it in Flink. */
+  public static boolean isUuidText(Object text) {
+    return UUID_TEXT.matcher(text.toString()).matches();
+  }
 
   public static DataType toFlinkType(Field field) {
     ArrowType type = field.getType();
@@ -37,6 +55,8 @@ public final class TypeMapping {
           case Utf8 -> DataTypes.STRING();
           case Binary -> DataTypes.BYTES();
           case Date -> DataTypes.DATE();
+          case Time -> DataTypes.TIME(3);
+          case FixedSizeBinary -> DataTypes.VARCHAR(UUID_TEXT_LENGTH);
           case Timestamp -> {
             ArrowType.Timestamp timestamp = (ArrowType.Timestamp) type;
             int precision = getPrecision(timestamp.getUnit());
@@ -65,6 +85,7 @@ public final class TypeMapping {
               LogicalTypeChecks.getPrecision(type), LogicalTypeChecks.getScale(type), 128);
       case CHAR, VARCHAR -> ArrowType.Utf8.INSTANCE;
       case BINARY, VARBINARY -> ArrowType.Binary.INSTANCE;
+      case TIME_WITHOUT_TIME_ZONE -> new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
       case DATE -> new ArrowType.Date(DateUnit.DAY);
       case TIMESTAMP_WITHOUT_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), null);
       case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), "UTC");

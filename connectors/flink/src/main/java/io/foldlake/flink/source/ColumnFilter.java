@@ -1,6 +1,7 @@
 package io.foldlake.flink.source;
 
 import io.foldlake.client.Filter;
+import io.foldlake.flink.rows.TypeMapping;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -58,6 +59,9 @@ record ColumnFilter(String column, String operator, @Nullable Object value)
     if (columnType.is(LogicalTypeFamily.EXACT_NUMERIC)
         && literalType.is(LogicalTypeFamily.EXACT_NUMERIC)) {
       return literal.getValueAs(BigDecimal.class);
+    }
+    if (TypeMapping.isUuid(columnType)) {
+      return literal.getValueAs(String.class).filter(TypeMapping::isUuidText);
     }
     if (columnType.is(LogicalTypeRoot.VARCHAR)
         && literalType.is(LogicalTypeFamily.CHARACTER_STRING)) {

@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ final class ArrayReader {
       case ArrowType.Date type ->
           reader.readIntegers(type.getUnit() == DateUnit.DAY ? Integer.SIZE : Long.SIZE, true);
       case ArrowType.Timestamp _ -> reader.readIntegers(Long.SIZE, true);
+      case ArrowType.Time type -> reader.readIntegers(type.getBitWidth(), true);
+      case UuidType _ ->
+          reader.readValues(
+              reader.computeOffsets(UuidType.UUID_BYTE_WIDTH), array.buffers().get(1));
       case ArrowType.Decimal type -> reader.readDecimals(type);
       case ArrowType.Utf8 _, ArrowType.Binary _ ->
           reader.readValues(reader.readOffsets(false), array.buffers().get(2));

@@ -1,7 +1,10 @@
 package io.foldlake.changelog.arrow;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,8 +13,10 @@ import org.apache.arrow.flatbuf.DictionaryEncoding;
 import org.apache.arrow.flatbuf.Endianness;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Int;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,10 @@ public record ArrowField(
     long dictionaryId) {
   public static final int MAX_FIELD_COUNT = 2048;
   private static final int MAX_NAME_LENGTH = 1024;
+  private static final int MAX_METADATA_COUNT = 256;
+  private static final ByteBuffer EXTENSION_KEY =
+      US_ASCII.encode(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
+  private static final ByteBuffer UUID_NAME = US_ASCII.encode(UuidType.INSTANCE.extensionName());
 
   /** Returns the fields of {@code schema}. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
   public static List<ArrowField> readFields(Schema schema) {
@@ -94,7 +103,21 @@ public record ArrowField(
         && decimal.bitWidth() != 256) {
       return new NarrowDecimal(decimal.precision(), decimal.scale(), decimal.bitWidth());
     }
-    return ArrowType.getTypeForField(field);
+    ArrowType type = ArrowType.getTypeForField(field);
+    return type.equals(UuidType.STORAGE_TYPE) && isUuid(field) ? UuidType.INSTANCE : type;
+  }
+
+  private static boolean isUuid(Field field) {
+    KeyValue entry = new KeyValue();
+    for (int index = 0;
+        index < Math.min(field.customMetadataLength(), MAX_METADATA_COUNT);
+        index++) {
+      field.customMetadata(entry, index);
+      if (EXTENSION_KEY.equals(entry.keyAsByteBuffer())) {
+        return UUID_NAME.equals(entry.valueAsByteBuffer());
+      }
+    }
+    return false;
   }
 
   /** A decimal32 or decimal64, whose bit width the constructor of Arrow's class refuses. */
@@ -130,7 +153,10 @@ public record ArrowField(
       case ArrowType.FixedSizeBinary binary -> binary.getByteWidth() >= 0;
       case ArrowType.Timestamp timestamp ->
           timestamp.getTimezone() == null || timestamp.getTimezone().length() <= MAX_NAME_LENGTH;
-      case ArrowType.Null _,
+      case ArrowType.Time time ->
+          time.getBitWidth() == (time.getUnit().getFlatbufID() < 2 ? Integer.SIZE : Long.SIZE);
+      case UuidType _,
+          ArrowType.Null _,
           ArrowType.Bool _,
           ArrowType.FloatingPoint _,
           ArrowType.Date _,

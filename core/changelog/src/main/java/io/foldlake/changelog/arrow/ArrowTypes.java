@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -42,6 +43,8 @@ public final class ArrowTypes {
       case BINARY -> ArrowType.Binary.INSTANCE;
       case DATE -> new ArrowType.Date(DateUnit.DAY);
       case TIMESTAMP -> new ArrowType.Timestamp(TIME_UNITS.get(type.scale() / 3), type.timeZone());
+      case TIME -> new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
+      case UUID -> UuidType.INSTANCE;
     };
   }
 
@@ -71,6 +74,8 @@ public final class ArrowTypes {
       case ArrowType.Binary _, ArrowType.LargeBinary _, ArrowType.BinaryView _ ->
           ColumnType.of(Kind.BINARY);
       case ArrowType.Date type when type.getUnit() == DateUnit.DAY -> ColumnType.of(Kind.DATE);
+      case ArrowType.Time _ -> ColumnType.of(Kind.TIME);
+      case UuidType _ -> ColumnType.of(Kind.UUID);
       case ArrowType.Timestamp type ->
           new ColumnType(
               Kind.TIMESTAMP,
@@ -80,7 +85,7 @@ public final class ArrowTypes {
       default ->
           throw FoldlakeException.invalidArgument(
               "column=%s has the unsupported type=%s; supported are boolean, signed integers, float, double,"
-                  + " decimal128 with 0 <= scale <= precision, string, binary, date32 and timestamp",
+                  + " decimal128 with 0 <= scale <= precision, string, binary, arrow.uuid, date32, time and timestamp",
               field.name(), field.type());
     };
   }
@@ -109,6 +114,7 @@ public final class ArrowTypes {
     return switch (type.kind()) {
       case BOOLEAN -> "bool";
       case DATE -> "date32";
+      case TIME -> "time64[us]";
       case DECIMAL -> "decimal128(%d, %d)".formatted(type.precision(), type.scale());
       case TIMESTAMP ->
           "timestamp[%s%s]"

@@ -108,7 +108,7 @@ public final class BatchCompressor {
         frameEnd =
             numberCompressor.compressValues(
                 longs.values(), rowCount, valueBytes, compressed, frameStart);
-      } else if (type.kind() != ColumnType.Kind.DECIMAL) {
+      } else if (!type.hasFixedLength()) {
         frameEnd =
             numberCompressor.compressOffsets(
                 ((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);

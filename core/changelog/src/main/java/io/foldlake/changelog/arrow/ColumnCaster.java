@@ -3,6 +3,7 @@ package io.foldlake.changelog.arrow;
 import static io.foldlake.format.ColumnValues.DECIMAL_BYTES;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.UuidText;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
@@ -17,6 +18,7 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -48,7 +50,12 @@ final class ColumnCaster {
       case ArrowType.Date _ -> isTemporal(target) && target.timeZone() == null;
       case ArrowType.Timestamp type ->
           isTemporal(target) && ArrowTypes.hasTimeZone(type) == (target.timeZone() != null);
-      default -> target.kind() == Kind.STRING || target.kind() == Kind.BINARY;
+      case ArrowType.Time _ -> target.kind() == Kind.TIME;
+      case UuidType _ -> target.kind() == Kind.UUID || target.kind() == Kind.BINARY;
+      default ->
+          target.kind() == Kind.STRING
+              || target.kind() == Kind.BINARY
+              || target.kind() == Kind.UUID;
     };
   }
 
@@ -63,13 +70,15 @@ final class ColumnCaster {
     if (column instanceof BytesColumn bytes) {
       if (target.kind() == Kind.STRING) {
         checkUtf8(bytes);
+      } else if (target.kind() == Kind.UUID && !(source instanceof UuidType)) {
+        return castToUuids(bytes);
       }
       return source instanceof ArrowType.Decimal decimal
           ? castWideDecimals(bytes, decimal)
           : column;
     }
     LongColumn longs = (LongColumn) column;
-    if (isTemporal(target)) {
+    if (isTemporal(target) || target.kind() == Kind.TIME) {
       return castTemporals(longs);
     }
     if (source instanceof ArrowType.FloatingPoint type && target.kind() != Kind.DECIMAL) {
@@ -131,11 +140,19 @@ final class ColumnCaster {
 
   private Column castTemporals(LongColumn column) {
     long sourceNanos =
-        source instanceof ArrowType.Timestamp timestamp
-            ? Math.powExact(10L, 9 - ArrowTypes.getFractionDigits(timestamp))
-            : ((ArrowType.Date) source).getUnit() == DateUnit.DAY ? NANOS_PER_DAY : 1_000_000;
+        switch (source) {
+          case ArrowType.Timestamp type ->
+              Math.powExact(10L, 9 - ArrowTypes.getFractionDigits(type));
+          case ArrowType.Time type -> Math.powExact(1000L, 3 - type.getUnit().getFlatbufID());
+          default ->
+              ((ArrowType.Date) source).getUnit() == DateUnit.DAY ? NANOS_PER_DAY : 1_000_000;
+        };
     long targetNanos =
-        target.kind() == Kind.DATE ? NANOS_PER_DAY : Math.powExact(10L, 9 - target.scale());
+        switch (target.kind()) {
+          case DATE -> NANOS_PER_DAY;
+          case TIME -> 1000;
+          default -> Math.powExact(10L, 9 - target.scale());
+        };
     long[] values = column.values();
     long factor = Math.max(sourceNanos, targetNanos) / Math.min(sourceNanos, targetNanos);
     for (int row = 0; factor > 1 && row < column.rowCount(); row++) {
@@ -148,6 +165,32 @@ final class ColumnCaster {
       }
     }
     return checkRange(column);
+  }
+
+  /** A string is the text of a UUID, and a binary value its bytes. */
+  private Column castToUuids(BytesColumn column) {
+    boolean isText =
+        source instanceof ArrowType.Utf8
+            || source instanceof ArrowType.LargeUtf8
+            || source instanceof ArrowType.Utf8View;
+    int[] offsets = new int[column.rowCount() + 1];
+    ByteBuffer data = ByteBuffer.allocate(column.rowCount() * UuidType.UUID_BYTE_WIDTH);
+    for (int row = 0; row < column.rowCount(); row++) {
+      if (!column.isNull(row)) {
+        byte[] value = column.getBytes(row);
+        try {
+          value = isText ? UuidText.parseUuid(new String(value, StandardCharsets.UTF_8)) : value;
+        } catch (IllegalArgumentException _) {
+          throw createCastError(row, "%.60s".formatted(new String(value, StandardCharsets.UTF_8)));
+        }
+        if (value.length != UuidType.UUID_BYTE_WIDTH) {
+          throw createCastError(row, value.length + " bytes");
+        }
+        data.put(value);
+      }
+      offsets[row + 1] = data.position();
+    }
+    return new BytesColumn(column.rowCount(), offsets, data.array(), column.validity());
   }
 
   private Column castWideDecimals(BytesColumn column, ArrowType.Decimal type) {
@@ -253,10 +296,16 @@ final class ColumnCaster {
           case INT8 -> Byte.MAX_VALUE;
           case INT16 -> Short.MAX_VALUE;
           case INT32, DATE -> Integer.MAX_VALUE;
+          case TIME -> NANOS_PER_DAY / 1000 - 1;
           case DECIMAL -> Math.powExact(10L, target.precision()) - 1;
           default -> Long.MAX_VALUE;
         };
-    long minimum = target.kind() == Kind.DECIMAL ? -maximum : -maximum - 1;
+    long minimum =
+        switch (target.kind()) {
+          case DECIMAL -> -maximum;
+          case TIME -> 0;
+          default -> -maximum - 1;
+        };
     long[] values = column.values();
     for (int row = 0; maximum != Long.MAX_VALUE && row < column.rowCount(); row++) {
       if (values[row] < minimum || values[row] > maximum) {

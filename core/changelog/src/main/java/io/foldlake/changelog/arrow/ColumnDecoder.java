@@ -9,7 +9,6 @@ import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnType;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import java.util.List;
@@ -101,9 +100,8 @@ public final class ColumnDecoder {
       }
       return switch (new ColumnCaster(sourceType, target.type(), from).castColumn(column)) {
         case LongColumn longs -> new LongColumn(rowCount, longs.values(), validity);
-        case BytesColumn bytes
-            when usedRows != null && target.type().kind() == ColumnType.Kind.DECIMAL ->
-            fillUnusedDecimals(bytes, validity);
+        case BytesColumn bytes when usedRows != null && target.type().hasFixedLength() ->
+            fillUnusedValues(bytes, validity);
         case BytesColumn bytes ->
             new BytesColumn(rowCount, bytes.offsets(), bytes.data(), validity);
       };
@@ -172,8 +170,8 @@ public final class ColumnDecoder {
     return new BytesColumn(indexes.length, offsets, data, presentRows);
   }
 
-  /** Gives the unused rows of a wide decimal column, which are not null, the value 0. */
-  private static BytesColumn fillUnusedDecimals(BytesColumn column, long @Nullable [] validity) {
+  /** Gives the unused rows of a wide decimal or UUID column, which are not null, the value 0. */
+  private static BytesColumn fillUnusedValues(BytesColumn column, long @Nullable [] validity) {
     int[] offsets = new int[column.rowCount() + 1];
     byte[] data = new byte[column.rowCount() * DECIMAL_BYTES];
     for (int row = 0; row < column.rowCount(); row++) {

@@ -45,8 +45,8 @@ public final class ColumnEncoder {
           case INT8 -> rowCount;
           case INT16 -> rowCount * Short.BYTES;
           case INT32, FLOAT, DATE -> rowCount * Integer.BYTES;
-          case INT64, DOUBLE, TIMESTAMP -> rowCount * Long.BYTES;
-          case DECIMAL -> rowCount * DECIMAL_BYTES;
+          case INT64, DOUBLE, TIMESTAMP, TIME -> rowCount * Long.BYTES;
+          case DECIMAL, UUID -> rowCount * DECIMAL_BYTES;
           case STRING, BINARY -> column.getSizeBytes() + Long.BYTES;
         };
     return Math.toIntExact((column.validity() == null ? 0 : bitmapBytes) + valueBytes + Long.BYTES);
@@ -71,7 +71,7 @@ public final class ColumnEncoder {
     int validityLength = EncodedColumn.finishBuffer(output, start);
     int valuesStart = output.position();
     int[] lengths;
-    if (column instanceof BytesColumn bytes && type.kind() != ColumnType.Kind.DECIMAL) {
+    if (column instanceof BytesColumn bytes && !type.hasFixedLength()) {
       output.asIntBuffer().put(bytes.offsets(), 0, rowCount + 1);
       output.position(valuesStart + (rowCount + 1) * Integer.BYTES);
       int offsetsLength = EncodedColumn.finishBuffer(output, valuesStart);
@@ -82,6 +82,8 @@ public final class ColumnEncoder {
     } else {
       switch (column) {
         case LongColumn longs -> writeLongs(type, longs.values(), rowCount, output);
+        case BytesColumn uuids when type.kind() == ColumnType.Kind.UUID ->
+            writeUuids(uuids, output);
         case BytesColumn decimals -> writeWideDecimals(decimals, output);
       }
       lengths = new int[] {validityLength, EncodedColumn.finishBuffer(output, valuesStart)};
@@ -183,6 +185,15 @@ public final class ColumnEncoder {
       boolean isEmpty = column.offsets()[row + 1] == offset;
       output.putLong(isEmpty ? 0 : Bytes.getBigEndianLong(column.data(), offset + Long.BYTES));
       output.putLong(isEmpty ? 0 : Bytes.getBigEndianLong(column.data(), offset));
+    }
+  }
+
+  private static void writeUuids(BytesColumn column, ByteBuffer output) {
+    for (int row = 0; row < column.rowCount(); row++) {
+      int offset = column.offsets()[row];
+      boolean isEmpty = column.offsets()[row + 1] == offset;
+      output.putLong(isEmpty ? 0 : Bytes.getLong(column.data(), offset));
+      output.putLong(isEmpty ? 0 : Bytes.getLong(column.data(), offset + Long.BYTES));
     }
   }
 }

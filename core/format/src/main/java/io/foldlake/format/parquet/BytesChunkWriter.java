@@ -1,6 +1,5 @@
 package io.foldlake.format.parquet;
 
-import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
@@ -35,6 +34,9 @@ final class BytesChunkWriter {
     BytesColumn values = collectValues(input);
     if (input.definition().type().kind() == ColumnType.Kind.DECIMAL) {
       return writeDecimals(input, values);
+    }
+    if (input.definition().type().kind() == ColumnType.Kind.UUID) {
+      return writeUuids(input, values);
     }
     BytesColumn dictionary = DictionaryBuilder.buildDictionary(values, codes);
     return dictionary == null
@@ -91,10 +93,7 @@ final class BytesChunkWriter {
       }
       row -= source.rowCount();
     }
-    return new byte
-        [input.definition().type().kind() == ColumnType.Kind.DECIMAL
-            ? ColumnValues.DECIMAL_BYTES
-            : 0];
+    return new byte[input.definition().type().hasFixedLength() ? ColumnValues.DECIMAL_BYTES : 0];
   }
 
   private void appendValues(BytesColumn source, int from, int to, int firstValue) {
@@ -200,6 +199,29 @@ final class BytesChunkWriter {
     return (BytesColumn) Columns.selectRows(entries, order, 0, order.length);
   }
 
+  /** Writes no bounds, since those of this physical type are ordered as signed decimals. */
+  private ColumnChunk writeUuids(ColumnInput input, BytesColumn values) {
+    int length = ColumnValues.DECIMAL_BYTES;
+    checkFixedLength(input.definition(), values);
+    int pageShift = choosePageShift((long) values.rowCount() * length, input.rowCount());
+    return pages.writeDataPages(
+        input.definition(),
+        createLayout(input, Encoding.PLAIN, false, pageShift, length),
+        input.validity(),
+        (from, to) -> {
+          pages.body.writeBytes(values.data(), from * length, (to - from) * length);
+          return null;
+        });
+  }
+
+  private static void checkFixedLength(ColumnDefinition definition, BytesColumn values) {
+    int valueCount = values.rowCount();
+    if (values.offsets()[valueCount] != (long) valueCount * ColumnValues.DECIMAL_BYTES) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s has a value that is not 16 bytes long", definition.name());
+    }
+  }
+
   /**
    * Writes decimals in the shortest length for their precision, or in 16 bytes if a value needs
    * more.
@@ -207,11 +229,7 @@ final class BytesChunkWriter {
   private ColumnChunk writeDecimals(ColumnInput input, BytesColumn values) {
     ColumnDefinition definition = input.definition();
     int valueCount = values.rowCount();
-    if (values.offsets()[valueCount] != (long) valueCount * ColumnValues.DECIMAL_BYTES) {
-      throw new FoldlakeException(
-          ErrorCode.INVALID_ARGUMENT,
-          "column=%s has a decimal that is not 16 bytes long".formatted(definition.name()));
-    }
+    checkFixedLength(definition, values);
     int shortestLength =
         Math.min(
             ColumnValues.DECIMAL_BYTES,

@@ -156,6 +156,7 @@ final class FooterWriter {
           case DECIMAL -> isDecimal ? 5 : -1;
           case DATE -> 6;
           case TIMESTAMP -> storedScale == 3 ? 9 : storedScale == 6 ? 10 : -1;
+          case TIME -> 8;
           case INT8 -> 15;
           case INT16 -> 16;
           default -> -1;
@@ -170,6 +171,8 @@ final class FooterWriter {
     thrift.writeInt32(9, layout.fieldId());
     if (kind == ColumnType.Kind.STRING || kind == ColumnType.Kind.DATE) {
       thrift.writeEmptyUnion(10, kind == ColumnType.Kind.STRING ? 1 : 6);
+    } else if (kind == ColumnType.Kind.UUID) {
+      thrift.writeEmptyUnion(10, 14);
     } else if (isTimestamp || convertedType >= 0) {
       thrift.beginStruct(10);
       if (isDecimal) {
@@ -180,6 +183,10 @@ final class FooterWriter {
         thrift.beginStruct(8); // TimestampType
         thrift.writeBoolean(1, type.timeZone() != null);
         thrift.writeEmptyUnion(2, storedScale / 3); // MILLIS, MICROS or NANOS
+      } else if (kind == ColumnType.Kind.TIME) {
+        thrift.beginStruct(7); // TimeType
+        thrift.writeBoolean(1, false);
+        thrift.writeEmptyUnion(2, 2); // MICROS
       } else {
         thrift.beginStruct(10); // IntType
         thrift.writeInt8(1, kind == ColumnType.Kind.INT8 ? Byte.SIZE : Short.SIZE);

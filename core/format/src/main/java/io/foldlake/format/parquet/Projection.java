@@ -134,6 +134,9 @@ final class Projection {
       }
       return stored;
     }
+    if (type.kind() == ColumnType.Kind.UUID && layout.fixedLength() == ColumnValues.DECIMAL_BYTES) {
+      return stored;
+    }
     if (layout.physicalType() == PhysicalType.BYTE_ARRAY
         && (type.kind() == ColumnType.Kind.STRING || type.kind() == ColumnType.Kind.BINARY)) {
       return stored;

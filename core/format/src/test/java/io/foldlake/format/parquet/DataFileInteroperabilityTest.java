@@ -45,6 +45,7 @@ import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -126,7 +127,7 @@ class DataFileInteroperabilityTest {
     if (value instanceof Binary binary) {
       return type.kind() == Kind.STRING
           ? binary.toStringUsingUTF8()
-          : type.kind() == Kind.BINARY
+          : type.kind() == Kind.BINARY || type.kind() == Kind.UUID
               ? binary.getBytes()
               : new BigDecimal(new BigInteger(binary.getBytes()), type.scale());
     }
@@ -168,8 +169,9 @@ class DataFileInteroperabilityTest {
                 value -> value instanceof Number number && Double.isNaN(number.doubleValue()));
     boolean hasLongValue =
         values.stream().anyMatch(value -> value instanceof Binary binary && binary.length() > 64);
+    boolean isUuid = LogicalTypeAnnotation.uuidType().equals(type.getLogicalTypeAnnotation());
     if (!hasLongValue) {
-      assertThat(statistics.hasNonNullValue()).isEqualTo(!values.isEmpty() && !hasNan);
+      assertThat(statistics.hasNonNullValue()).isEqualTo(!values.isEmpty() && !hasNan && !isUuid);
     }
     if (!statistics.hasNonNullValue()) {
       return;
@@ -223,6 +225,8 @@ class DataFileInteroperabilityTest {
         String expression =
             switch (column.type().kind()) {
               case INT8, INT16, INT32 -> "%s::BIGINT";
+              case TIME -> "epoch_us(%s)";
+              case UUID -> "unhex(replace(%s::VARCHAR, '-', ''))";
               case DATE -> "%s - DATE '1970-01-01'";
               case TIMESTAMP ->
                   column.type().scale() == 9
