@@ -42,6 +42,12 @@ public record ClusterView(
         clockSteps);
   }
 
+  /** Returns the part of the view that does not change when tables become active or idle. */
+  public ClusterView withoutTables() {
+    return new ClusterView(
+        nodes, suspectedNodeIds, placement, Collections.emptySortedMap(), clockSteps);
+  }
+
   public boolean isAlive(String nodeId) {
     return nodes.containsKey(nodeId) && !suspectedNodeIds.contains(nodeId);
   }

@@ -1,5 +1,6 @@
 package io.foldlake.cluster;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** One node's connection to the cluster: it sends heartbeats and receives views. */
@@ -24,6 +25,17 @@ public interface Membership {
 
   /** Calls {@code listener}, which must not block, after each change of the view. */
   void addViewListener(Consumer<ClusterView> listener);
+
+  /** As {@link #addViewListener}, but ignores the changes that concern only tables. */
+  default void addNodeListener(Runnable listener) {
+    AtomicReference<ClusterView> previous = new AtomicReference<>();
+    addViewListener(view -> {
+      ClusterView current = view.withoutTables();
+      if (!current.equals(previous.getAndSet(current))) {
+        listener.run();
+      }
+    });
+  }
 
   /** Sets the status that later heartbeats carry. */
   void setStorageStatus(StorageStatus status);

@@ -98,6 +98,13 @@ public interface Coordinator {
   Optional<TableState> raiseTerm(String tableId, long expectedTerm, String committerNodeId);
 
   /**
+   * If {@code term} is current, records that its committer has stopped, and that maintenance is due
+   * at the cluster time {@code maintenanceMillis}. The deletion of a tag, or a change of a consumer
+   * that keeps objects, makes it due sooner.
+   */
+  void suspendTable(String tableId, long term, long maintenanceMillis);
+
+  /**
    * Sets the head if {@code term} is current, the head is {@code snapshotId - 1} and {@code
    * minimumEpoch >= orphanFloor}.
    */

@@ -225,6 +225,11 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void suspendTable(String tableId, long term, long maintenanceMillis) {
+    submitCommand(new Command.SuspendTable(tableId, term, maintenanceMillis));
+  }
+
+  @Override
   public TableState updateHead(
       String tableId, long term, long snapshotId, String manifestName, long minimumEpoch) {
     return updateTable(

@@ -70,6 +70,8 @@ final class TableActions {
 
   private Object describeTable(JsonRequest request) {
     TableHandle table = context.openTable(request.allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID));
+    // This starts the committer of an idle table, which the head then names.
+    List<String> bucketOwners = table.getBucketOwners();
     TableHandle.TableHead head = table.readHead();
     TableDefinition definition =
         ColumnBinding.findNamingDefinition(table, head.snapshot().getDefinition(), request, null);
@@ -104,7 +106,7 @@ final class TableActions {
     reply.put(ColumnBinding.SCHEMA_SNAPSHOT_ID, definition.getSchemaSnapshotId());
     reply.put("options", definition.options().formatOptions());
     reply.put("committer", head.state().committerNodeId());
-    reply.put("bucket_owners", table.getBucketOwners());
+    reply.put("bucket_owners", bucketOwners);
     return reply;
   }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
  * @param largeCommitBytes the staged size from which a commit is prepared while other commits are
  *     published
  * @param bytesPerOwner the table size that justifies one more owner
+ * @param idleTimeout how long a gateway keeps a table active after its last use
  * @param compactionDelay a pause before each compaction task. Zero by default: it only throttles
  *     compaction, for tests of backpressure (journal/commit-path.md)
  */
@@ -29,6 +30,7 @@ public record ServerSettings(
     long bytesPerOwner,
     SizeLimits sizeLimits,
     Duration orphanCollectionInterval,
+    Duration idleTimeout,
     Duration compactionDelay) {
   public static ServerSettings createDefault(long heapBytes, int coreCount) {
     long maxChunkBytes = Math.clamp(heapBytes / 96, 4L << 20, 32L << 20);
@@ -45,6 +47,7 @@ public record ServerSettings(
         128L << 20,
         new SizeLimits(sliceBytes, SizeLimits.DEFAULT.batchRowCount()),
         Duration.ofMinutes(2),
+        Duration.ofSeconds(30),
         Duration.ZERO);
   }
 
@@ -66,6 +69,7 @@ public record ServerSettings(
         Long.getLong("foldlake.bytesPerOwner", bytesPerOwner),
         sizeLimits,
         orphanCollectionInterval,
+        idleTimeout,
         Duration.ofMillis(
             Long.getLong("foldlake.compactionDelayMillis", compactionDelay.toMillis())));
   }

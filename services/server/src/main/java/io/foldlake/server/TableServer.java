@@ -32,7 +32,11 @@ public final class TableServer implements AutoCloseable {
     registry = new TableRegistry(context, rowFileDisk, settings);
     tableService =
         new ClusterTableService(
-            context, registry, new StagingArea(context, spillDisk, settings), counters);
+            context,
+            registry,
+            new StagingArea(context, spillDisk, settings),
+            counters,
+            settings.idleTimeout());
     boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
@@ -53,6 +57,9 @@ public final class TableServer implements AutoCloseable {
   public Map<String, Long> getCounters() {
     Map<String, Long> counts = counters.getCounts();
     counts.putAll(registry.getMemory().getCounters());
+    if (committers != null) {
+      counts.put("active_table_count", (long) committers.getActiveTableCount());
+    }
     return counts;
   }
 
@@ -71,6 +78,9 @@ public final class TableServer implements AutoCloseable {
       counters.getRounds().releaseTable(tableId);
       if (owner != null) {
         owner.releaseTable(tableId);
+      }
+      if (committers != null) {
+        committers.releaseTable(tableId);
       }
     }
   }

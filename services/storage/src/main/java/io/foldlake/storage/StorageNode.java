@@ -104,7 +104,7 @@ public final class StorageNode implements AutoCloseable {
 
   /** Starts repair, scrubbing and status reports. Does not block. */
   public void start() {
-    membership.addViewListener(_ -> repairLoop.wakeTask());
+    membership.addNodeListener(repairLoop::wakeTask);
     startTask(WorkClass.COMMIT, () -> repairLoop.runPasses(this::reportStatus));
     startTask(WorkClass.BACKGROUND, this::scrubCopies);
     startTask(WorkClass.BACKGROUND, this::sweepRecycledFiles);

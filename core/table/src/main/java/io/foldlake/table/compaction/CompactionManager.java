@@ -156,7 +156,7 @@ public final class CompactionManager {
     Map<Integer, List<Compaction>> pendingByBucket =
         pendingCompactions.stream().collect(Collectors.groupingBy(Compaction::getBucket));
     Set<ObjectRef> sparseFiles =
-        ++planCount % SPARSE_FILE_INTERVAL == 0
+        planCount++ % SPARSE_FILE_INTERVAL == 0
             ? SparseFiles.findSparseFiles(states, limits)
             : Collections.emptySet();
     long largeCount =

@@ -53,7 +53,14 @@ public final class GarbageCollector {
                 .formatted(changelogFloor, snapshotFloor, head.getSnapshotId()));
       }
     }
+
+    public Floors getFloors() {
+      return new Floors(snapshotFloor, changelogFloor);
+    }
   }
+
+  /** The floors of a {@link Retention}, which do not keep its head in memory. */
+  public record Floors(long snapshotFloor, long changelogFloor) {}
 
   /**
    * The stored objects that a retention does not keep, and the kept ones without an intact copy.
@@ -84,6 +91,41 @@ public final class GarbageCollector {
         findLatestSnapshotAt(retention, nowMillis - options.consumerMaxLagMillis()));
   }
 
+  /**
+   * Returns the cluster time at which an idle table should expire snapshots next, or {@code
+   * Long.MAX_VALUE} if both floors are at the head. It is up to an eighth of the retention after
+   * the first snapshot can expire, so that few passes cover a burst of commits.
+   *
+   * @param isChangelogHeld whether a consumer is at the changelog floor
+   */
+  public long computeExpiryMillis(Retention retention, boolean isChangelogHeld, long nowMillis) {
+    Snapshot head = retention.head();
+    TableOptions options = head.getDefinition().options();
+    long expiryMillis = Long.MAX_VALUE;
+    if (retention.snapshotFloor() < head.getSnapshotId()) {
+      expiryMillis =
+          computeExpiryMillis(
+              head, retention.snapshotFloor(), options.snapshotRetentionMillis(), nowMillis);
+    }
+    if (retention.changelogFloor() < retention.snapshotFloor()) {
+      long retentionMillis =
+          Math.max(
+              options.changelogRetentionMillis(),
+              isChangelogHeld ? options.consumerMaxLagMillis() : 0);
+      expiryMillis =
+          Math.min(
+              expiryMillis,
+              computeExpiryMillis(head, retention.changelogFloor(), retentionMillis, nowMillis));
+    }
+    return expiryMillis;
+  }
+
+  private long computeExpiryMillis(
+      Snapshot head, long floor, long retentionMillis, long nowMillis) {
+    return Math.max(nowMillis, snapshotLog.getTimestampMillis(head, floor + 1) + retentionMillis)
+        + retentionMillis / 8;
+  }
+
   private long findLatestSnapshotAt(Retention retention, long timestampMillis) {
     return snapshotLog
         .findSnapshotAt(retention.head(), retention.changelogFloor(), timestampMillis)
@@ -94,9 +136,9 @@ public final class GarbageCollector {
    * Deletes what left the live set when the floors rose from those of {@code previous} to those of
    * {@code current}, in time proportional to the snapshots that expired. What an interrupted call
    * leaves is an orphan, as are the objects of a deleted tag. Since it reads what it deletes,
-   * {@code previous} is the retention of the last call of either method, even of one that failed.
+   * {@code previous} are the floors of the last call of either method, even of one that failed.
    */
-  public void deleteExpiredObjects(Retention previous, Retention current) {
+  public void deleteExpiredObjects(Floors previous, Retention current) {
     Snapshot head = current.head();
     var deleter = new BatchDeleter();
     if (previous.snapshotFloor() < current.snapshotFloor()) {

@@ -254,7 +254,7 @@ final class TableModel {
     changelogFloor = newChangelogFloor;
     Retention previous = lastRetention;
     lastRetention = getRetention();
-    collector.deleteExpiredObjects(previous, lastRetention);
+    collector.deleteExpiredObjects(previous.getFloors(), lastRetention);
   }
 
   int collectOrphans() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RenameTable.class),
   @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
   @JsonSubTypes.Type(Command.RaiseTerm.class),
+  @JsonSubTypes.Type(Command.SuspendTable.class),
   @JsonSubTypes.Type(Command.UpdateHead.class),
   @JsonSubTypes.Type(Command.RaiseFloors.class),
   @JsonSubTypes.Type(Command.AdvanceCollectionEpoch.class),
@@ -73,6 +74,9 @@ public sealed interface Command {
 
   record RaiseTerm(String tableId, long expectedTerm, String committerNodeId)
       implements TableCommand {}
+
+  /** Leaves the table without a committer until the cluster time {@code maintenanceMillis}. */
+  record SuspendTable(String tableId, long term, long maintenanceMillis) implements TableCommand {}
 
   record UpdateHead(
       String tableId, long term, long snapshotId, String manifestName, long minimumEpoch)

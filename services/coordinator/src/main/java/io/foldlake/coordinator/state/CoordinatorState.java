@@ -175,7 +175,7 @@ public final class CoordinatorState {
     Limits.checkLimit("tableCount", tablesById.size() + 1L, Limits.MAX_TABLE_COUNT);
     Limits.checkLimit("droppedTableCount", droppedTableIds.size(), Limits.MAX_DROPPED_TABLE_COUNT);
     long catalogBytes =
-        tablesById.values().stream().mapToLong(other -> other.getState().definition().length).sum();
+        tablesById.values().stream().mapToLong(TableRecord::getDefinitionBytes).sum();
     Limits.checkLimit(
         "catalogBytes", catalogBytes + state.definition().length, Limits.MAX_CATALOG_BYTES);
     indexTable(table);

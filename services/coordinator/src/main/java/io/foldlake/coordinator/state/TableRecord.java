@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * decreases.
  */
 final class TableRecord {
+  /** Lets one maintenance pass follow many updates of a consumer that catches up. */
+  private static final long RELEASE_DELAY_MILLIS = 10_000;
+
   record Pin(long snapshotId, long renewedAtMillis, long leaseMillis) {
     /** A backward clock jump also ends the lease, so that it cannot block expiry indefinitely. */
     boolean hasExpired(long timeMillis) {
@@ -27,9 +30,15 @@ final class TableRecord {
     }
   }
 
+  private record Hold(long snapshotId, boolean keepsSnapshot) {}
+
   /** The stored form. */
   record Image(
-      TableState state, SortedMap<String, Pin> pins, long modifiedVersion, long assignedVersion) {}
+      TableState state,
+      SortedMap<String, Pin> pins,
+      long modifiedVersion,
+      long assignedVersion,
+      long maintenanceMillis) {}
 
   private final TableState initialState;
   private final SortedMap<String, Pin> pins;
@@ -48,6 +57,7 @@ final class TableRecord {
   private SortedMap<String, Long> tags;
   private long modifiedVersion;
   private long assignedVersion;
+  private long maintenanceMillis;
 
   TableRecord(Image image) {
     initialState = image.state();
@@ -67,6 +77,7 @@ final class TableRecord {
     tags = Collections.unmodifiableSortedMap(initialState.tags());
     modifiedVersion = image.modifiedVersion();
     assignedVersion = image.assignedVersion();
+    maintenanceMillis = image.maintenanceMillis();
   }
 
   static TableRecord createTable(
@@ -89,12 +100,13 @@ final class TableRecord {
             new TreeMap<>(),
             maxDroppedSnapshotId,
             0);
-    return new TableRecord(new Image(state, new TreeMap<>(), version, version));
+    return new TableRecord(
+        new Image(state, new TreeMap<>(), version, version, TableAssignment.NEVER_MILLIS));
   }
 
   /** Consumer versions of another cluster could repeat in this one, so they are replaced. */
   static TableRecord importTable(TableState state, long version) {
-    var table = new TableRecord(new Image(state, new TreeMap<>(), version, version));
+    var table = new TableRecord(new Image(state, new TreeMap<>(), version, version, 0));
     SortedMap<String, ConsumerPosition> positions = new TreeMap<>(state.consumers());
     positions.replaceAll((_, position) ->
         new ConsumerPosition(
@@ -107,8 +119,8 @@ final class TableRecord {
   static TableRecord restoreTable(TableState state, @Nullable TableRecord previous, long version) {
     return new TableRecord(
         previous == null
-            ? new Image(state, new TreeMap<>(), 0, version)
-            : new Image(state, previous.pins, previous.modifiedVersion, version));
+            ? new Image(state, new TreeMap<>(), 0, version, 0)
+            : new Image(state, previous.pins, previous.modifiedVersion, version, 0));
   }
 
   /** Makes every cached copy of the table outdated. */
@@ -146,7 +158,16 @@ final class TableRecord {
   }
 
   TableAssignment getAssignment() {
-    return new TableAssignment(initialState.tableId(), tableName, committerNodeId, term);
+    return new TableAssignment(
+        initialState.tableId(),
+        tableName,
+        committerNodeId,
+        term,
+        committerNodeId == null ? maintenanceMillis : 0);
+  }
+
+  int getDefinitionBytes() {
+    return initialState.definition().length;
   }
 
   /** Returns the state version of the last change. */
@@ -160,12 +181,16 @@ final class TableRecord {
   }
 
   Image createImage() {
-    return new Image(getState(), new TreeMap<>(pins), modifiedVersion, assignedVersion);
+    return new Image(
+        getState(), new TreeMap<>(pins), modifiedVersion, assignedVersion, maintenanceMillis);
   }
 
   Outcome applyCommand(Command.TableCommand command, long timeMillis, long version) {
+    int tagCount = tags.size();
+    Hold hold = findHold(command);
     Outcome outcome =
         switch (command) {
+          case Command.SuspendTable suspend -> createOutcome(suspendTable(suspend, version));
           case Command.RaiseTerm raise -> createOutcome(raiseTerm(raise, version));
           case Command.UpdateHead update -> createOutcome(updateHead(update));
           case Command.RaiseFloors raise -> createOutcome(raiseFloors(raise, timeMillis));
@@ -190,7 +215,41 @@ final class TableRecord {
     if (outcome.isApplied()) {
       modifiedVersion = version;
     }
+    if (tags.size() < tagCount || (hold != null && !hold.equals(findHold(command)))) {
+      scheduleMaintenance(timeMillis + RELEASE_DELAY_MILLIS, version);
+    }
     return outcome;
+  }
+
+  /** Returns what the consumer that {@code command} names keeps from being deleted now, if any. */
+  private @Nullable Hold findHold(Command.TableCommand command) {
+    ConsumerPosition position =
+        switch (command) {
+          case Command.SetConsumer set -> consumers.get(set.consumerName());
+          case Command.DeleteConsumer delete -> consumers.get(delete.consumerName());
+          default -> null;
+        };
+    return position != null && (position.keepsSnapshot() || position.snapshotId() == changelogFloor)
+        ? new Hold(position.snapshotId(), position.keepsSnapshot())
+        : null;
+  }
+
+  /** It also counts during a term, whose last maintenance pass can have begun already. */
+  private void scheduleMaintenance(long dueMillis, long version) {
+    if (dueMillis < maintenanceMillis) {
+      maintenanceMillis = dueMillis;
+      assignedVersion = committerNodeId == null ? version : assignedVersion;
+    }
+  }
+
+  private boolean suspendTable(Command.SuspendTable command, long version) {
+    if (command.term() != term) {
+      return false;
+    }
+    committerNodeId = null;
+    maintenanceMillis = Math.min(maintenanceMillis, command.maintenanceMillis());
+    assignedVersion = version;
+    return true;
   }
 
   private Outcome createOutcome(boolean isApplied) {
@@ -203,6 +262,7 @@ final class TableRecord {
     }
     term++;
     committerNodeId = command.committerNodeId();
+    maintenanceMillis = TableAssignment.NEVER_MILLIS;
     assignedVersion = version;
     return true;
   }

@@ -7,10 +7,13 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.cluster.TableAssignment;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.RecordCodec;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -117,6 +120,56 @@ class CoordinatorStateTest {
     assertThat(applyCommand(new Command.SetConsumer(TABLE_ID, "c", 4, null)).isApplied()).isTrue();
   }
 
+  private TableAssignment getAssignment() {
+    return state
+        .createViewDelta(ViewDelta.NO_VERSION, INITIAL_PLACEMENT)
+        .changedTables()
+        .getFirst();
+  }
+
+  @Test
+  void suspendsOnlyTheCurrentTerm() {
+    assertThat(applyCommand(new Command.SuspendTable(TABLE_ID, 0, 5)).isApplied()).isFalse();
+    assertThat(getAssignment()).isEqualTo(new TableAssignment(TABLE_ID, "orders", "n0", 1, 0));
+    applyCommand(new Command.SuspendTable(TABLE_ID, 1, 5));
+    assertThat(getAssignment()).isEqualTo(new TableAssignment(TABLE_ID, "orders", null, 1, 5));
+  }
+
+  @Test
+  void makesMaintenanceDueWhenATagOrAConsumerReleasesObjects() {
+    long laterMillis = 2 * timeMillis;
+    applyCommand(new Command.CreateTag(TABLE_ID, "audit", 1));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 0, null));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "fast", 8, null));
+    applyCommand(new Command.DeleteTag(TABLE_ID, "audit", null));
+    applyCommand(new Command.SuspendTable(TABLE_ID, 1, laterMillis));
+    assertThat(getAssignment().maintenanceMillis()).isEqualTo(timeMillis + 10_000);
+
+    applyCommand(new Command.RaiseTerm(TABLE_ID, 1, "n0"));
+    applyCommand(new Command.SuspendTable(TABLE_ID, 2, laterMillis));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "fast", 9, null));
+    applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 0, null));
+    assertThat(getAssignment().maintenanceMillis()).isEqualTo(laterMillis);
+    applyCommand(new Command.SetConsumer(TABLE_ID, "slow", 1, null));
+    assertThat(getAssignment().maintenanceMillis()).isEqualTo(timeMillis + 10_000);
+  }
+
+  @Test
+  void readsSnapshotsOfEachFormatVersion() throws IOException {
+    Map<Integer, TableAssignment> expectedByVersion =
+        Map.of(
+            1, new TableAssignment(TABLE_ID, "orders", "n0", 1, 0),
+            2, new TableAssignment(TABLE_ID, "orders", "n0", 1, 0),
+            3, new TableAssignment(TABLE_ID, "orders", null, 1, 5));
+    for (var expected : expectedByVersion.entrySet()) {
+      try (InputStream fixture = getClass().getResourceAsStream("state-v" + expected.getKey())) {
+        state.restoreSnapshot(fixture.readAllBytes());
+      }
+      assertThat(getAssignment()).isEqualTo(expected.getValue());
+      assertThat(state.listTables().getFirst().headManifest()).isEqualTo("m1");
+    }
+  }
+
   @Test
   void dropsATableOnlyAtTheExpectedSnapshot() {
     assertThat(applyCommand(new Command.DropTable(TABLE_ID, 9L))).isEqualTo(Outcome.NOT_APPLIED);
@@ -220,7 +273,7 @@ class CoordinatorStateTest {
     String tableId = "t" + random.nextInt(2);
     String name = "n" + random.nextInt(4);
     long number = random.nextInt(3);
-    return switch (random.nextInt(17)) {
+    return switch (random.nextInt(18)) {
       case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step}, false);
       case 1 -> new Command.DropTable("t" + random.nextInt(20), null);
       case 2 -> new Command.ForgetDroppedTable(tableId);
@@ -239,6 +292,7 @@ class CoordinatorStateTest {
               new NodeInfo(name, "host:" + number, null, List.of(NodeRole.STORAGE), name, false));
       case 14 -> new Command.SetNodeDraining(name, random.nextBoolean());
       case 15 -> new Command.RemoveNode(name);
+      case 16 -> new Command.SuspendTable(tableId, random.nextInt(4), step);
       default -> new Command.SetPlacement(number, new PlacementMap(number + 1, 3, List.of()));
     };
   }

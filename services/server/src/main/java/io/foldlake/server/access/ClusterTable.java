@@ -17,6 +17,7 @@ import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.ChangelogFile;
@@ -52,11 +53,15 @@ final class ClusterTable implements TableHandle {
   private final StagingCommitBuilder.Target commitTarget;
 
   ClusterTable(
-      ServerContext context, LocalTable table, StagingArea stagingArea, ServerCounters counters) {
+      ServerContext context,
+      LocalTable table,
+      StagingArea stagingArea,
+      ServerCounters counters,
+      OpenChannels openChannels) {
     this.context = context;
     this.table = table;
     this.counters = counters;
-    channel = new CommitterChannel(context, table, headTracker);
+    channel = new CommitterChannel(context, table, headTracker, openChannels);
     resolver = new SnapshotResolver(context.coordinator(), table, headTracker);
     pins = new SnapshotPins(context, table.tableId());
     lookups =
@@ -265,22 +270,28 @@ final class ClusterTable implements TableHandle {
     runMaintenance(CommitterProtocol.MaintenanceTask.EXPIRE);
   }
 
+  private @Nullable String findCommitterNode() {
+    String committerNodeId = resolver.readState().committerNodeId();
+    return CommitterChoice.findNode(
+        context.membership().getView(), table.tableId(), committerNodeId);
+  }
+
   /** Asks the committer, and asks again when the committer changes. */
   private void runMaintenance(CommitterProtocol.MaintenanceTask task) {
-    String reason = "it has no committer";
+    String reason = "no worker is alive";
     for (int attempt = 0; attempt < MAINTENANCE_ATTEMPT_LIMIT; attempt++) {
-      TableState state = resolver.readState();
-      if (state.committerNodeId() != null) {
+      String nodeId = findCommitterNode();
+      if (nodeId != null) {
         CompletableFuture<Empty> response =
             context.callNode(
-                state.committerNodeId(),
+                nodeId,
                 CommitterProtocol.MAINTAIN,
                 new CommitterProtocol.MaintenanceRequest(table.tableId(), task),
                 MAINTENANCE_TIMEOUT);
         boolean isDone;
         do {
           isDone = context.scheduler().await(response, MAINTENANCE_CHECK_INTERVAL);
-        } while (!isDone && resolver.readState().term() == state.term());
+        } while (!isDone && nodeId.equals(findCommitterNode()));
         if (isDone && !response.isCompletedExceptionally()) {
           return;
         }

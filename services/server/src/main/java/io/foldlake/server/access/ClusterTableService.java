@@ -11,6 +11,7 @@ import io.foldlake.server.TableRegistry;
 import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
+import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.recovery.CatalogRecovery;
 import io.foldlake.server.recovery.LostClusterProbe;
@@ -34,21 +35,21 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   private final ServerCounters counters;
   private final LostClusterProbe lostClusterProbe;
   private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
+  private final OpenChannels openChannels;
 
   public ClusterTableService(
       ServerContext context,
       TableRegistry registry,
       StagingArea stagingArea,
-      ServerCounters counters) {
+      ServerCounters counters,
+      Duration idleTimeout) {
     this.context = context;
     this.registry = registry;
     this.stagingArea = stagingArea;
     this.counters = counters;
     lostClusterProbe = new LostClusterProbe(context);
-    context
-        .membership()
-        .addViewListener(
-            view -> tables.values().forEach(table -> table.getChannel().observeView(view)));
+    openChannels = new OpenChannels(idleTimeout);
+    context.membership().addViewListener(openChannels::observeView);
   }
 
   @Override
@@ -76,7 +77,8 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     LocalTable table = registry.getTable(state);
     ClusterTable handle =
         tables.computeIfAbsent(
-            state.tableId(), _ -> new ClusterTable(context, table, stagingArea, counters));
+            state.tableId(),
+            _ -> new ClusterTable(context, table, stagingArea, counters, openChannels));
     handle.observeState(state);
     return handle;
   }
@@ -84,8 +86,10 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public CompletableFuture<MissingObjects> findMissingObjects(
       TableState table, boolean isRefreshed) {
-    String committerNodeId = table.committerNodeId();
-    return committerNodeId == null || context.isSuspected(committerNodeId)
+    String committerNodeId =
+        CommitterChoice.findNode(
+            context.membership().getView(), table.tableId(), table.committerNodeId());
+    return committerNodeId == null
         ? CompletableFuture.completedFuture(MissingObjects.NONE)
         : context.callNode(
             committerNodeId,

@@ -13,6 +13,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,19 +34,19 @@ import org.slf4j.LoggerFactory;
  */
 final class CommitterChannel {
   private static final Logger LOG = LoggerFactory.getLogger(CommitterChannel.class);
-  private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration OWNERS_TIMEOUT = Duration.ofMillis(500);
   private static final Duration OPEN_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_TIMEOUT = CommitterProtocol.POLL_HOLD_TIME.plusMillis(1300);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(25);
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final ServerContext context;
+  private final OpenChannels openChannels;
   private final Scheduler scheduler;
   private final LocalTable table;
   private final HeadTracker head;
-  private final CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> ownersSignal = new CompletableFuture<>();
   private final ArrayDeque<SubmittedCommit> unsentCommits = new ArrayDeque<>();
   private @Nullable Session session;
   private boolean isRunning;
@@ -70,7 +71,9 @@ final class CommitterChannel {
     }
   }
 
-  CommitterChannel(ServerContext context, LocalTable table, HeadTracker head) {
+  CommitterChannel(
+      ServerContext context, LocalTable table, HeadTracker head, OpenChannels openChannels) {
+    this.openChannels = openChannels;
     this.context = context;
     this.table = table;
     this.head = head;
@@ -93,15 +96,17 @@ final class CommitterChannel {
         return;
       }
       isRunning = true;
+      openChannels.addChannel(table.tableId(), this);
     }
     scheduler.execute(this::runChannel);
   }
 
-  /** Returns the owners, after a short wait if this is the first use of the channel. */
+  /** Returns the owners, after a short wait if the channel was not open. */
   List<String> awaitBucketOwners() {
     markInUse();
-    scheduler.await(ownersSignal, OWNERS_TIMEOUT);
-    ownersSignal.complete(null);
+    CompletableFuture<Void> signal = ownersSignal;
+    scheduler.await(signal, OWNERS_TIMEOUT);
+    signal.complete(null);
     return bucketOwners;
   }
 
@@ -131,6 +136,7 @@ final class CommitterChannel {
       synchronized (this) {
         if (!isInUse()) {
           isRunning = false;
+          openChannels.removeChannel(table.tableId(), this);
           return;
         }
       }
@@ -144,17 +150,19 @@ final class CommitterChannel {
                 : new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e);
         refuseUnsentCommits(0, failure);
         head.failWaiters(failure);
-        lastUseNanos = scheduler.getNanoTime() - IDLE_TIMEOUT_NANOS;
+        lastUseNanos = scheduler.getNanoTime() - openChannels.getIdleTimeoutNanos();
       }
       scheduler.sleep(RECONNECT_INTERVAL);
     }
   }
 
   private synchronized boolean isInUse() {
+
     return !unsentCommits.isEmpty()
         || (session != null && !session.sentCommits.isEmpty())
         || head.hasWaiters()
-        || (!isClosed && scheduler.getNanoTime() - lastUseNanos < IDLE_TIMEOUT_NANOS);
+        || (!isClosed
+            && scheduler.getNanoTime() - lastUseNanos < openChannels.getIdleTimeoutNanos());
   }
 
   private TableState readState() {
@@ -168,9 +176,11 @@ final class CommitterChannel {
   }
 
   private void connectToCommitter(TableState state) {
-    String nodeId = state.committerNodeId();
+    String nodeId =
+        CommitterChoice.findNode(
+            context.membership().getView(), table.tableId(), state.committerNodeId());
     CommitterProtocol.OpenResponse opened = null;
-    if (nodeId != null && !context.isSuspected(nodeId)) {
+    if (nodeId != null) {
       opened =
           context
               .callNode(
@@ -221,6 +231,12 @@ final class CommitterChannel {
               "table=%s: no outcome from committer=%s: %s"
                   .formatted(table.tableName(), current.nodeId, reason));
       commits.forEach(commit -> commit.failCommit(failure));
+      var _ =
+          context.callNode(
+              current.nodeId,
+              CommitterProtocol.CLOSE,
+              new CommitterProtocol.CloseRequest(current.opened.sessionId()),
+              OPEN_TIMEOUT);
     }
   }
 
@@ -252,6 +268,8 @@ final class CommitterChannel {
       synchronized (this) {
         if (!isInUse()) {
           session = null;
+          ownersSignal = new CompletableFuture<>();
+          bucketOwners = List.of();
           return;
         }
       }

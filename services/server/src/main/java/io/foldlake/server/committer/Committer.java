@@ -12,7 +12,6 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
-import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.MergeOptions;
@@ -75,6 +74,7 @@ final class Committer {
   private volatile PublishedHead publishedHead;
   private volatile CompletableFuture<Void> wakeup = new CompletableFuture<>();
   private volatile boolean isStopping;
+  private volatile boolean isSettled;
   private volatile List<String> suggestedOwners = List.of();
   private boolean areOwnersChosen;
   private boolean hasBacklog;
@@ -124,7 +124,6 @@ final class Committer {
             table,
             settings,
             state,
-            head,
             this::getMaxOrphanFloor,
             () -> getLargeCommitValue(LargeCommit::getBaseSnapshotId),
             this::observeState);
@@ -136,6 +135,15 @@ final class Committer {
 
   boolean isStopping() {
     return isStopping;
+  }
+
+  /** Returns whether the latest iteration found no commit and no compaction to wait for. */
+  boolean isSettled() {
+    return isSettled;
+  }
+
+  TableMaintenance getMaintenance() {
+    return maintenance;
   }
 
   PublishedHead getPublishedHead() {
@@ -191,10 +199,6 @@ final class Committer {
     }
   }
 
-  MissingObjects findMissingObjects(boolean isRefreshed) {
-    return maintenance.findMissingObjects(isRefreshed);
-  }
-
   void wakeUp() {
     wakeup.complete(null);
   }
@@ -206,7 +210,7 @@ final class Committer {
 
   /** Runs until the committer is stopped, deposed, or cannot tell the outcome of a head update. */
   void runCommitter() {
-    maintenance.start();
+    maintenance.start(publishedHead.snapshot().getDefinition().options());
     try {
       while (!isStopping) {
         runIteration();
@@ -250,6 +254,7 @@ final class Committer {
         assignment.getBucketsByOwner(),
         FullCompaction.collectRemainingBuckets(fullCompactions));
     long waitNanos = getNanosUntilAttempt();
+    isSettled = waitNanos == Long.MAX_VALUE && fullCompactions.isEmpty() && compactions.isSettled();
     if (waitNanos > 0) {
       scheduler.await(currentWakeup, Duration.ofNanos(Math.min(waitNanos, MAX_WAIT_NANOS)));
     } else {

@@ -1,53 +1,36 @@
 package io.foldlake.server.committer;
 
-import io.foldlake.cluster.ClusterView;
-import io.foldlake.cluster.NodeInfo;
-import io.foldlake.cluster.NodeRole;
-import io.foldlake.cluster.TableAssignment;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
-import io.foldlake.server.LocalTable;
+import io.foldlake.runtime.Futures;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableRegistry;
+import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * The committer role of a worker. It takes over each table whose committer is missing, suspected or
- * draining and for which it is the preferred live worker. Two workers may try at once; the
- * coordinator's term decides.
- */
+/** The committer role of a worker: it serves the {@link CommitterProtocol} of all tables. */
 public final class CommitterService implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(CommitterService.class);
-  private static final Duration REVIEW_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RESTART_DELAY = Duration.ofMillis(100);
+  private static final Duration REVIEW_INTERVAL = Duration.ofMillis(500);
   private static final Duration DROPPED_TABLE_INTERVAL = Duration.ofSeconds(15);
   private static final long SESSION_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private record OpenSession(GatewaySession session, ActiveTable table) {}
+
   private final ServerContext context;
-  private final TableRegistry registry;
-  private final ServerSettings settings;
-  private final ServerCounters counters;
-  private final Set<String> activeTableIds = ConcurrentHashMap.newKeySet();
-  private final Map<String, Committer> committers = new ConcurrentHashMap<>();
-  private final Map<Long, GatewaySession> sessions = new ConcurrentHashMap<>();
+  private final IdleTableAuditor auditor;
+  private final CommitterSupervisor supervisor;
+  private final Map<Long, OpenSession> sessions = new ConcurrentHashMap<>();
   private final List<PeriodicTask> periodicTasks;
-  private volatile boolean isClosed;
 
   public CommitterService(
       ServerContext context,
@@ -55,12 +38,10 @@ public final class CommitterService implements AutoCloseable {
       ServerSettings settings,
       ServerCounters counters) {
     this.context = context;
-    this.registry = registry;
-    this.settings = settings;
-    this.counters = counters;
+    auditor = new IdleTableAuditor(context, registry, settings);
+    supervisor = new CommitterSupervisor(context, registry, settings, counters, auditor);
     Transport transport = context.transport();
-    transport.registerAsync(
-        CommitterProtocol.OPEN, request -> CompletableFuture.completedFuture(openSession(request)));
+    transport.registerAsync(CommitterProtocol.OPEN, this::openSession);
     transport.registerAsync(
         CommitterProtocol.SUBMIT,
         request ->
@@ -69,20 +50,22 @@ public final class CommitterService implements AutoCloseable {
     transport.registerAsync(
         CommitterProtocol.POLL, request -> getSession(request.sessionId()).pollOutcomes(request));
     transport.registerAsync(
-        CommitterProtocol.NOTIFY_COMPACTION,
-        notice -> {
-          getCommitter(notice.tableId()).recordFinishedCompaction(notice.ownerNodeId());
+        CommitterProtocol.CLOSE,
+        request -> {
+          removeSession(request.sessionId());
           return CompletableFuture.completedFuture(new Empty());
         });
-    transport.register(
-        CommitterProtocol.MAINTAIN,
-        request -> {
-          getCommitter(request.tableId()).runMaintenance(request.task());
-          return new Empty();
+    transport.registerAsync(
+        CommitterProtocol.NOTIFY_COMPACTION,
+        notice -> {
+          Committer committer = supervisor.findCommitter(notice.tableId());
+          if (committer != null) {
+            committer.recordFinishedCompaction(notice.ownerNodeId());
+          }
+          return CompletableFuture.completedFuture(new Empty());
         });
-    transport.register(
-        CommitterProtocol.AUDIT,
-        request -> getCommitter(request.tableId()).findMissingObjects(request.isRefreshed()));
+    transport.register(CommitterProtocol.MAINTAIN, this::runMaintenance);
+    transport.register(CommitterProtocol.AUDIT, this::findMissingObjects);
     periodicTasks =
         List.of(
             new PeriodicTask(
@@ -90,8 +73,9 @@ public final class CommitterService implements AutoCloseable {
                 "review committers",
                 REVIEW_INTERVAL,
                 () -> {
-                  reviewTables(context.membership().getView());
                   removeIdleSessions();
+                  supervisor.stopDeposedCommitters();
+                  supervisor.reviewTables();
                 }),
             new PeriodicTask(
                 context.scheduler(),
@@ -101,156 +85,93 @@ public final class CommitterService implements AutoCloseable {
     periodicTasks.forEach(PeriodicTask::start);
     context
         .membership()
-        .addViewListener(_ ->
-            context
-                .scheduler()
-                .execute(() -> {
-                  reviewTables(context.membership().getView());
-                  committers.values().forEach(Committer::wakeUp);
-                }));
+        .addViewListener(_ -> context.scheduler().execute(supervisor::stopDeposedCommitters));
+    context
+        .membership()
+        .addNodeListener(() -> context.scheduler().execute(supervisor::reviewNodes));
   }
 
-  private void reviewTables(ClusterView view) {
-    for (TableAssignment table : view.tables().values()) {
-      Committer committer = committers.get(table.tableId());
-      if (committer != null && table.term() > committer.getTerm()) {
-        committer.stopCommitter();
-      } else if (!isClosed
-          && !activeTableIds.contains(table.tableId())
-          && shouldCommit(view, table.tableId(), table.committerNodeId())
-          && activeTableIds.add(table.tableId())) {
-        context.scheduler().execute(() -> runTerm(table.tableId()));
-      }
-    }
-    // A committer starts only for a table in the view, so a table that is absent from the latest
-    // view was dropped.
-    committers.forEach((tableId, committer) -> {
-      if (!context.membership().getView().tables().containsKey(tableId)) {
-        committer.stopCommitter();
-      }
-    });
+  /** Returns the number of tables for which this node runs, or is starting, a committer. */
+  public int getActiveTableCount() {
+    return supervisor.getActiveTableCount();
   }
 
-  private boolean shouldCommit(ClusterView view, String tableId, @Nullable String committerNodeId) {
-    if (context.getLocalNodeId().equals(committerNodeId)) {
-      return true;
-    }
-    NodeInfo committer = committerNodeId == null ? null : view.nodes().get(committerNodeId);
-    if (committer != null
-        && view.isAlive(committer.nodeId())
-        && !committer.isDraining()
-        && committer.roles().contains(NodeRole.WORKER)) {
-      return false;
-    }
-    return OwnerPlacement.rankWorkers(view, tableId).stream()
-        .filter(view::isAlive)
-        .findFirst()
-        .equals(Optional.of(context.getLocalNodeId()));
+  /** Forgets a dropped table. */
+  public void releaseTable(String tableId) {
+    auditor.releaseTable(tableId);
   }
 
-  private void runTerm(String tableId) {
+  private CompletableFuture<CommitterProtocol.OpenResponse> openSession(
+      CommitterProtocol.OpenRequest request) {
+    ActiveTable table = supervisor.acquireTable(request.tableId());
+    return table
+        .getCommitter()
+        .thenApply(committer -> {
+          GatewaySession session =
+              new GatewaySession(context.scheduler(), committer, request.gatewayNodeId());
+          committer.suggestOwners(request.bucketOwners());
+          committer.addSession(session);
+          // A committer that stopped before this point has not closed the session.
+          if (committer.isStopping()) {
+            throw supervisor.createNotCommitterError(request.tableId());
+          }
+          long sessionId = context.scheduler().generateRandomLong();
+          sessions.put(sessionId, new OpenSession(session, table));
+          return new CommitterProtocol.OpenResponse(sessionId, committer.getTerm());
+        });
+  }
+
+  private Empty runMaintenance(CommitterProtocol.MaintenanceRequest request) {
+    ActiveTable table = supervisor.acquireTable(request.tableId());
     try {
-      TableState state = context.coordinator().getTable(tableId);
-      if (shouldCommit(context.membership().getView(), tableId, state.committerNodeId())) {
-        context
-            .coordinator()
-            .raiseTerm(tableId, state.term(), context.getLocalNodeId())
-            .ifPresent(this::runCommitter);
+      Committer committer = Futures.join(table.getCommitter());
+      if (committer.isStopping()) {
+        throw supervisor.createNotCommitterError(request.tableId());
       }
-    } catch (FoldlakeException e) {
-      LOG.info("cannot start a committer for tableId={}: {}", tableId, e.getMessage());
+      committer.runMaintenance(request.task());
+      return new Empty();
     } finally {
-      committers.remove(tableId);
-      context
-          .scheduler()
-          .schedule(
-              RESTART_DELAY,
-              () -> {
-                activeTableIds.remove(tableId);
-                reviewTables(context.membership().getView());
-              });
+      table.releaseTable();
     }
   }
 
-  private void runCommitter(TableState state) {
-    if (state.headSnapshotId() == 0) {
-      // The gateway that created the table can have failed before it stored the copy.
-      context.coordinator().copyCatalog(state.tableId());
-    }
-    LocalTable table = registry.getTable(state);
-    Committer committer =
-        new Committer(
-            context,
-            table,
-            settings,
-            counters,
-            state,
-            table.snapshotLog().loadSnapshot(state.headManifest()));
-    committers.put(state.tableId(), committer);
-    LOG.info(
-        "committing table={} in term={} from snapshotId={}",
-        state.tableName(),
-        state.term(),
-        state.headSnapshotId());
-    if (isClosed) {
-      committer.stopCommitter();
-    }
-    committer.runCommitter();
-  }
-
-  private CommitterProtocol.OpenResponse openSession(CommitterProtocol.OpenRequest request) {
-    Committer committer = getCommitter(request.tableId());
-    GatewaySession session =
-        new GatewaySession(context.scheduler(), committer, request.gatewayNodeId());
-    long sessionId = context.scheduler().generateRandomLong();
-    sessions.put(sessionId, session);
-    committer.suggestOwners(request.bucketOwners());
-    committer.addSession(session);
-    // A committer that stopped meanwhile has not closed this session, so the check is repeated.
-    if (committer.isStopping()) {
-      throw createNotCommitterError(request.tableId());
-    }
-    return new CommitterProtocol.OpenResponse(sessionId, committer.getTerm());
+  private MissingObjects findMissingObjects(CommitterProtocol.AuditRequest request) {
+    Committer committer = supervisor.findCommitter(request.tableId());
+    return committer != null
+        ? committer.getMaintenance().findMissingObjects(request.isRefreshed())
+        : auditor.findMissingObjects(request.tableId(), request.isRefreshed());
   }
 
   private void removeIdleSessions() {
     long nowNanos = context.scheduler().getNanoTime();
-    sessions.forEach((sessionId, session) -> {
-      if (nowNanos - session.getLastPollNanos() > SESSION_TIMEOUT_NANOS) {
-        sessions.remove(sessionId);
-        session.getCommitter().removeSession(session);
+    sessions.forEach((sessionId, open) -> {
+      if (nowNanos - open.session().getLastPollNanos() > SESSION_TIMEOUT_NANOS) {
+        removeSession(sessionId);
       }
     });
   }
 
-  private Committer getCommitter(String tableId) {
-    Committer committer = committers.get(tableId);
-    if (committer == null || committer.isStopping()) {
-      throw createNotCommitterError(tableId);
+  private void removeSession(long sessionId) {
+    OpenSession open = sessions.remove(sessionId);
+    if (open != null) {
+      open.session().getCommitter().removeSession(open.session());
+      open.table().releaseTable();
     }
-    return committer;
-  }
-
-  private FoldlakeException createNotCommitterError(String tableId) {
-    return new FoldlakeException(
-        ErrorCode.TEMPORARILY_REFUSED,
-        "node=%s is not the committer of table_id=%s".formatted(context.getLocalNodeId(), tableId));
   }
 
   private GatewaySession getSession(long sessionId) {
-    GatewaySession session = sessions.get(sessionId);
-    if (session == null) {
+    OpenSession open = sessions.get(sessionId);
+    if (open == null) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,
           "node=%s has no sessionId=%d".formatted(context.getLocalNodeId(), sessionId));
     }
-    return session;
+    return open.session();
   }
 
   @Override
   public void close() {
-    isClosed = true;
     periodicTasks.forEach(PeriodicTask::close);
-    committers.values().forEach(Committer::stopCommitter);
+    supervisor.close();
   }
 }

@@ -37,6 +37,7 @@ final class CompactionTracker {
     boolean isRequestInFlight;
     boolean isRequestDeferred;
     boolean hasFinishedCompactions;
+    boolean isSettled;
     long minimumEpoch = Long.MAX_VALUE;
   }
 
@@ -83,6 +84,7 @@ final class CompactionTracker {
           continue;
         }
         owner.isRequestInFlight = true;
+        owner.isSettled = false;
         owner.lastRequest = request;
         requests.put(nodeId, request);
         if (!bucketsByOwner.containsKey(nodeId)) {
@@ -113,6 +115,7 @@ final class CompactionTracker {
         return;
       }
       owner.isRequestInFlight = false;
+      owner.isSettled = response != null && !response.hasPendingCompactions();
       owner.nextRequestNanos =
           context.scheduler().getNanoTime()
               + (response == null || response.hasPendingCompactions()
@@ -143,6 +146,11 @@ final class CompactionTracker {
 
   synchronized boolean hasFinishedCompactions() {
     return owners.values().stream().anyMatch(owner -> owner.hasFinishedCompactions);
+  }
+
+  /** Returns whether every owner has answered its last assignment with nothing to compact. */
+  synchronized boolean isSettled() {
+    return owners.values().stream().allMatch(owner -> owner.isSettled);
   }
 
   /** Returns the owners that have compactions to install, and clears their flags. */

@@ -62,10 +62,14 @@ final class ObjectAudit {
    * starts another audit and waits briefly for it.
    */
   MissingObjects getResult(boolean isRefreshed) {
-    if (isRefreshed || result.count() > 0) {
+    if (isRefreshed || hasMissingObjects()) {
       scheduler.await(requestAudit(), RESULT_TIMEOUT);
     }
     return result;
+  }
+
+  boolean hasMissingObjects() {
+    return result.count() > 0;
   }
 
   private synchronized CompletableFuture<?> requestAudit() {

@@ -101,7 +101,7 @@ final class OwnerAssignment {
   /** Brings the assignment up to date with the view, the exclusions and the size of the table. */
   void updateAssignment(Snapshot head) {
     long nowNanos = context.scheduler().getNanoTime();
-    ClusterView view = context.membership().getView();
+    ClusterView view = context.membership().getView().withoutTables();
     for (String nodeId : view.suspectedNodeIds()) {
       // A paused process answers the probe later, while that of a killed one fails.
       excludeSilentWorker(

@@ -3,14 +3,16 @@ package io.foldlake.server.committer;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.rpc.RpcException;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.MissingObjects;
-import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.retention.GarbageCollector;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -30,7 +32,16 @@ final class TableMaintenance implements AutoCloseable {
   /** A listing asks every storage node, so above this count orphans are collected less often. */
   private static final int MAX_LISTED_NODES_PER_INTERVAL = 100;
 
+  /**
+   * Bound the time between two orphan collections of an idle table, in intervals of an active one.
+   * They find what a failed node kept or a late owner wrote, and the objects that were lost.
+   */
+  private static final int MIN_IDLE_INTERVAL_COUNT = 30;
+
+  private static final int MAX_IDLE_INTERVAL_COUNT = 720;
+
   private final ServerContext context;
+  private final Duration orphanInterval;
   private final LocalTable table;
   private final long term;
   private final LongSupplier minimumRunningEpoch;
@@ -39,16 +50,16 @@ final class TableMaintenance implements AutoCloseable {
   private final GarbageCollector collector;
   private final ObjectAudit audit;
   private final ReentrantLock lock = new ReentrantLock();
-  private final PeriodicTask expiryTask;
-  private final PeriodicTask orphanTask;
-  private GarbageCollector.Retention previousRetention;
+  private volatile List<PeriodicTask> periodicTasks = List.of();
+
+  /** The floors up to which expired objects were deleted. */
+  private GarbageCollector.Floors previousFloors;
 
   TableMaintenance(
       ServerContext context,
       LocalTable table,
       ServerSettings settings,
       TableState state,
-      Snapshot head,
       LongSupplier minimumRunningEpoch,
       LongSupplier minimumRunningSnapshotId,
       Consumer<TableState> stateListener) {
@@ -67,30 +78,12 @@ final class TableMaintenance implements AutoCloseable {
             () ->
                 runExclusively(() ->
                     auditObjects(loadRetention(context.coordinator().getTable(table.tableId())))));
-    previousRetention = describeRetention(state, head);
-    long intervalMillis =
-        Math.clamp(
-            head.getDefinition().options().snapshotRetentionMillis() / 8,
-            MIN_EXPIRY_INTERVAL_MILLIS,
-            MAX_EXPIRY_INTERVAL_MILLIS);
-    expiryTask =
-        new PeriodicTask(
-            context.scheduler(),
-            "expire table " + table.tableName(),
-            Duration.ofMillis(intervalMillis),
-            () -> runExclusively(this::expireSnapshots));
-    orphanTask =
-        new PeriodicTask(
-            context.scheduler(),
-            "collect orphans of table " + table.tableName(),
-            settings.orphanCollectionInterval(),
-            () -> {
-              if (isOrphanCollectionDue(
-                  context.membership().getView().nodes().size(),
-                  context.scheduler()::generateRandomLong)) {
-                runExclusively(this::collectOrphans);
-              }
-            });
+    orphanInterval = settings.orphanCollectionInterval();
+    previousFloors = new GarbageCollector.Floors(state.snapshotFloor(), state.changelogFloor());
+  }
+
+  long getTerm() {
+    return term;
   }
 
   /** The random choice keeps tables that started together from listing together. */
@@ -99,9 +92,72 @@ final class TableMaintenance implements AutoCloseable {
         || Math.floorMod(random.getAsLong(), nodeCount) < MAX_LISTED_NODES_PER_INTERVAL;
   }
 
-  void start() {
-    expiryTask.start();
-    orphanTask.start();
+  private boolean isOrphanCollectionDue() {
+    return isOrphanCollectionDue(
+        context.membership().getView().nodes().size(), context.scheduler()::generateRandomLong);
+  }
+
+  void start(TableOptions options) {
+    long intervalMillis =
+        Math.clamp(
+            options.snapshotRetentionMillis() / 8,
+            MIN_EXPIRY_INTERVAL_MILLIS,
+            MAX_EXPIRY_INTERVAL_MILLIS);
+    periodicTasks =
+        List.of(
+            new PeriodicTask(
+                context.scheduler(),
+                "expire table " + table.tableName(),
+                Duration.ofMillis(intervalMillis),
+                () -> runExclusively(this::expireSnapshots)),
+            new PeriodicTask(
+                context.scheduler(),
+                "collect orphans of table " + table.tableName(),
+                orphanInterval,
+                () -> {
+                  if (isOrphanCollectionDue()) {
+                    runExclusively(this::collectOrphans);
+                  }
+                }));
+    periodicTasks.forEach(PeriodicTask::start);
+  }
+
+  /** Runs the last pass before the table is idle, and returns the cluster time of the next. */
+  long runLastPass() {
+    long retryMillis = context.membership().getClusterTimeMillis() + orphanInterval.toMillis();
+    try {
+      if (!isOrphanCollectionDue()) {
+        runExclusively(this::expireSnapshots);
+        return Math.min(retryMillis, computeNextPassMillis());
+      }
+      expireAndCollect();
+      return computeNextPassMillis();
+    } catch (FoldlakeException | RpcException e) {
+      LOG.info("the maintenance of table={} will run again: {}", table.tableName(), e.getMessage());
+      return retryMillis;
+    }
+  }
+
+  private long computeNextPassMillis() {
+    TableState state = context.coordinator().getTable(table.tableId());
+    GarbageCollector.Retention retention = loadRetention(state);
+    long nowMillis = context.membership().getClusterTimeMillis();
+    long expiryMillis =
+        collector.computeExpiryMillis(
+            retention,
+            state.consumers().values().stream()
+                .anyMatch(consumer -> consumer.snapshotId() == state.changelogFloor()),
+            nowMillis);
+    long delayMillis =
+        Math.clamp(
+            nowMillis - retention.head().getTimestampMillis(),
+            MIN_IDLE_INTERVAL_COUNT * orphanInterval.toMillis(),
+            MAX_IDLE_INTERVAL_COUNT * orphanInterval.toMillis());
+    // The jitter separates the tables that became idle together.
+    long jitterMillis = Math.floorMod(context.scheduler().generateRandomLong(), delayMillis / 2);
+    return Math.min(
+        Math.max(expiryMillis, nowMillis + MAX_EXPIRY_INTERVAL_MILLIS),
+        nowMillis + delayMillis - jitterMillis);
   }
 
   /**
@@ -118,6 +174,10 @@ final class TableMaintenance implements AutoCloseable {
 
   MissingObjects findMissingObjects(boolean isRefreshed) {
     return audit.getResult(isRefreshed);
+  }
+
+  boolean hasMissingObjects() {
+    return audit.hasMissingObjects();
   }
 
   private GarbageCollector.Inventory auditObjects(GarbageCollector.Retention retention) {
@@ -181,10 +241,10 @@ final class TableMaintenance implements AutoCloseable {
   }
 
   private void deleteExpiredObjects(GarbageCollector.Retention retention) {
-    GarbageCollector.Retention previous = previousRetention;
+    GarbageCollector.Floors previous = previousFloors;
     // Advanced first: after a failure, part of the range is gone and its remainder is left to
     // orphan collection.
-    previousRetention = retention;
+    previousFloors = retention.getFloors();
     if (retention.snapshotFloor() > previous.snapshotFloor()
         || retention.changelogFloor() > previous.changelogFloor()) {
       tryCopyCatalog();
@@ -211,7 +271,11 @@ final class TableMaintenance implements AutoCloseable {
 
   private GarbageCollector.Retention loadRetention(TableState state) {
     checkTerm(state);
-    return describeRetention(state, table.snapshotLog().loadSnapshot(state.headManifest()));
+    return new GarbageCollector.Retention(
+        table.snapshotLog().loadSnapshot(state.headManifest()),
+        state.snapshotFloor(),
+        state.changelogFloor(),
+        state.listKeptSnapshotIds());
   }
 
   private void checkTerm(TableState state) {
@@ -223,14 +287,8 @@ final class TableMaintenance implements AutoCloseable {
     }
   }
 
-  private static GarbageCollector.Retention describeRetention(TableState state, Snapshot head) {
-    return new GarbageCollector.Retention(
-        head, state.snapshotFloor(), state.changelogFloor(), state.listKeptSnapshotIds());
-  }
-
   @Override
   public void close() {
-    expiryTask.close();
-    orphanTask.close();
+    periodicTasks.forEach(PeriodicTask::close);
   }
 }

@@ -25,6 +25,8 @@ public final class CommitterProtocol {
           "committer.submit", SubmitRequest.class, SubmitResponse.class, WorkClass.CONTROL);
   public static final RpcMethod<PollRequest, PollResponse> POLL =
       new RpcMethod<>("committer.poll", PollRequest.class, PollResponse.class, WorkClass.CONTROL);
+  public static final RpcMethod<CloseRequest, Empty> CLOSE =
+      new RpcMethod<>("committer.close", CloseRequest.class, Empty.class, WorkClass.CONTROL);
   public static final RpcMethod<CompactionNotice, Empty> NOTIFY_COMPACTION =
       new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
   public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =
@@ -37,11 +39,17 @@ public final class CommitterProtocol {
 
   private CommitterProtocol() {}
 
-  /** Opens a session. {@code bucketOwners} are the last that the gateway was told, or none. */
+  /**
+   * Opens a session, and first starts the committer of an idle table. {@code bucketOwners} are the
+   * last that the gateway was told, or none.
+   */
   public record OpenRequest(String tableId, String gatewayNodeId, List<String> bucketOwners) {}
 
   /** A new session. */
   public record OpenResponse(long sessionId, long term) {}
+
+  /** Ends a session that waits for no outcome. A session that is not polled also ends. */
+  public record CloseRequest(long sessionId) {}
 
   /**
    * What the committer knows of a staged commit.

@@ -129,6 +129,7 @@ final class Scenario {
         1 << 20,
         sizeLimits,
         Duration.ofHours(1),
+        Duration.ofSeconds(30),
         compactionDelay);
   }
 
@@ -145,8 +146,7 @@ final class Scenario {
           scenario.cluster.callGateway(
               scenario.cluster.chooseNode(),
               service -> service.createTable(SimulatedTable.NAME, TABLE_ID, definition, false));
-          scenario.cluster.waitUntil(
-              "the table has a committer", () -> scenario.readState().committerNodeId() != null);
+          scenario.findCommitter();
           steps.accept(scenario);
           scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
           scenario.checkRetainedSnapshots();
@@ -189,7 +189,12 @@ final class Scenario {
     cluster.getClient().sleep(Duration.ofSeconds(seconds));
   }
 
+  /** Starts the committer if the table is idle. */
   SimulatedNode findCommitter() {
+    while (readState().committerNodeId() == null) {
+      runTableTask(TableHandle::getBucketOwners);
+      cluster.getClient().sleep(Duration.ofMillis(10));
+    }
     String nodeId = readState().committerNodeId();
     return cluster.getNodes().stream()
         .filter(node -> node.getNodeId().equals(nodeId))

@@ -122,6 +122,10 @@ final class SimulatedNode {
     return server.getTableService();
   }
 
+  long getCounter(String name) {
+    return isServing() ? server.getCounters().getOrDefault(name, 0L) : 0;
+  }
+
   ObjectStore getStore() {
     return store;
   }

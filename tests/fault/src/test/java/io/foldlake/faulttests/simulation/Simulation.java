@@ -84,6 +84,7 @@ final class Simulation {
         chooseValue(64L, 1L << 20),
         chooseValue(new SizeLimits(1024, 8), new SizeLimits(8192, 64), SizeLimits.DEFAULT),
         Duration.ofMillis(chooseValue(700, 3000)),
+        Duration.ofMillis(seed % 4 == 1 ? 100 : 30_000),
         Duration.ofMillis(chooseValue(0, 0, 0, 300)));
   }
 
@@ -120,6 +121,7 @@ final class Simulation {
         List.of(
             "large_commit_attempts",
             "refused_attempts",
+            "suspended_tables",
             "row_file_build_count",
             "row_file_hit_count")) {
       counts.put(name, cluster.sumCounter(name));

@@ -1,0 +1,54 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.TableRegistry;
+import io.foldlake.server.api.MissingObjects;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Reports the missing objects of idle tables without starting their committers. It keeps state only
+ * for the tables in which an audit found some. Thread-safe; methods block.
+ */
+final class IdleTableAuditor {
+  private final ServerContext context;
+  private final TableRegistry registry;
+  private final ServerSettings settings;
+  private final Map<String, TableMaintenance> damagedTables = new ConcurrentHashMap<>();
+
+  IdleTableAuditor(ServerContext context, TableRegistry registry, ServerSettings settings) {
+    this.context = context;
+    this.registry = registry;
+    this.settings = settings;
+  }
+
+  void recordAudit(String tableId, TableMaintenance maintenance) {
+    damagedTables.compute(tableId, (_, _) -> maintenance.hasMissingObjects() ? maintenance : null);
+  }
+
+  MissingObjects findMissingObjects(String tableId, boolean isRefreshed) {
+    TableMaintenance maintenance = damagedTables.get(tableId);
+    if (maintenance == null && !isRefreshed) {
+      return MissingObjects.NONE;
+    }
+    TableState state = context.coordinator().getTable(tableId);
+    if (state.committerNodeId() != null) {
+      // That committer can delete expired objects during the audit, in the same term.
+      return MissingObjects.NONE;
+    }
+    if (maintenance == null || maintenance.getTerm() != state.term()) {
+      maintenance =
+          new TableMaintenance(
+              context, registry.getTable(state), settings, state, () -> 0, () -> 0, _ -> {});
+    }
+    MissingObjects result = maintenance.findMissingObjects(true);
+    recordAudit(tableId, maintenance);
+    return result;
+  }
+
+  void releaseTable(String tableId) {
+    damagedTables.remove(tableId);
+  }
+}
