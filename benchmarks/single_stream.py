@@ -1,8 +1,9 @@
 """Measures the single change stream of a stock Flight client on a running cluster.
 
-Usage: PYTHONPATH=python/src python benchmarks/single_stream.py {input,bulk} ENDPOINT...
+Usage: PYTHONPATH=python/src python benchmarks/single_stream.py {input,bulk,bulk-client} ENDPOINT...
 
-The endpoints are those of all nodes. The readers use the last one.
+The endpoints are those of all nodes. The readers use the last one, except in `bulk-client`, which repeats
+`bulk` with the reader of the Python client.
 """
 
 import json
@@ -87,7 +88,9 @@ def measure_input(table: foldlake.Table, nodes: list[flight.FlightClient], after
                 )
 
 
-def measure_bulk_commit(table: foldlake.Table, nodes: list[flight.FlightClient], after_id: int) -> None:
+def measure_bulk_commit(
+    table: foldlake.Table, nodes: list[flight.FlightClient], after_id: int, is_stock: bool
+) -> None:
     """Report the delivery of small commits around one that updates every row."""
     generator = np.random.default_rng()
     small_commits = [generate_updates(generator, SMALL_COMMIT_ROW_COUNT, 327) for _ in range(200)]
@@ -95,7 +98,12 @@ def measure_bulk_commit(table: foldlake.Table, nodes: list[flight.FlightClient],
     arrival_times: dict[int, float] = {}
 
     def record_arrivals() -> None:
-        for snapshot_id, _ in read_snapshots(nodes[-1], {"table": table.name, "after_snapshot_id": after_id}):
+        request = {"table": table.name, "after_snapshot_id": after_id}
+        for snapshot_id in (
+            (snapshot_id for snapshot_id, _ in read_snapshots(nodes[-1], request))
+            if is_stock
+            else (snapshot.snapshot_id for snapshot in table.read_changes(after_id))
+        ):
             arrival_times[snapshot_id] = time.perf_counter()
 
     def commit_rows(rows: pa.Table, send_time: float) -> tuple[float, float, int]:
@@ -140,13 +148,17 @@ def measure_bulk_commit(table: foldlake.Table, nodes: list[flight.FlightClient],
 
 def main() -> None:
     mode, *endpoints = sys.argv[1:]
-    measure, text_bytes = {"input": (measure_input, 30), "bulk": (measure_bulk_commit, 327)}[mode]
+    text_bytes = {"input": 30, "bulk": 327, "bulk-client": 327}[mode]
     nodes = [flight.connect(endpoint) for endpoint in endpoints]
     rows = generate_rows(np.random.default_rng(), np.arange(ROW_COUNT), text_bytes)
     with foldlake.connect(endpoints[0]) as client:
         table = client.create_table(f"stream_{uuid.uuid4().hex}", rows, primary_key="id", bucket_count=64)
         try:
-            measure(table, nodes, table.upsert_rows(rows).snapshot_id)
+            after_id = table.upsert_rows(rows).snapshot_id
+            if mode == "input":
+                measure_input(table, nodes, after_id)
+            else:
+                measure_bulk_commit(table, nodes, after_id, is_stock=mode == "bulk")
         finally:
             table.drop_table()
 

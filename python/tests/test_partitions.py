@@ -13,7 +13,7 @@ import pytest
 from pyarrow import flight
 
 import foldlake
-from foldlake import partitions, planner
+from foldlake import partitions, planner, streams
 
 KEY_COUNT = 20_000
 
@@ -83,6 +83,11 @@ def concatenate_rows(snapshots, start, end):
     snapshots = list(snapshots)
     assert [snapshot.snapshot_id for snapshot in snapshots] == list(range(start + 1, end + 1))
     return pa.concat_tables(snapshot.rows for snapshot in snapshots)
+
+
+def test_applies_a_row_mask_that_lacks_its_trailing_zero_bytes():
+    rows = pa.record_batch({"id": range(100), "value": [None, "text"] * 50})
+    assert streams._apply_row_mask(rows, "BQI=").equals(rows.take([0, 2, 9]))
 
 
 def test_reads_the_rows_of_the_single_stream_in_its_order(busy_table, opened_assignments):

@@ -37,7 +37,7 @@ class ChangeStream:
     ) -> None:
         self.position = after_snapshot_id
         self._table = table
-        self._fields = {"op": "changes", **fields}
+        self._fields = {"op": "changes", "row_masks": True, **fields}
 
     def __iter__(self) -> Iterator[SnapshotChanges]:
         with closing(PartitionedReader(self._table, self._fields, self.position)) as reader:

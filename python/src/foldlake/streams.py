@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import json
 import time
 from collections.abc import Callable, Generator
@@ -19,6 +20,14 @@ _ESTABLISHED_STREAM_SECONDS = 1
 CALL_OPTIONS = flight.FlightCallOptions(
     read_options=pa.ipc.IpcReadOptions(ensure_alignment=pa.ipc.Alignment.DataTypeSpecific)
 )
+
+
+def _apply_row_mask(rows: pa.RecordBatch, row_mask: str | None) -> pa.RecordBatch:
+    """Return the rows whose bit is set in `row_mask`, which lacks its trailing zero bytes."""
+    if row_mask is None:
+        return rows
+    bits = base64.b64decode(row_mask).ljust((len(rows) + 7) // 8, b"\0")
+    return rows.filter(pa.Array.from_buffers(pa.bool_(), len(rows), [None, pa.py_buffer(bits)]))
 
 
 def read_sections(
@@ -49,9 +58,10 @@ def read_sections(
             received_row_count = 0
             for chunk in reader:
                 metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
-                batch = chunk.data.slice(min(yielded_row_count - received_row_count, len(chunk.data)))
+                rows = _apply_row_mask(chunk.data, metadata.pop("row_mask", None))
+                batch = rows.slice(min(yielded_row_count - received_row_count, len(rows)))
                 is_end = end_field in metadata
-                received_row_count = 0 if is_end else received_row_count + len(chunk.data)
+                received_row_count = 0 if is_end else received_row_count + len(rows)
                 yielded_row_count = 0 if is_end else yielded_row_count + len(batch)
                 if is_end or len(batch):
                     retry = RetryPolicy(pool)

@@ -6,12 +6,12 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.CompressionType;
-import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
@@ -42,23 +42,23 @@ final class BatchDecoder implements AutoCloseable {
   }
 
   /** The buffers of a batch, at their offsets in one allocation. Closing it releases that. */
-  record DecodedBatch(RecordBatch header, ArrowBuf memory, int[] offsets, int[] sizes)
+  record DecodedBatch(int rowCount, int[] nullCounts, ArrowBuf memory, int[] offsets, int[] sizes)
       implements AutoCloseable {
     /** Replaces the content of {@code rows}, which keeps the memory until it is cleared. */
     void loadVectors(VectorSchemaRoot rows) {
       int bufferIndex = 0;
-      for (int column = 0; column < header.nodesLength(); column++) {
+      for (int column = 0; column < nullCounts.length; column++) {
         FieldVector vector = rows.getVector(column);
-        FieldNode node = header.nodes(column);
+
         List<ArrowBuf> buffers = new ArrayList<>(3);
         for (int count = TypeLayout.getTypeBufferCount(vector.getField().getType());
             count > 0;
             count--, bufferIndex++) {
           buffers.add(memory.slice(offsets[bufferIndex], sizes[bufferIndex]));
         }
-        vector.loadFieldBuffers(new ArrowFieldNode(node.length(), node.nullCount()), buffers);
+        vector.loadFieldBuffers(new ArrowFieldNode(rowCount, nullCounts[column]), buffers);
       }
-      rows.setRowCount(Math.toIntExact(header.length()));
+      rows.setRowCount(rowCount);
     }
 
     @Override
@@ -98,7 +98,7 @@ final class BatchDecoder implements AutoCloseable {
         // Arrow would allocate the bitmap that a column without nulls omits.
         sizes[bufferIndex] =
             index == 0
-                ? Math.max(sources[bufferIndex].size(), (message.getRowCount() + 7) / 8)
+                ? Math.max(sources[bufferIndex].size(), (Math.toIntExact(batch.length()) + 7) / 8)
                 : sources[bufferIndex].size();
         offsets[bufferIndex] = totalBytes;
         totalBytes = Math.addExact(totalBytes, padLength(sizes[bufferIndex]));
@@ -119,7 +119,14 @@ final class BatchDecoder implements AutoCloseable {
           decompressZstd(message.bytes(), source, view, offsets[index]);
         }
       }
-      return new DecodedBatch(batch, memory, offsets, sizes);
+      int[] nullCounts = new int[batch.nodesLength()];
+      Arrays.setAll(nullCounts, column -> Math.toIntExact(batch.nodes(column).nullCount()));
+      DecodedBatch decoded =
+          new DecodedBatch(message.getRowCount(), nullCounts, memory, offsets, sizes);
+      if (message.rowMask() != null) {
+        new RowCompactor(decoded, message.rowMask()).compactColumns(schema);
+      }
+      return decoded;
     } catch (RuntimeException e) {
       memory.close();
       throw e;

@@ -82,6 +82,8 @@ public final class ChangelogReader implements AutoCloseable {
         request.skipsUnchangedUpdates(),
         "commit_time",
         request.includesCommitTime() ? true : null,
+        "row_masks",
+        true,
         "schema_snapshot_id",
         schemaSnapshotId);
   }

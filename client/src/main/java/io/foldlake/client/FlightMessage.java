@@ -6,6 +6,8 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.BitSet;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
@@ -20,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param header the Arrow IPC header, or null for a message with only metadata
  * @param bodyOffset the start of the IPC body in {@code bytes}
+ * @param rowMask the rows of the body that belong to the stream, or null for all
  */
-record FlightMessage(@Nullable Message header, JsonNode metadata, byte[] bytes, int bodyOffset) {
+record FlightMessage(
+    @Nullable Message header,
+    JsonNode metadata,
+    byte[] bytes,
+    int bodyOffset,
+    @Nullable BitSet rowMask) {
   static FlightMessage parseMessage(byte[] bytes) {
     Message header = null;
     byte[] metadata = {};
@@ -49,7 +57,14 @@ record FlightMessage(@Nullable Message header, JsonNode metadata, byte[] bytes, 
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new FlightMessage(header, Json.parseValue(metadata), bytes, bodyOffset);
+    JsonNode fields = Json.parseValue(metadata);
+    JsonNode mask = fields.get("row_mask");
+    return new FlightMessage(
+        header,
+        fields,
+        bytes,
+        bodyOffset,
+        mask == null ? null : BitSet.valueOf(Base64.getDecoder().decode(mask.asText())));
   }
 
   /** Returns the schema, or null if this is not a schema message. */
@@ -66,7 +81,11 @@ record FlightMessage(@Nullable Message header, JsonNode metadata, byte[] bytes, 
         : null;
   }
 
+  /** Returns the number of rows that pass the mask. */
   int getRowCount() {
+    if (rowMask != null) {
+      return rowMask.cardinality();
+    }
     RecordBatch batch = getRecordBatch();
     return batch == null ? 0 : Math.toIntExact(batch.length());
   }

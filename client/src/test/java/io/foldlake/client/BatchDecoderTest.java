@@ -13,6 +13,8 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -31,6 +33,7 @@ import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,21 +84,34 @@ class BatchDecoderTest {
         BatchDecoder decoder = new BatchDecoder(allocator)) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
       MessageSerializer.writeBatchBuffers(new WriteChannel(Channels.newChannel(body)), batch);
-      byte[] message =
+      Flight.FlightData.Builder message =
           Flight.FlightData.newBuilder()
               .setDataBody(ByteString.copyFrom(body.toByteArray()))
               .setDataHeader(
                   ByteString.copyFrom(
-                      MessageSerializer.serializeMetadata(batch, IpcOption.DEFAULT)))
-              .build()
-              .toByteArray();
-      decoder.loadBatch(FlightMessage.parseMessage(message), decoded);
-      assertThat(
-              IntStream.range(0, decoded.getRowCount())
-                  .<List<Object>>mapToObj(
-                      row -> new ArrayList<>(ArrowValues.readRow(decoded, row).values())))
-          .isEqualTo(expectedRows);
+                      MessageSerializer.serializeMetadata(batch, IpcOption.DEFAULT)));
+      decoder.loadBatch(FlightMessage.parseMessage(message.build().toByteArray()), decoded);
+      assertThat(readRows(decoded)).isEqualTo(expectedRows);
+      for (int markedCount : new int[] {1, 3, 100, 500, 2000}) {
+        BitSet mask = new BitSet();
+        random.ints(markedCount, 0, expectedRows.size()).forEach(mask::set);
+        message.setAppMetadata(
+            ByteString.copyFrom(
+                Json.encodeObject(
+                    "row_mask", Base64.getEncoder().encodeToString(mask.toByteArray()))));
+        decoder.loadBatch(FlightMessage.parseMessage(message.build().toByteArray()), decoded);
+        assertThat(readRows(decoded)).isEqualTo(mask.stream().mapToObj(expectedRows::get).toList());
+        assertThat(decoded.getVector("text").getNullCount())
+            .isEqualTo(mask.stream().filter(row -> row % 5 == 0).count());
+        ValueVectorUtility.validateFull(decoded);
+      }
     }
+  }
+
+  private static List<List<Object>> readRows(VectorSchemaRoot rows) {
+    return IntStream.range(0, rows.getRowCount())
+        .<List<Object>>mapToObj(row -> new ArrayList<>(ArrowValues.readRow(rows, row).values()))
+        .toList();
   }
 
   @ParameterizedTest

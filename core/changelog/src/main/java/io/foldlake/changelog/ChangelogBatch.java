@@ -15,6 +15,7 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,23 +27,57 @@ public final class ChangelogBatch {
   private final Map<Integer, Integer> columnIndexesByFieldId;
   private final BucketRanges bucketRanges;
 
+  /** The stored rows that are not changes. */
+  private final BitSet maskedRows;
+
   ChangelogBatch(
       EncodedBatch stored,
       List<ArrowField> fields,
       Map<Integer, Integer> columnIndexesByFieldId,
-      BucketRanges bucketRanges) {
+      BucketRanges bucketRanges,
+      BitSet maskedRows) {
+    this.maskedRows = maskedRows;
     this.stored = stored;
     this.fields = fields;
     this.columnIndexesByFieldId = columnIndexesByFieldId;
     this.bucketRanges = bucketRanges;
   }
 
+  /** Returns the number of stored rows, masked ones included. */
   public int getRowCount() {
     return stored.rowCount();
   }
 
   public BucketRanges getBucketRanges() {
     return bucketRanges;
+  }
+
+  /** Returns the stored rows that are changes, or null if all are. */
+  public @Nullable BitSet getRowMask() {
+    if (maskedRows.isEmpty()) {
+      return null;
+    }
+    BitSet mask = (BitSet) maskedRows.clone();
+    mask.flip(0, getRowCount());
+    return mask;
+  }
+
+  /** Returns the number of changes in {@code buckets}. */
+  public int countChanges(BitSet buckets) {
+    return maskedRows.isEmpty() ? bucketRanges.countRows(buckets) : selectChanges(buckets).length;
+  }
+
+  /** Returns the number of changes in all buckets. */
+  public int countChanges() {
+    return getRowCount() - maskedRows.cardinality();
+  }
+
+  /** Returns the rows of the changes in {@code buckets}. */
+  public int[] selectChanges(BitSet buckets) {
+    int[] rows = bucketRanges.selectRows(buckets);
+    return maskedRows.isEmpty()
+        ? rows
+        : Arrays.stream(rows).filter(row -> !maskedRows.get(row)).toArray();
   }
 
   /**

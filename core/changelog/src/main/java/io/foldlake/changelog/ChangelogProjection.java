@@ -21,6 +21,8 @@ import java.util.List;
  *
  * @param columns table columns, which the {@link ChangeColumns} follow in the result
  * @param skippedRows the rows to omit, as indexes in the whole file
+ * @param acceptsMasks whether a batch can keep its skipped rows, and have a {@link
+ *     ChangelogBatch#getRowMask}
  */
 public record ChangelogProjection(
     long snapshotId,
@@ -28,7 +30,8 @@ public record ChangelogProjection(
     int segmentIndex,
     List<ColumnDefinition> columns,
     BitSet buckets,
-    BitSet skippedRows) {
+    BitSet skippedRows,
+    boolean acceptsMasks) {
   private static final int TARGET_SEGMENT_BYTES = 2 << 20;
 
   public static int countSegments(int fileBytes) {
@@ -42,7 +45,8 @@ public record ChangelogProjection(
 
   /**
    * Returns the selected changes in the encoding that {@link #parseBatches} reads. A batch keeps
-   * its stored buffers unless it has rows to omit.
+   * its stored buffers unless it has rows to omit. With {@link #acceptsMasks}, it also keeps them
+   * if at most half its rows are skipped and no others are omitted.
    */
   public List<ByteBuffer> readContent(RangeReader file) {
     ChangelogReader reader =
@@ -56,11 +60,20 @@ public record ChangelogProjection(
       int rowCount = Arrays.stream(ranges.rowCounts()).sum();
       if (reader.getBatchOffset(index) / segmentBytes == segmentIndex) {
         BitSet omittedRows = skippedRows.get(firstRow, firstRow + rowCount);
+        BitSet maskedRows = new BitSet();
+        if (acceptsMasks
+            && omittedRows.cardinality() <= rowCount / 2
+            && ranges.countRows(buckets) == rowCount) {
+          maskedRows.or(omittedRows);
+          omittedRows.clear();
+        }
         ranges.addUnselectedRows(buckets, omittedRows);
         if (omittedRows.cardinality() < rowCount) {
           content.addAll(
               ProjectionCodec.encodeBatch(
-                  projectBatch(reader, index, omittedRows), ranges.omitRows(omittedRows)));
+                  projectBatch(reader, index, omittedRows),
+                  ranges.omitRows(omittedRows),
+                  maskedRows));
         }
       }
       firstRow += rowCount;

@@ -9,6 +9,7 @@ import io.foldlake.format.RangeReader;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +120,7 @@ public final class ChangelogReader {
           EncodedBatch.wrapBatch(
               header, bytes.slice(headerBytes, bytes.limit() - headerBytes), fields);
       return new ChangelogBatch(
-          stored, fields, columnIndexesByFieldId, bucketRanges.get(batchIndex));
+          stored, fields, columnIndexesByFieldId, bucketRanges.get(batchIndex), new BitSet());
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw createFormatError(e);
     }

@@ -9,6 +9,7 @@ import io.foldlake.format.ColumnDefinition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +17,14 @@ import java.util.Map;
 /**
  * Encodes the result of a {@link ChangelogProjection}, which is never stored. It has no schema, and
  * a batch's header is smaller than Arrow's. The header consists of big-endian int32 values: the row
- * count, the bucket count, the buckets, their row counts, and for each column its null count and
- * its buffer lengths. The compressed Arrow body follows.
+ * count, the bucket count, the buckets, their row counts, the number of masked rows, their indexes,
+ * and for each column its null count and its buffer lengths. The compressed Arrow body follows.
  */
 final class ProjectionCodec {
   private ProjectionCodec() {}
 
-  static List<ByteBuffer> encodeBatch(EncodedBatch batch, BucketRanges ranges) {
-    int valueCount = 2 + 2 * ranges.buckets().length;
+  static List<ByteBuffer> encodeBatch(EncodedBatch batch, BucketRanges ranges, BitSet maskedRows) {
+    int valueCount = 3 + 2 * ranges.buckets().length + maskedRows.cardinality();
     for (EncodedColumn column : batch.columns()) {
       valueCount += 1 + column.bufferLengths().length;
     }
@@ -31,6 +32,7 @@ final class ProjectionCodec {
     var values = header.asIntBuffer();
     values.put(batch.rowCount()).put(ranges.buckets().length);
     values.put(ranges.buckets()).put(ranges.rowCounts());
+    values.put(maskedRows.cardinality()).put(maskedRows.stream().toArray());
     List<ByteBuffer> parts = new ArrayList<>(List.of(header));
     for (EncodedColumn column : batch.columns()) {
       values.put(column.nullCount()).put(column.bufferLengths());
@@ -54,8 +56,12 @@ final class ProjectionCodec {
       int bucketCount = input.getInt();
       BucketRanges ranges =
           new BucketRanges(readValues(input, bucketCount), readValues(input, bucketCount));
+      BitSet maskedRows = new BitSet();
+      for (int row : readValues(input, input.getInt())) {
+        maskedRows.set(row);
+      }
       EncodedBatch batch = new EncodedBatch(rowCount, readColumns(input, fields), true);
-      batches.add(new ChangelogBatch(batch, fields, columnIndexesByFieldId, ranges));
+      batches.add(new ChangelogBatch(batch, fields, columnIndexesByFieldId, ranges, maskedRows));
     }
     return batches;
   }

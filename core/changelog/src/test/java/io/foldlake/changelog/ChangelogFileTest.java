@@ -191,7 +191,7 @@ class ChangelogFileTest {
     BitSet allBuckets = new BitSet();
     allBuckets.set(0, 120);
     List<ByteBuffer> content =
-        new ChangelogProjection(9, file.length, 0, COLUMNS, allBuckets, new BitSet())
+        new ChangelogProjection(9, file.length, 0, COLUMNS, allBuckets, new BitSet(), false)
             .readContent((offset, length) -> ByteBuffer.wrap(file).slice((int) offset, length));
     int sizeBytes = content.stream().mapToInt(ByteBuffer::remaining).sum();
     assertThat(
@@ -212,7 +212,8 @@ class ChangelogFileTest {
     List<ChangelogBatch> batches = new ArrayList<>();
     for (int index = 0; index < ChangelogProjection.countSegments(file.length); index++) {
       var projection =
-          new ChangelogProjection(9, file.length, index, columns, selectedBuckets, skippedRows);
+          new ChangelogProjection(
+              9, file.length, index, columns, selectedBuckets, skippedRows, false);
       List<ByteBuffer> content =
           projection.readContent((offset, length) -> ByteBuffer.wrap(file, (int) offset, length));
       batches.addAll(projection.parseBatches(ByteBuffer.wrap(concatenateBuffers(content))));

@@ -19,10 +19,14 @@ import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +98,7 @@ final class ChangeSource implements MessageSource {
         "buckets",
         "first_buckets",
         "uncompressed",
+        "row_masks",
         "filter",
         "skip_unchanged_updates",
         "commit_time",
@@ -120,7 +125,11 @@ final class ChangeSource implements MessageSource {
     TableDefinition streamed = latest.revertColumnsTo(schemaSnapshotId);
     this.filter = createFilter(streamed.schema());
     this.files =
-        FileSelection.parseSelection(request, latest.bucketCount(), filter.listUsedColumns())
+        FileSelection.parseSelection(
+                request,
+                latest.bucketCount(),
+                filter.listUsedColumns(),
+                request.getFlag("row_masks"))
             .restrictToKeys(streamed, filter.filters());
     this.commitTime = request.getFlag("commit_time") ? new CommitTimeColumn(table) : null;
     this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
@@ -349,7 +358,7 @@ final class ChangeSource implements MessageSource {
       sendNextRows(unsentChanges, delivery, endsSnapshot);
       return true;
     }
-    int rowCount = batch.getBucketRanges().countRows(files.buckets());
+    int rowCount = batch.countChanges(files.buckets());
     ChangeFilter.Selection selection = null;
     if (rowCount > 0 && !filter.isEmpty()) {
       NonBlocking.checkBlockingAllowed();
@@ -359,14 +368,15 @@ final class ChangeSource implements MessageSource {
     if (rowCount == 0) {
       return false;
     }
-    boolean isWhole = rowCount == batch.getRowCount();
+    boolean isWhole = rowCount == batch.countChanges();
     EncodedBatch stored = isWhole && allowsCompression ? batch.selectStoredColumns(columns) : null;
     if (stored != null && commitTime == null) {
-      sender.sendBatch(stored, content.memory(), encodeMetadata(delivery, endsSnapshot));
+      sender.sendBatch(
+          stored, content.memory(), encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
     } else if (stored != null && commitTime != null && stored.isCompressed()) {
       sender.sendCopiedBatch(
           commitTime.appendColumn(stored, delivery.snapshotId()),
-          encodeMetadata(delivery, endsSnapshot));
+          encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
     } else {
       NonBlocking.checkBlockingAllowed();
       sendNextRows(selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
@@ -382,23 +392,25 @@ final class ChangeSource implements MessageSource {
       rows = commitTime.appendColumn(rows, delivery.snapshotId());
     }
     unsentChanges = selection.hasRemainingRows() ? selection : null;
-    sender.sendUnsplitRows(rows, encodeMetadata(delivery, endsSnapshot && unsentChanges == null));
+    sender.sendUnsplitRows(
+        rows, encodeMetadata(delivery, endsSnapshot && unsentChanges == null, null));
   }
 
-  private byte @Nullable [] encodeMetadata(Delivery delivery, boolean endsSnapshot) {
-    if (!files.isPartition()) {
-      return endsSnapshot
-          ? BatchSender.encodeMetadata("end_of_snapshot", delivery.snapshotId())
-          : null;
+  private byte @Nullable [] encodeMetadata(
+      Delivery delivery, boolean endsSnapshot, @Nullable BitSet rowMask) {
+    // No value needs escaping.
+    StringJoiner fields = new StringJoiner(",", "{", "}").setEmptyValue("");
+    if (files.isPartition()) {
+      fields.add("\"first_bucket\":" + delivery.fileFirstBucket());
     }
-    return endsSnapshot
-        ? JsonRequest.encodeJson(
-            buildObject(
-                "first_bucket",
-                delivery.fileFirstBucket(),
-                "end_of_snapshot",
-                delivery.snapshotId()))
-        : BatchSender.encodeMetadata("first_bucket", delivery.fileFirstBucket());
+    if (endsSnapshot) {
+      fields.add("\"end_of_snapshot\":" + delivery.snapshotId());
+    }
+    if (rowMask != null) {
+      fields.add(
+          "\"row_mask\":\"" + Base64.getEncoder().encodeToString(rowMask.toByteArray()) + "\"");
+    }
+    return fields.length() == 0 ? null : fields.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private ChangeFilter.Selection selectChanges(ChangelogBatch batch) {
@@ -410,7 +422,7 @@ final class ChangeSource implements MessageSource {
     return filter.selectChanges(
         batch,
         column -> decodedColumns.decodeColumn(batch, column),
-        batch.getBucketRanges().selectRows(files.buckets()));
+        batch.selectChanges(files.buckets()));
   }
 
   private void releaseDelivery(Delivery delivery) {

@@ -29,7 +29,8 @@ record ChangelogSegment(
       long fileId,
       int segmentIndex,
       List<ColumnDefinition> columns,
-      BitSet buckets) {}
+      BitSet buckets,
+      boolean acceptsMasks) {}
 
   /** The batches of a segment, which are views of {@code memory}. */
   record Content(ByteBuf memory, List<ChangelogBatch> batches) {}
@@ -58,9 +59,12 @@ record ChangelogSegment(
               ? BitSet::new
               : () ->
                   skippedRowsByFile.getValue(file, () -> table.readSkippedRows(snapshotId, file));
+      // Streams share all other files, whatever they accept.
+      boolean acceptsMasks = selection.acceptsMasks() && file.skippedRows() != null;
       int segmentCount = ChangelogProjection.countSegments(file.file().sizeBytes());
       for (int index = 0; index < segmentCount; index++) {
-        Key key = new Key(table.getTableId(), file.file().id(), index, columns, buckets);
+        Key key =
+            new Key(table.getTableId(), file.file().id(), index, columns, buckets, acceptsMasks);
         segments.add(new ChangelogSegment(table, snapshotId, file, key, skippedRows));
       }
     }
@@ -90,7 +94,8 @@ record ChangelogSegment(
             key.segmentIndex(),
             key.columns(),
             key.buckets(),
-            skippedRows.get());
+            skippedRows.get(),
+            key.acceptsMasks());
     List<ByteBuffer> parts = table.readChangelog(file, projection);
     ByteBuf memory = allocator.apply(parts.stream().mapToInt(ByteBuffer::remaining).sum());
     try {

@@ -17,23 +17,29 @@ import org.jspecify.annotations.Nullable;
  * @param firstBuckets for one partition of a reader, the first buckets of its files; else null.
  *     Disjoint sets divide the files of every snapshot, whoever owned their buckets at the time
  * @param isByKey whether a filter on the key has excluded buckets
+ * @param acceptsMasks whether batches can include the skipped rows of an early file
  */
 record FileSelection(
-    BitSet buckets, @Nullable BitSet firstBuckets, Set<Integer> fieldIds, boolean isByKey) {
+    BitSet buckets,
+    @Nullable BitSet firstBuckets,
+    Set<Integer> fieldIds,
+    boolean isByKey,
+    boolean acceptsMasks) {
   static FileSelection parseSelection(
-      JsonRequest request, int bucketCount, List<ColumnDefinition> columns) {
+      JsonRequest request, int bucketCount, List<ColumnDefinition> columns, boolean acceptsMasks) {
     List<Integer> firstBuckets = request.findBuckets("first_buckets", bucketCount);
     return new FileSelection(
         toBitSet(request.getBuckets(bucketCount)),
         firstBuckets == null ? null : toBitSet(firstBuckets),
         getFieldIds(columns),
-        false);
+        false,
+        acceptsMasks);
   }
 
   static FileSelection selectAllFiles(List<ColumnDefinition> columns) {
     BitSet buckets = new BitSet();
     buckets.set(0, TableDefinition.MAX_BUCKET_COUNT);
-    return new FileSelection(buckets, null, getFieldIds(columns), false);
+    return new FileSelection(buckets, null, getFieldIds(columns), false, false);
   }
 
   /** Keeps the buckets that can have rows that match {@code filters}. */
@@ -43,7 +49,7 @@ record FileSelection(
       return this;
     }
     matching.and(buckets);
-    return new FileSelection(matching, firstBuckets, fieldIds, true);
+    return new FileSelection(matching, firstBuckets, fieldIds, true, acceptsMasks);
   }
 
   boolean isPartition() {

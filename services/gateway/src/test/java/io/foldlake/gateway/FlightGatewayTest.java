@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -35,9 +38,12 @@ import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests flow control, sharing and the order of errors, against a table that the test controls. */
 @Timeout(60)
@@ -209,24 +215,53 @@ class FlightGatewayTest {
     }
   }
 
-  @Test
-  void omitsSkippedRowsOfEarlyFileAndSetsItsSnapshotId() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "'row_masks':false;false",
+        "'row_masks':true;true",
+        "'row_masks':true,'uncompressed':true;false",
+        "'row_masks':true,'filter':[['id','>=',0]];true"
+      })
+  void omitsOrMasksSkippedRowsOfEarlyFileAndSetsItsSnapshotId(String fields, boolean expectsMask)
+      throws Exception {
     BitSet skipped = new BitSet();
     skipped.set(0, 5500);
     skipped.set(11_000);
     table.publishEarlySnapshot(FakeTable.generateRows(12_000, 800), skipped);
     List<Long> ids = new ArrayList<>();
+    boolean hasMask = false;
     try (FlightStream reader =
-        openStream("{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':1}")) {
+        openStream(
+            "{'op':'changes','table':'t','after_snapshot_id':0,'end_snapshot_id':1,"
+                + fields
+                + "}")) {
       while (reader.next()) {
+        BitSet mask = findRowMask(reader.getLatestMetadata());
+        hasMask |= mask != null;
         for (int row = 0; row < reader.getRoot().getRowCount(); row++) {
-          ids.add(((BigIntVector) reader.getRoot().getVector("id")).get(row));
+          if (mask == null || mask.get(row)) {
+            ids.add(((BigIntVector) reader.getRoot().getVector("id")).get(row));
+          }
           assertThat(reader.getRoot().getVector("_snapshot_id").getObject(row)).isEqualTo(1L);
         }
       }
     }
+    assertThat(hasMask).isEqualTo(expectsMask);
     assertThat(ids)
         .isEqualTo(LongStream.range(5500, 12_000).filter(id -> id != 11_000).boxed().toList());
+  }
+
+  private static @Nullable BitSet findRowMask(@Nullable ArrowBuf metadata) throws IOException {
+    if (metadata == null) {
+      return null;
+    }
+    byte[] json = new byte[(int) metadata.readableBytes()];
+    metadata.getBytes(0, json);
+    JsonNode mask = new ObjectMapper().readTree(json).get("row_mask");
+    return mask == null ? null : BitSet.valueOf(mask.binaryValue());
   }
 
   @Test

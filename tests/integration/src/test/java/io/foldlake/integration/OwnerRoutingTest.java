@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -180,7 +181,13 @@ class OwnerRoutingTest {
   void readsRowsOfSingleStreamInItsOrder() throws Exception {
     Table table = createTable("ordered");
     commitBusySnapshots(table);
-    commitRandomRows(table, 20_000, 90);
+    // The small commits give the large one's changelog skipped rows.
+    CompletableFuture<Long> largeCommit =
+        CompletableFuture.supplyAsync(() -> commitRandomRows(table, 20_000, 90));
+    while (!largeCommit.isDone()) {
+      commitRandomRows(table, 20, 12);
+    }
+    largeCommit.join();
     long endId = commitRandomRows(table, 1, 12);
     ChangelogRequest all = ChangelogRequest.startAfter(0).withEndSnapshotId(endId);
     Map<String, ChangelogRequest> requests =

@@ -26,7 +26,8 @@ public final class ChangelogProjector implements ObjectProjector {
       int[] typeIndexes,
       List<ColumnType> types,
       BitSet buckets,
-      BitSet skippedRows) {}
+      BitSet skippedRows,
+      boolean acceptsMasks) {}
 
   /**
    * Has a holder of the object {@code name}, which is {@code file}, evaluate {@code projection}.
@@ -54,7 +55,8 @@ public final class ChangelogProjector implements ObjectProjector {
             columns.stream().mapToInt(column -> types.indexOf(column.type())).toArray(),
             types,
             projection.buckets(),
-            projection.skippedRows()));
+            projection.skippedRows(),
+            projection.acceptsMasks()));
   }
 
   @Override
@@ -72,7 +74,8 @@ public final class ChangelogProjector implements ObjectProjector {
             request.segmentIndex(),
             columns,
             request.buckets(),
-            request.skippedRows())
+            request.skippedRows(),
+            request.acceptsMasks())
         .readContent(object::readRange);
   }
 }

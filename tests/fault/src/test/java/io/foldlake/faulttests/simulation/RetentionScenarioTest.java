@@ -113,7 +113,13 @@ class RetentionScenarioTest {
                     ChangelogFile file = table.getChangelogFiles(1).getFirst();
                     var projection =
                         new ChangelogProjection(
-                            1, file.file().sizeBytes(), 0, List.of(), file.buckets(), new BitSet());
+                            1,
+                            file.file().sizeBytes(),
+                            0,
+                            List.of(),
+                            file.buckets(),
+                            new BitSet(),
+                            false);
                     return () -> table.readChangelog(file, projection);
                   });
           scenario.callCoordinator(

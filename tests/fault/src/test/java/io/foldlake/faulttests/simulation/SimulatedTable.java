@@ -267,7 +267,7 @@ final class SimulatedTable {
     for (int index = 0; index < ChangelogProjection.countSegments(fileBytes); index++) {
       var projection =
           new ChangelogProjection(
-              snapshotId, fileBytes, index, schema.columns(), file.buckets(), skippedRows);
+              snapshotId, fileBytes, index, schema.columns(), file.buckets(), skippedRows, false);
       byte[] content = ByteRange.wrapBuffers(table.readChangelog(file, projection)).copyToArray();
       batches.addAll(projection.parseBatches(ByteBuffer.wrap(content)));
     }
