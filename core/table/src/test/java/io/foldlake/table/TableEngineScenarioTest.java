@@ -9,9 +9,11 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.ModelTable.Attempt;
 import io.foldlake.table.ModelTable.Write;
 import io.foldlake.table.TableEngine.CompactionTask;
+import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.prepare.CommitRefusedException;
+import io.foldlake.table.prepare.EarlyChunk;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,20 @@ final class TableEngineScenarioTest {
     assertThat(getRuns().getLast().slices().getFirst().tombstoneCount()).isEqualTo(1);
     assertThat(table.commitWrites(isWarm ? engine : createEngine(), put(1, newValue)))
         .isEqualTo(Map.of(1, List.of("+I " + newValue)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,300", "51,200"})
+  void replacesEarlyChangelogOfSliceThatIsMostlyStale(int staleKeyCount, int expectedStoredCount) {
+    table.commitWrites(engine, putRange(0, 100, 1));
+    List<Write> writes = List.of(putRange(0, 100, 2));
+    List<EarlyChunk> chunks = table.prepareEarlyChunks(engine, writes, 1);
+    table.commitWrites(engine, putRange(0, staleKeyCount, 3));
+    ModelTable.Attempt attempt = table.finishEarlyAttempt(engine, writes, chunks);
+    assertThat(
+            attempt.result().changelogFiles().stream().mapToInt(ChangelogFile::changeCount).sum())
+        .isEqualTo(expectedStoredCount);
+    assertThat(table.publishAttempt(attempt)).hasSize(100);
   }
 
   @Test

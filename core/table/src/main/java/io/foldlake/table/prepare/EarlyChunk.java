@@ -149,6 +149,7 @@ public final class EarlyChunk {
   public EarlyChunk advanceBase(SortedMap<Integer, BucketState> states, long epoch) {
     EarlyChunk advanced = new EarlyChunk(store, definition, newSlices, deletes, states);
     BitSet staleKeys = findStaleKeys(advanced.baseStates);
+    extendToWholeSlices(staleKeys);
     oldRows.forEach(
         rows -> advanced.oldRows.add(staleKeys.isEmpty() ? rows : rows.removeKeys(staleKeys)));
     advanced.resolutions.addAll(resolutions);
@@ -189,6 +190,21 @@ public final class EarlyChunk {
       }
     }
     return staleKeys;
+  }
+
+  /**
+   * Adds all keys of the slices that are more than half stale, as after a merge of their old rows.
+   * That at most doubles the work, and readers need not decode the earlier changes to find the few
+   * that remain.
+   */
+  private void extendToWholeSlices(BitSet staleKeys) {
+    for (NewSlice newSlice : newSlices) {
+      int from = newSlice.firstKeyIndex();
+      int to = from + newSlice.slice().rowCount();
+      if (staleKeys.get(from, to).cardinality() > (to - from) / 2) {
+        staleKeys.set(from, to);
+      }
+    }
   }
 
   private SortedChanges readNewRows(BitSet keyIndexes) {
