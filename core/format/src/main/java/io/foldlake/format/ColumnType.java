@@ -34,6 +34,10 @@ public record ColumnType(Kind kind, int precision, int scale, @Nullable String t
     return new ColumnType(kind, 0, 0, null);
   }
 
+  public boolean isFloatingPoint() {
+    return kind == Kind.FLOAT || kind == Kind.DOUBLE;
+  }
+
   /** Returns whether values are held in a {@link LongColumn}, and not a {@link BytesColumn}. */
   public boolean isStoredAsLong() {
     return kind != Kind.STRING

@@ -64,9 +64,9 @@ final class FilterKernels {
   /** Tests whether each value is in a range of integers that have the order of the doubles. */
   private static int filterDoubles(
       long[] data, double operand, int outcomes, int[] rowIndexes, int rowCount) {
-    // NOT_EQUAL, which alone matches NaN, is the complement of EQUAL.
+    // An operator that matches NaN is the complement of one that does not.
     int inversion = (outcomes & UNORDERED) != 0 ? 1 : 0;
-    int rangeOutcomes = inversion == 1 ? EQUAL : outcomes;
+    int rangeOutcomes = inversion == 1 ? ~outcomes : outcomes;
     long key = convertToOrderedKey(Double.doubleToRawLongBits(operand));
     long infinity = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
     long strictness = (rangeOutcomes & EQUAL) != 0 ? 0 : 1;
@@ -150,6 +150,8 @@ final class FilterKernels {
       case LESS_OR_EQUAL -> LESS | EQUAL;
       case GREATER -> GREATER;
       case GREATER_OR_EQUAL -> GREATER | EQUAL;
+      case NOT_LESS -> GREATER | EQUAL | UNORDERED;
+      case NOT_LESS_OR_EQUAL -> GREATER | UNORDERED;
       case IS_NULL, IS_NOT_NULL ->
           throw new IllegalArgumentException("operator=" + operator + " is not a comparison");
     };

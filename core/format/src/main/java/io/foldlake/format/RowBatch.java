@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Immutable rows, stored by column. */
 public record RowBatch(int rowCount, List<Column> columns) {
+  public static final RowBatch EMPTY = new RowBatch(0, List.of());
+
   public long getSizeBytes() {
     long sizeBytes = 0;
     for (Column column : columns) {

@@ -286,7 +286,7 @@ public final class TableEngine {
   }
 
   /** Returns the live rows of one bucket that match all filters, in batches of bounded size. */
-  public Iterator<RowBatch> scanBucket(
+  public BucketScan scanBucket(
       TableDefinition definition,
       BucketState bucket,
       List<Integer> columnIndexes,

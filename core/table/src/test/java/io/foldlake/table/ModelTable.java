@@ -34,6 +34,10 @@ import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
 import io.foldlake.table.prepare.RowMerger;
+import io.foldlake.table.scan.PlanCursor;
+import io.foldlake.table.scan.ScanOutput;
+import io.foldlake.table.scan.ScanPlan;
+import io.foldlake.table.scan.ScanPosition;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -447,6 +451,25 @@ final class ModelTable {
                 .sorted()
                 .toList());
     assertThat(rowCount).hasValue(version.values().size());
+    var plan =
+        new ScanPlan(
+            List.of(new ScanOutput(ScanOutput.Function.VALUE, valueIndex)), filters, false, null);
+    assertThat(scanWithRestarts(engine, version, plan)).isEqualTo(scanned);
+  }
+
+  /** Reads each batch with a new cursor, as the successors of failing owners would. */
+  private List<Long> scanWithRestarts(TableEngine engine, Version version, ScanPlan plan) {
+    List<Long> values = new ArrayList<>();
+    ScanPosition position = ScanPosition.START;
+    while (position.bucketIndex() < version.buckets().size()) {
+      var cursor = new PlanCursor(engine, definition, version.buckets(), plan, position, 0);
+      cursor.readBatch();
+      PlanCursor.Result result = cursor.takeResult();
+      ColumnValues.getRows(columns.subList(0, 1), result.rows())
+          .forEach(row -> values.add((Long) row.getFirst()));
+      position = result.end();
+    }
+    return values;
   }
 
   /** Counts the rows of the head that equal the row of {@code rowValue} in each extra column. */

@@ -5,105 +5,87 @@ import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
-import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.CommitGate;
+import io.foldlake.table.scan.RowReducer;
+import io.foldlake.table.scan.ScanOutput;
+import io.foldlake.table.scan.ScanOutput.Function;
+import io.foldlake.table.scan.ScanPlan;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
-/**
- * Reduces the scan of a bucket to one row: its row count and the exact sum of each column. Empty
- * batches precede that row, so that a caller can pause or stop a long scan.
- */
-final class BucketTotals implements Iterator<RowBatch> {
+/** The {@code totals} of a scan: a {@link ScanPlan} of sums and the row count for each bucket. */
+final class BucketTotals {
   private static final int STEP_BATCH_COUNT = 64;
-  private static final int SUM_PRECISION = 38;
 
-  private final Iterator<RowBatch> source;
-  private final List<ColumnDefinition> resultColumns;
-  private final CommitGate gate;
-  private final BigInteger[] sums;
-  private long rowCount;
-  private boolean isFinished;
+  private final TableSchema schema;
+  private final ScanPlan plan;
+  private final List<ColumnDefinition> resultColumns = new ArrayList<>();
 
-  /** {@code resultColumns} is from {@link #describeColumns}. */
-  BucketTotals(Iterator<RowBatch> source, List<ColumnDefinition> resultColumns, CommitGate gate) {
-    this.gate = gate;
-    this.source = source;
-    this.resultColumns = resultColumns;
-    sums = new BigInteger[resultColumns.size() - 1];
-    Arrays.fill(sums, BigInteger.ZERO);
-  }
-
-  /** Returns the columns of the totals. Throws INVALID_ARGUMENT for a column without a sum. */
-  static List<ColumnDefinition> describeColumns(List<ColumnDefinition> columns) {
-    List<ColumnDefinition> result = new ArrayList<>();
-    for (ColumnDefinition column : columns) {
-      ColumnType type = column.type();
-      boolean hasSum =
-          switch (type.kind()) {
-            case INT8, INT16, INT32, INT64, DECIMAL -> type.isStoredAsLong();
-            default -> false;
-          };
-      if (!hasSum) {
+  /** Throws INVALID_ARGUMENT for a column without an exact sum. */
+  BucketTotals(TableSchema schema, List<Integer> columnIndexes) {
+    this.schema = schema;
+    for (int index : columnIndexes) {
+      ColumnDefinition column = schema.columns().get(index);
+      if (!Function.UNSCALED_SUM.acceptsType(column.type())) {
         throw FoldlakeException.invalidArgument(
             "totals need integers or decimals of at most %d digits, but column=%s has type=%s",
-            ColumnType.MAX_LONG_DECIMAL_PRECISION, column.name(), type.kind());
+            ColumnType.MAX_LONG_DECIMAL_PRECISION, column.name(), column.type().kind());
       }
-      result.add(
+      resultColumns.add(
           new ColumnDefinition(
-              column.fieldId(),
-              column.name(),
-              new ColumnType(ColumnType.Kind.DECIMAL, SUM_PRECISION, type.scale(), null),
-              false));
+              column.fieldId(), column.name(), Function.SUM.getResultType(column.type()), false));
     }
-    result.add(new ColumnDefinition(0, "_row_count", ColumnType.of(ColumnType.Kind.INT64), false));
-    return result;
+    resultColumns.add(
+        new ColumnDefinition(0, "_row_count", ColumnType.of(ColumnType.Kind.INT64), false));
+    Stream<ScanOutput> sums =
+        columnIndexes.stream().map(index -> new ScanOutput(Function.SUM, index));
+    plan =
+        new ScanPlan(
+            Stream.concat(sums, Stream.of(ScanOutput.ROW_COUNT)).toList(), List.of(), true, null);
   }
 
-  @Override
-  public boolean hasNext() {
-    return !isFinished;
+  List<Integer> listInputColumns() {
+    return plan.listInputColumns();
   }
 
-  @Override
-  public RowBatch next() {
-    for (int batchCount = 0; source.hasNext(); batchCount++) {
-      if (batchCount == STEP_BATCH_COUNT) {
-        return BatchSender.createEmptyBatch(resultColumns);
+  List<ColumnDefinition> getResultColumns() {
+    return resultColumns;
+  }
+
+  /** Empty batches precede the totals, so that a caller can pause or stop a long scan. */
+  Iterator<RowBatch> reduceRows(Iterator<RowBatch> rows, CommitGate gate) {
+    RowReducer reducer = plan.createReducer(schema, Long.MAX_VALUE);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rows.hasNext();
       }
-      addRows(source.next());
-      gate.awaitTurn();
-    }
-    isFinished = true;
+
+      @Override
+      public RowBatch next() {
+        for (int batchCount = 0; rows.hasNext() && !reducer.isFull(); batchCount++) {
+          if (batchCount == STEP_BATCH_COUNT) {
+            return RowBatch.EMPTY;
+          }
+          reducer.addRows(rows.next());
+          gate.awaitTurn();
+        }
+        return replaceNulls(reducer.takeResult());
+      }
+    };
+  }
+
+  private RowBatch replaceNulls(RowBatch totals) {
     List<Column> columns = new ArrayList<>();
-    for (int index = 0; index < resultColumns.size(); index++) {
-      ColumnType type = resultColumns.get(index).type();
-      Object value = index < sums.length ? new BigDecimal(sums[index], type.scale()) : rowCount;
-      columns.add(ColumnValues.buildColumn(type, List.of(value)));
+    for (Column sum : totals.columns()) {
+      ColumnType type = resultColumns.get(columns.size()).type();
+      columns.add(sum.isNull(0) ? ColumnValues.buildColumn(type, List.of(BigDecimal.ZERO)) : sum);
     }
-    return new RowBatch(1, columns);
-  }
-
-  private void addRows(RowBatch batch) {
-    rowCount += batch.rowCount();
-    for (int index = 0; index < sums.length; index++) {
-      // Neither half can overflow within a batch. A null has the value 0.
-      long[] values = ((LongColumn) batch.columns().get(index)).values();
-      long highSum = 0;
-      long lowSum = 0;
-      for (int row = 0; row < batch.rowCount(); row++) {
-        highSum += values[row] >> Integer.SIZE;
-        lowSum += values[row] & 0xFFFFFFFFL;
-      }
-      sums[index] =
-          sums[index]
-              .add(BigInteger.valueOf(highSum).shiftLeft(Integer.SIZE))
-              .add(BigInteger.valueOf(lowSum));
-    }
+    return new RowBatch(totals.rowCount(), columns);
   }
 }

@@ -55,8 +55,8 @@ final class ScanSource implements MessageSource {
   private final SnapshotReader snapshot;
   private final BatchSender sender;
 
-  /** The columns of the reply if it has totals instead of rows. */
-  private final @Nullable List<ColumnDefinition> totalColumns;
+  /** Set if the reply has totals instead of rows. */
+  private final @Nullable BucketTotals totals;
 
   private Runnable memoryRelease = () -> {};
   private final Deque<PendingChunk> pending = new ArrayDeque<>();
@@ -110,10 +110,13 @@ final class ScanSource implements MessageSource {
               "table_id",
               table.getTableId());
       List<ColumnDefinition> columns = columnIndexes.stream().map(schema.columns()::get).toList();
-      this.totalColumns = request.getFlag("totals") ? BucketTotals.describeColumns(columns) : null;
+      this.totals = request.getFlag("totals") ? new BucketTotals(schema, columnIndexes) : null;
       this.sender =
           new BatchSender(
-              call, context.memory(), totalColumns == null ? columns : totalColumns, metadata);
+              call,
+              context.memory(),
+              totals == null ? columns : totals.getResultColumns(),
+              metadata);
       if (isCompressed) {
         sender.enableCompression();
       }
@@ -197,10 +200,11 @@ final class ScanSource implements MessageSource {
     if (scansDeletedKeys) {
       return snapshot.scanDeletedKeys(bucket);
     }
-    Iterator<RowBatch> rows = snapshot.scanBucket(definition, bucket, columnIndexes, filters);
-    return totalColumns == null
-        ? rows
-        : new BucketTotals(rows, totalColumns, context.scheduler().getCommitGate());
+    return totals == null
+        ? snapshot.scanBucket(definition, bucket, columnIndexes, filters)
+        : totals.reduceRows(
+            snapshot.scanBucket(definition, bucket, totals.listInputColumns(), filters),
+            context.scheduler().getCommitGate());
   }
 
   private void sendChunk(List<RowBatch> batches, byte @Nullable [] metadata) {
@@ -239,7 +243,7 @@ final class ScanSource implements MessageSource {
       if (batch.rowCount() > 0) {
         batches.add(batch);
         sizeBytes += Math.max(batch.getSizeBytes(), batch.rowCount());
-      } else if (totalColumns != null) {
+      } else if (totals != null) {
         return new Chunk(batches, rows);
       }
     }

@@ -6,6 +6,7 @@ import io.foldlake.server.access.ClusterTableService;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.committer.CommitterService;
 import io.foldlake.server.owner.OwnerService;
+import io.foldlake.server.scan.ScanService;
 import io.foldlake.server.staging.StagingArea;
 import java.time.Duration;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class TableServer implements AutoCloseable {
   private final ServerCounters counters = new ServerCounters();
   private final TableRegistry registry;
   private final ClusterTableService tableService;
+  private final ScanService scans;
   private final PeriodicTask cleanupTask;
   private final @Nullable OwnerService owner;
   private final @Nullable CommitterService committers;
@@ -37,6 +39,7 @@ public final class TableServer implements AutoCloseable {
             new StagingArea(context, spillDisk, settings),
             counters,
             settings.idleTimeout());
+    scans = new ScanService(context, registry, settings, counters);
     boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
@@ -44,9 +47,12 @@ public final class TableServer implements AutoCloseable {
     cleanupTask =
         new PeriodicTask(
             context.scheduler(),
-            "release dropped tables",
+            "release dropped tables and idle cursors",
             CLEANUP_INTERVAL,
-            this::releaseDroppedTables);
+            () -> {
+              scans.releaseIdleCursors();
+              releaseDroppedTables();
+            });
     cleanupTask.start();
   }
 

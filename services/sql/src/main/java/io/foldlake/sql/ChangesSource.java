@@ -4,11 +4,11 @@ import static java.util.function.Predicate.not;
 
 import io.foldlake.changelog.ChangeColumns;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.scan.ScanPlan;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -40,7 +40,8 @@ record ChangesSource(
   }
 
   @Override
-  public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
+  public List<Split> createSplits(ScanPlan plan) {
+    List<Integer> columnIndexes = plan.listInputColumns();
     List<ColumnDefinition> columns = columnIndexes.stream().map(getColumns()::get).toList();
     int timeIndex = columns.indexOf(ChangeColumns.COMMIT_TIME);
     LongFunction<Iterator<RowBatch>> changes =
@@ -48,7 +49,7 @@ record ChangesSource(
             table,
             definition,
             columns.stream().filter(not(ChangeColumns.COMMIT_TIME::equals)).toList(),
-            filters);
+            plan.filters());
     return List.of(() ->
         new Iterator<>() {
           private long snapshotId = afterSnapshotId;

@@ -1,8 +1,11 @@
 package io.foldlake.sql;
 
+import io.foldlake.format.ColumnDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -14,6 +17,7 @@ final class Execution {
 
   private final ProcessMessage.Execute request;
   private final NodeClient node;
+  private final List<Reduction> reductions = new ArrayList<>();
   private volatile @Nullable Session session;
   private volatile @Nullable Throwable stepFailure;
   private volatile boolean isInterrupted;
@@ -58,14 +62,39 @@ final class Execution {
     return answerType.cast(answer);
   }
 
+  /** Returns the columns of the latest snapshot of a table. */
+  List<ColumnDefinition> readColumns(String tableName) {
+    var request =
+        new ProcessMessage.Bind(getQueryId(), TableFunction.READ_TABLE, List.of(tableName));
+    return callStep(() -> callNode(request, ProcessMessage.Source.class)).columns();
+  }
+
+  /** Returns the index for {@link #getReduction}. Both are called only during planning. */
+  int addReduction(Reduction reduction) {
+    reductions.add(reduction);
+    return reductions.size() - 1;
+  }
+
+  Reduction getReduction(int index) {
+    return reductions.get(index);
+  }
+
   void closeScan(long scanId) {
     node.closeScan(new ProcessMessage.CloseScan(getQueryId(), scanId));
   }
 
   /** Runs a part of a callback, and keeps its exception, of which DuckDB would pass only text. */
   void runStep(Runnable step) {
-    try {
+    callStep(() -> {
       step.run();
+      return this;
+    });
+  }
+
+  /** As {@link #runStep}, with a result. */
+  <T> T callStep(Supplier<T> step) {
+    try {
+      return step.get();
     } catch (RuntimeException | OutOfMemoryError e) {
       stepFailure = e;
       throw e;
@@ -103,7 +132,7 @@ final class Execution {
             ? uses.stream().map(use -> QueryParameter.createParameter(use.type(), null)).toList()
             : parameters;
     String exactStatement = ComparedStrings.addCasts(opened, statement, values);
-    try (Session.Result result = ResultCasts.executeQuery(opened, exactStatement, values)) {
+    try (Session.Result result = startStatement(opened, exactStatement, values)) {
       output.sendMessage(
           new ProcessMessage.ResultSchema(
               new ProcessMessage.Bytes(result.getSchema().serializeAsMessage())));
@@ -118,6 +147,20 @@ final class Execution {
       }
       return new ProcessMessage.Completion(uses);
     }
+  }
+
+  private Session.Result startStatement(
+      Session opened, String statement, List<QueryParameter> values) {
+    String query = StatementGuard.removeExplain(statement);
+    OwnerPushdown.Rewrite rewrite =
+        isSchemaOnly() ? null : OwnerPushdown.rewriteQuery(this, opened, query, values);
+    if (rewrite == null) {
+      return ResultCasts.executeQuery(opened, statement, values);
+    }
+    String explainPrefix = statement.substring(0, statement.length() - query.length());
+    return explainPrefix.isEmpty()
+        ? ResultCasts.executeQuery(opened, rewrite.query(), rewrite.description(), values)
+        : opened.executeQuery(explainPrefix + rewrite.query(), values);
   }
 
   /** Stops a query that the node has already failed. */

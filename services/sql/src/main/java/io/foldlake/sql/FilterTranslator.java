@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives column filters from the predicates that DuckDB's optimizer offers to one scan. DuckDB
- * still evaluates every predicate, so a filter may pass extra rows but must never drop a match.
+ * still evaluates each predicate that is not accepted, so its filters may pass extra rows.
  */
 final class FilterTranslator {
   // Values of DUCKDB_V2_EXPRESSION_TYPE.
@@ -35,20 +35,35 @@ final class FilterTranslator {
 
   private final long pushdownInfo;
   private final List<ColumnDefinition> columns;
+  private final @Nullable Reduction reduction;
 
-  FilterTranslator(long pushdownInfo, List<ColumnDefinition> columns) {
+  /** Whether the filters of the current predicate can replace it. */
+  private boolean isReplaceable;
+
+  FilterTranslator(
+      long pushdownInfo, List<ColumnDefinition> columns, @Nullable Reduction reduction) {
     this.pushdownInfo = pushdownInfo;
     this.columns = columns;
+    this.reduction = reduction;
   }
 
+  /** Moves the replaceable predicates to the reduction, and returns filters for the others. */
   List<ColumnFilter> translatePredicates() {
-    return LongStream.range(
-            0, DuckDb.getLong("table_function_filter_pushdown_get_filter_count", pushdownInfo))
-        .mapToObj(index ->
-            translatePredicate(
-                DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index)))
-        .flatMap(List::stream)
-        .toList();
+    List<ColumnFilter> narrowingFilters = new ArrayList<>();
+    long count = DuckDb.getLong("table_function_filter_pushdown_get_filter_count", pushdownInfo);
+    for (long index = 0; index < count; index++) {
+      isReplaceable = true;
+      List<ColumnFilter> filters =
+          translatePredicate(
+              DuckDb.getLong("table_function_filter_pushdown_get_filter", pushdownInfo, index));
+      if (reduction != null && isReplaceable && !filters.isEmpty()) {
+        DuckDb.callFunction("table_function_filter_pushdown_accept", pushdownInfo, index);
+        reduction.acceptFilters(filters);
+      } else {
+        narrowingFilters.addAll(filters);
+      }
+    }
+    return narrowingFilters;
   }
 
   private List<ColumnFilter> translatePredicate(long predicate) {
@@ -80,6 +95,7 @@ final class FilterTranslator {
 
   /** The optimizer also joins strict bounds into a BETWEEN, so both are taken as inclusive. */
   private List<ColumnFilter> translateRange(List<Long> children) {
+    isReplaceable = false;
     return Stream.concat(
             createFilters(Operator.GREATER_OR_EQUAL, children.subList(0, 2)).stream(),
             createFilters(Operator.LESS_OR_EQUAL, List.of(children.getFirst(), children.get(2)))
@@ -110,48 +126,58 @@ final class FilterTranslator {
     return filter.operator() == Operator.EQUAL || filter.operator() == Operator.IN;
   }
 
-  /** Returns a filter if {@code children} are a column and constants of its type, else none. */
+  /** Returns an equivalent filter if {@code children} are a column and constants of its type. */
   private List<ColumnFilter> createFilters(Operator operator, List<Long> children) {
     ColumnDefinition column = findColumn(children.getFirst());
-    Operator safeOperator = column == null ? null : findSafeOperator(column.type(), operator);
-    if (column == null || safeOperator == null) {
+    if (column == null) {
       return List.of();
     }
+    long unitFactor = SqlTypes.getUnitFactor(column.type());
     String typeName = getTypeName(children.getFirst());
     List<Object> operands = new ArrayList<>();
+    boolean isRounded = false;
     for (long child : children.subList(1, children.size())) {
       if (getExpressionType(child) != CONSTANT || !getTypeName(child).equals(typeName)) {
         return List.of();
       }
       try (DuckDb.Handle value =
           DuckDb.createHandle("value", "expression_constant_get_value", child)) {
-        Object operand = SqlTypes.readValue(column.type(), value.address());
+        Object operand =
+            SqlTypes.readValue(unitFactor == 1 ? column.type() : SqlTypes.INSTANT, value.address());
         if (operand == null
             || (operand instanceof Number number && Double.isNaN(number.doubleValue()))) {
           return List.of();
         }
-        operands.add(operand);
+        isRounded |= unitFactor != 1 && (Long) operand % unitFactor != 0;
+        operands.add(unitFactor == 1 ? operand : Math.floorDiv((Long) operand, unitFactor));
       }
     }
-    return List.of(
-        new ColumnFilter(column, safeOperator, ColumnValues.buildColumn(column.type(), operands)));
+    Operator equivalent = convertOperator(column.type(), operator, isRounded);
+    return equivalent == null
+        ? List.of()
+        : List.of(
+            new ColumnFilter(
+                column, equivalent, ColumnValues.buildColumn(column.type(), operands)));
   }
 
-  /** Returns an operator that keeps every row that {@code operator} keeps in DuckDB. */
-  private static @Nullable Operator findSafeOperator(ColumnType type, Operator operator) {
-    if (type.kind() == ColumnType.Kind.FLOAT || type.kind() == ColumnType.Kind.DOUBLE) {
-      // DuckDB orders NaN above every number, while a column filter never matches it.
-      return operator == Operator.GREATER || operator == Operator.GREATER_OR_EQUAL
-          ? null
-          : operator;
+  /**
+   * Returns the operator that keeps the rows that {@code operator} keeps in DuckDB.
+   *
+   * @param isRounded whether an operand was rounded down to the unit of a timestamp column
+   */
+  private static @Nullable Operator convertOperator(
+      ColumnType type, Operator operator, boolean isRounded) {
+    if (isRounded) {
+      return switch (operator) {
+        case LESS, LESS_OR_EQUAL -> Operator.LESS_OR_EQUAL;
+        case GREATER, GREATER_OR_EQUAL -> Operator.GREATER;
+        default -> null;
+      };
     }
-    if (SqlTypes.getUnitFactor(type) == 1) {
-      return operator;
-    }
-    // The operand is rounded down to the column's unit.
+    // DuckDB orders NaN above every number.
     return switch (operator) {
-      case NOT_EQUAL -> null;
-      case LESS -> Operator.LESS_OR_EQUAL;
+      case GREATER -> type.isFloatingPoint() ? Operator.NOT_LESS_OR_EQUAL : operator;
+      case GREATER_OR_EQUAL -> type.isFloatingPoint() ? Operator.NOT_LESS : operator;
       default -> operator;
     };
   }
@@ -165,7 +191,11 @@ final class FilterTranslator {
             "table_function_filter_pushdown_get_column_index",
             pushdownInfo,
             DuckDb.getLong("expression_column_ref_get_index", expression));
-    return columns.get(Math.toIntExact(index));
+    if (reduction == null) {
+      return columns.get((int) index);
+    }
+    isReplaceable &= reduction.isFilterColumn((int) index);
+    return reduction.findTableColumn((int) index);
   }
 
   private static int getExpressionType(long expression) {

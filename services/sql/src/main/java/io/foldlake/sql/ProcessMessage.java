@@ -3,8 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.RowBatch;
+import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +70,7 @@ sealed interface ProcessMessage {
       implements ProcessMessage {}
 
   /** Starts one execution of a source. */
-  record OpenScan(long queryId, int sourceIndex, List<Integer> columnIndexes, List<Filter> filters)
-      implements TableRequest {}
+  record OpenScan(long queryId, int sourceIndex, ScanPlan plan) implements TableRequest {}
 
   /** Answers {@link OpenScan}. */
   record Scan(long scanId, int splitCount) implements ProcessMessage {}
@@ -85,20 +83,6 @@ sealed interface ProcessMessage {
 
   /** Releases a scan. It has no answer. */
   record CloseScan(long queryId, long scanId) implements TableRequest {}
-
-  /** A {@link ColumnFilter}, whose operands are an encoded batch of one column. */
-  record Filter(ColumnDefinition column, ColumnFilter.Operator operator, Bytes operands) {
-    static Filter encodeFilter(ColumnFilter filter) {
-      var operands = new RowBatch(filter.operands().rowCount(), List.of(filter.operands()));
-      return new Filter(
-          filter.column(), filter.operator(), Bytes.copyBytes(operands.encodeBatch()));
-    }
-
-    ColumnFilter decodeFilter() {
-      return new ColumnFilter(
-          column, operator, RowBatch.decodeBatch(operands.viewBytes()).columns().getFirst());
-    }
-  }
 
   /** A binary field. */
   record Bytes(byte[] content) {

@@ -1,6 +1,5 @@
 package io.foldlake.sql;
 
-import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
@@ -141,6 +140,12 @@ final class Query {
         field.getName(), new FieldType(field.isNullable(), decimal, null, metadata), null);
   }
 
+  /** Stops the scans that DuckDB has not closed, and releases their snapshots. */
+  void releaseTables() {
+    scans.values().forEach(TableScan::closeSplits);
+    catalog.close();
+  }
+
   QueryDescription convertOutcome(ProcessMessage lastMessage) {
     if (lastMessage instanceof ProcessMessage.Failure failure) {
       throw failure.createException();
@@ -166,7 +171,10 @@ final class Query {
                 !Objects.requireNonNull(scans.get(read.scanId()))
                     .encodeRows(read.cursorIndex(), body));
         case ProcessMessage.CloseScan close -> {
-          scans.remove(close.scanId());
+          TableScan scan = scans.remove(close.scanId());
+          if (scan != null) {
+            scan.closeSplits();
+          }
           yield null;
         }
       };
@@ -193,13 +201,9 @@ final class Query {
 
   private ProcessMessage openScan(ProcessMessage.OpenScan open) {
     RowSource source = sources.get(open.sourceIndex());
-    List<ColumnDefinition> columns = source.getColumns();
-    List<RowSource.Split> splits =
-        source.createSplits(
-            open.columnIndexes(),
-            open.filters().stream().map(ProcessMessage.Filter::decodeFilter).toList());
+    List<RowSource.Split> splits = source.createSplits(open.plan());
     List<ColumnType> types =
-        open.columnIndexes().stream().map(index -> columns.get(index).type()).toList();
+        open.plan().outputs().stream().map(output -> output.getType(source.getColumns())).toList();
     long scanId = LAST_ID.incrementAndGet();
     scans.put(scanId, new TableScan(scheduler, this, types, splits));
     return new ProcessMessage.Scan(scanId, splits.size());

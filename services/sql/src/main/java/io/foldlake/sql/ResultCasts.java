@@ -63,7 +63,25 @@ final class ResultCasts {
       result.close();
       DESCRIBED_STATEMENTS.put(statement, true);
     }
-    return session.executeQuery(addCasts(session, statement, parameters), parameters);
+    return executeQuery(
+        session, statement, describeColumns(session, statement, parameters), parameters);
+  }
+
+  /** As above, for a statement of which {@link #describeColumns} has returned {@code columns}. */
+  static Session.Result executeQuery(
+      Session session,
+      String statement,
+      List<List<String>> columns,
+      List<QueryParameter> parameters) {
+    return session.executeQuery(addCasts(session, statement, columns), parameters);
+  }
+
+  /** Returns the name and the type of each column of the result. */
+  static List<List<String>> describeColumns(
+      Session session, String statement, List<QueryParameter> parameters) {
+    return session.readTextRows("DESCRIBE " + statement, parameters).stream()
+        .map(row -> row.subList(0, 2))
+        .toList();
   }
 
   /** Returns whether only types that need no cast are exported as the type of {@code field}. */
@@ -83,11 +101,10 @@ final class ResultCasts {
         };
   }
 
-  private static String addCasts(
-      Session session, String statement, List<QueryParameter> parameters) {
+  private static String addCasts(Session session, String statement, List<List<String>> columns) {
     List<String> expressions = new ArrayList<>();
     boolean hasCast = false;
-    for (List<String> description : session.readTextRows("DESCRIBE " + statement, parameters)) {
+    for (List<String> description : columns) {
       String reference = "#" + (expressions.size() + 1);
       String expression = convertColumn(reference, description.get(1));
       hasCast |= !expression.equals(reference);

@@ -1,9 +1,9 @@
 package io.foldlake.sql;
 
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.WorkClass;
+import io.foldlake.table.scan.ScanPlan;
 import java.util.Iterator;
 import java.util.List;
 
@@ -16,6 +16,9 @@ interface RowSource {
     default WorkClass getWorkClass() {
       return WorkClass.BULK;
     }
+
+    /** Stops any work in the background. It can be called repeatedly, and on any thread. */
+    default void closeSplit() {}
   }
 
   List<ColumnDefinition> getColumns();
@@ -27,6 +30,9 @@ interface RowSource {
     return true;
   }
 
-  /** Returns splits that hold at least the rows that match all {@code filters}. */
-  List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters);
+  /**
+   * Returns splits that hold the result of {@code plan}. Only a snapshot gets a reducing plan; any
+   * other source may also return rows that do not match the filters.
+   */
+  List<Split> createSplits(ScanPlan plan);
 }

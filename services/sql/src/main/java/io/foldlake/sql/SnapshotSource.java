@@ -9,11 +9,14 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.WorkClass;
-import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.scan.RowReducer;
+import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -62,26 +65,41 @@ record SnapshotSource(
   }
 
   @Override
-  public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
-    RowBatch keys = findKeys(filters);
+  public List<Split> createSplits(ScanPlan plan) {
+    RowBatch keys = findKeys(plan.filters());
     if (keys != null) {
       return IntStream.range(0, Math.ceilDiv(keys.rowCount(), KEYS_PER_SPLIT))
           .mapToObj(index ->
               keys.sliceRows(
                   index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
-          .<Split>map(splitKeys -> new LookupSplit(() -> lookUpRows(splitKeys, columnIndexes)))
+          .<Split>map(splitKeys -> new LookupSplit(() -> lookUpRows(splitKeys, plan)))
           .toList();
     }
-    SnapshotReader reader = catalog.openSnapshot(table, snapshotId);
-    return IntStream.range(0, definition.bucketCount())
-        .<Split>mapToObj(bucket -> () -> reader.scanBucket(bucket, columnIndexes, filters))
-        .toList();
+    Snapshot snapshot = catalog.openSnapshot(table, snapshotId).getSnapshot();
+    Snapshot head = catalog.resolveTable(table.getTableName()).snapshot();
+    // The gateway does not know the owners' cores, and assumes its own.
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return Collections.nCopies(
+        coreCount, new OwnerSplit(() -> table.startPlan(head, snapshot, plan, coreCount)));
   }
 
-  private RowBatch lookUpRows(RowBatch keys, List<Integer> columnIndexes) {
+  private RowBatch lookUpRows(RowBatch keys, ScanPlan plan) {
     catalog.getCounters().lookedUpKeys.add(keys.rowCount());
     RowBatch rows = Futures.join(table.lookUpRows(snapshotId, keys)).result().rows();
-    return rows.rowCount() == 0 ? rows : rows.selectColumns(columnIndexes);
+    int[] matches = IntStream.range(0, rows.rowCount()).toArray();
+    int matchCount = matches.length;
+    for (ColumnFilter filter : plan.filters()) {
+      if (matchCount > 0) {
+        Column values = rows.columns().get(getColumns().indexOf(filter.column()));
+        matchCount = filter.filterRows(values, matches, matchCount);
+      }
+    }
+    RowReducer reducer = plan.createReducer(definition.schema(), Long.MAX_VALUE);
+    if (matchCount > 0) {
+      reducer.addRows(
+          rows.selectColumns(plan.listInputColumns()).selectRows(matches, 0, matchCount));
+    }
+    return reducer.takeResult();
   }
 
   /** Returns the distinct keys that {@code filters} allow, or null if they are too many. */

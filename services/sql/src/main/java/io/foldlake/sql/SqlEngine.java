@@ -120,8 +120,10 @@ public final class SqlEngine implements AutoCloseable {
     counters.startedQueries.increment();
     try {
       QueryDescription description;
-      try (var _ = query.getCatalog()) {
+      try {
         description = getProcess().runQuery(query);
+      } finally {
+        query.releaseTables();
       }
       query.getOutcome().complete(description);
     } catch (IOException | InterruptedException | RuntimeException | Error e) {

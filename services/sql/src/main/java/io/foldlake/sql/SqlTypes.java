@@ -84,7 +84,7 @@ final class SqlTypes {
 
   /**
    * Converts a DuckDB value of the type that {@link #getTypeName} names to a {@link ColumnValues}
-   * object, rounding a timestamp down to the column's unit.
+   * object. The type must have a {@link #getUnitFactor} of 1.
    */
   static @Nullable Object readValue(ColumnType type, long value) {
     if (DuckDb.getLong("value_is_null", value) != 0) {
@@ -106,8 +106,7 @@ final class SqlTypes {
             type.timeZone() == null
                 ? List.of("_sec", "_ms", "", "_ns").get(type.scale() / 3)
                 : type.scale() == 9 ? "_tz_ns" : "_tz";
-        yield Math.floorDiv(
-            DuckDb.getLong("value_get_timestamp" + suffix, value), getUnitFactor(type));
+        yield DuckDb.getLong("value_get_timestamp" + suffix, value);
       }
     };
   }

@@ -130,11 +130,17 @@ final class StatementGuard {
 
   /** Returns the syntax tree of {@code sql}, or an object with the field {@code error}. */
   static JsonNode parseQueries(Session session, String sql) {
+    return parseQueries(session, sql, true);
+  }
+
+  /** A tree that {@code skipsEmpty} fields is smaller, but DuckDB cannot read it back. */
+  static JsonNode parseQueries(Session session, String sql, boolean skipsEmpty) {
     try {
       return MAPPER.readTree(
           session
               .readTextRows(
-                  "SELECT json_serialize_sql(?::VARCHAR, skip_null := true, skip_empty := true)",
+                  "SELECT json_serialize_sql(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
+                      .formatted(skipsEmpty),
                   List.of(new QueryParameter("VARCHAR", sql)))
               .getFirst()
               .getFirst());

@@ -3,7 +3,6 @@ package io.foldlake.sql;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.RowBatch;
@@ -13,6 +12,7 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SortedRun;
+import io.foldlake.table.scan.ScanPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,8 @@ final class SystemTable<T> implements RowSource {
   }
 
   @Override
-  public List<Split> createSplits(List<Integer> columnIndexes, List<ColumnFilter> filters) {
+  public List<Split> createSplits(ScanPlan plan) {
+    List<Integer> columnIndexes = plan.listInputColumns();
     return List.of(() ->
         items.stream()
             .gather(java.util.stream.Gatherers.windowFixed(BATCH_ROW_COUNT))

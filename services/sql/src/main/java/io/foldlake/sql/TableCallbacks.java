@@ -11,6 +11,9 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.sql.DuckDb.Handle;
+import io.foldlake.table.scan.ScanOutput;
+import io.foldlake.table.scan.ScanOutput.Function;
+import io.foldlake.table.scan.ScanPlan;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +57,34 @@ final class TableCallbacks {
 
   /** A reference to a table function in a plan. */
   private record BoundCall(
-      Execution execution, ProcessMessage.Source source, List<ColumnFilter> filters) {}
+      Execution execution,
+      ProcessMessage.Source source,
+      @Nullable Reduction reduction,
+      List<ColumnFilter> filters) {
+    ScanPlan createPlan(List<Integer> columnIndexes) {
+      return reduction != null
+          ? reduction.createPlan(columnIndexes, filters)
+          : new ScanPlan(
+              columnIndexes.stream().map(index -> new ScanOutput(Function.VALUE, index)).toList(),
+              filters,
+              false,
+              null);
+    }
+  }
+
+  /** A registered name. */
+  private record Variant(TableFunction function, boolean isReducing) {
+    String getSqlName() {
+      return isReducing ? function.getReducingName() : function.getSqlName();
+    }
+
+    List<ColumnType> getParameterTypes() {
+      return Stream.concat(
+              function.getParameterTypes().stream(),
+              isReducing ? Stream.of(SqlTypes.BIGINT) : Stream.empty())
+          .toList();
+    }
+  }
 
   /** One execution of a {@link BoundCall}. */
   private record ScanState(
@@ -65,7 +96,10 @@ final class TableCallbacks {
   static void registerCallbacks(long instance, long connection) {
     long factory = getLong("connection_get_factory", connection);
     for (TableFunction function : TableFunction.values()) {
-      registerFunction(connection, factory, function);
+      registerFunction(connection, factory, new Variant(function, false));
+      if (function.readsSnapshot()) {
+        registerFunction(connection, factory, new Variant(function, true));
+      }
     }
     try (Handle scan = createHandle("replacement_scan", "replacement_scan_create", factory)) {
       callFunction("replacement_scan_set_callback", scan.address(), RESOLVE_NAME);
@@ -73,18 +107,18 @@ final class TableCallbacks {
     }
   }
 
-  private static void registerFunction(long connection, long factory, TableFunction function) {
+  private static void registerFunction(long connection, long factory, Variant variant) {
     try (Arena arena = Arena.ofConfined();
         Handle builder = createHandle("table_function", "table_function_create", factory)) {
       callFunction(
           "table_function_set_name",
           builder.address(),
-          DuckDb.allocateViews(arena, function.getSqlName()));
+          DuckDb.allocateViews(arena, variant.getSqlName()));
       long signature = getLong("table_function_get_signature", builder.address());
-      List<ColumnType> types = function.getParameterTypes();
+      List<ColumnType> types = variant.getParameterTypes();
       for (int index = 0; index < types.size(); index++) {
         long type =
-            function.isPosition(index)
+            variant.function().isPosition(index)
                 ? PositionArgument.createParameterType(factory)
                 : DuckDb.getType(factory, SqlTypes.getTypeName(types.get(index)));
         callFunction(
@@ -95,7 +129,7 @@ final class TableCallbacks {
             0,
             POSITIONAL_PARAMETER);
       }
-      transferObject("table_function_set_user_data", builder.address(), function);
+      transferObject("table_function_set_user_data", builder.address(), variant);
       callFunction("table_function_set_projection_pushdown", builder.address(), 1);
       FUNCTION_CALLBACKS.forEach((name, callback) ->
           callFunction("table_function_set_" + name + "_callback", builder.address(), callback));
@@ -158,26 +192,33 @@ final class TableCallbacks {
   private static void bindCall(long[] arguments) {
     long callInfo = arguments[0];
     long tableInfo = arguments[1];
-    TableFunction function =
-        getObject(TableFunction.class, "function_bind_get_user_data", callInfo);
+    Variant variant = getObject(Variant.class, "function_bind_get_user_data", callInfo);
     List<@Nullable String> values = new ArrayList<>();
-    for (ColumnType type : function.getParameterTypes()) {
+    for (ColumnType type : variant.getParameterTypes()) {
       try (Handle value =
           createHandle("value", "function_bind_get_arg_value", callInfo, values.size())) {
         values.add(
-            function.isPosition(values.size())
+            variant.function().isPosition(values.size())
                 ? PositionArgument.encodeValue(
                     getLong("context_get_factory", arguments[2]), value.address())
                 : Objects.toString(SqlTypes.readValue(type, value.address()), null));
       }
     }
     Execution execution = Execution.getCurrentExecution();
+    Reduction reduction =
+        variant.isReducing()
+            ? execution.getReduction(Integer.parseInt(requireNonNull(values.removeLast())))
+            : null;
+    ProcessMessage.Source source =
+        execution.callStep(() ->
+            execution.callNode(
+                new ProcessMessage.Bind(execution.getQueryId(), variant.function(), values),
+                ProcessMessage.Source.class));
+    // This is no step: its failure rejects only the rewritten statement.
+    List<ColumnDefinition> columns =
+        reduction == null ? source.columns() : reduction.extendColumns(source.columns());
     execution.runStep(() -> {
-      ProcessMessage.Source source =
-          execution.callNode(
-              new ProcessMessage.Bind(execution.getQueryId(), function, values),
-              ProcessMessage.Source.class);
-      declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), source.columns());
+      declareColumns(tableInfo, getLong("context_get_factory", arguments[2]), columns);
       callFunction("table_function_bind_set_cardinality", tableInfo, source.estimatedRowCount(), 0);
       callFunction(
           "table_function_bind_set_order_preservation",
@@ -186,7 +227,7 @@ final class TableCallbacks {
       transferObject(
           "function_bind_set_bind_data",
           callInfo,
-          new BoundCall(execution, source, new ArrayList<>()));
+          new BoundCall(execution, source, reduction, new ArrayList<>()));
     });
   }
 
@@ -225,7 +266,9 @@ final class TableCallbacks {
     BoundCall call =
         getObject(BoundCall.class, "table_function_filter_pushdown_get_bind_data", arguments[0]);
     call.filters()
-        .addAll(new FilterTranslator(arguments[0], call.source().columns()).translatePredicates());
+        .addAll(
+            new FilterTranslator(arguments[0], call.source().columns(), call.reduction())
+                .translatePredicates());
   }
 
   private static void startScan(long[] arguments) {
@@ -240,10 +283,7 @@ final class TableCallbacks {
     Execution execution = call.execution();
     var request =
         new ProcessMessage.OpenScan(
-            execution.getQueryId(),
-            call.source().sourceIndex(),
-            columnIndexes,
-            call.filters().stream().map(ProcessMessage.Filter::encodeFilter).toList());
+            execution.getQueryId(), call.source().sourceIndex(), call.createPlan(columnIndexes));
     execution.runStep(() -> {
       ProcessMessage.Scan scan =
           execution.isSchemaOnly()

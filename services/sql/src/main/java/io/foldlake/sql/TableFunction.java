@@ -25,6 +25,15 @@ enum TableFunction {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  boolean readsSnapshot() {
+    return this == READ_TABLE || this == AT_SNAPSHOT || this == AT_TIME || this == AT_TAG;
+  }
+
+  /** Names a variant that users cannot call. It also takes the index of a {@link Reduction}. */
+  String getReducingName() {
+    return getSqlName() + "_on_owners";
+  }
+
   List<ColumnType> getParameterTypes() {
     return switch (this) {
       case TABLES -> List.of();

@@ -25,6 +25,7 @@ final class TableScan {
   private final WorkClass workClass;
   private final Query query;
   private final List<ColumnType> types;
+  private final List<RowSource.Split> allSplits;
   private final Queue<RowSource.Split> splits;
   private final Map<Integer, Cursor> cursors = new ConcurrentHashMap<>();
 
@@ -34,6 +35,7 @@ final class TableScan {
     this.workClass = splits.isEmpty() ? WorkClass.BULK : splits.getFirst().getWorkClass();
     this.query = query;
     this.types = types;
+    this.allSplits = splits;
     this.splits = new ConcurrentLinkedQueue<>(splits);
   }
 
@@ -43,6 +45,10 @@ final class TableScan {
     return workClass.isElastic()
         ? Futures.join(scheduler.submit(workClass, () -> cursor.encodeRows(output)))
         : cursor.encodeRows(output);
+  }
+
+  void closeSplits() {
+    allSplits.forEach(RowSource.Split::closeSplit);
   }
 
   /** The position of one of DuckDB's tasks. */
@@ -66,6 +72,9 @@ final class TableScan {
           batchCount++;
           nextRow = 0;
           query.getCatalog().getCounters().inputRows.add(batch.rowCount());
+          if (batch.rowCount() == 0 && output.getSizeBytes() > 0) {
+            break;
+          }
         } else {
           RowSource.Split split = splits.poll();
           if (split == null) {

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SqlPushdownTest {
   private static final int ID_COUNT = 3000;
+  private static final int QUERY_COUNT = Integer.getInteger("foldlake.queryCount", 80);
   private static final String TABLE = "\"odd \"\"table'; é\"";
 
   /** A column and the values that its rows and the queries' literals are drawn from. */
@@ -168,9 +171,8 @@ class SqlPushdownTest {
 
   @BeforeAll
   void loadTables(@TempDir Path directory) throws SQLException {
-    cluster = LocalCluster.startCluster(directory, 1);
+    cluster = LocalCluster.startCluster(directory, 2);
     client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst());
-    actual = DriverManager.getConnection(SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()));
     expected = DriverManager.getConnection("jdbc:duckdb:");
     var schema =
         new Schema(
@@ -194,6 +196,12 @@ class SqlPushdownTest {
       }
     }
     loadExpectedRows(latestRows.values());
+    // The gateway that owns no bucket, so that plans and results cross the network.
+    int ownerIndex =
+        client.describeNodes().getFirst().counters().containsKey("prepare_chunks") ? 0 : 1;
+    actual =
+        DriverManager.getConnection(
+            SqlTest.formatJdbcUrl(cluster.getEndpoints().get(1 - ownerIndex)));
   }
 
   private void loadExpectedRows(Collection<List<String>> rows) throws SQLException {
@@ -314,7 +322,9 @@ class SqlPushdownTest {
   }
 
   private long getCounter(String name) {
-    return client.describeNodes().getFirst().counters().get(name);
+    return client.describeNodes().stream()
+        .mapToLong(node -> node.counters().getOrDefault(name, 0L))
+        .sum();
   }
 
   @Test
@@ -409,6 +419,147 @@ class SqlPushdownTest {
       assertThat(digest)
           .as(predicate)
           .startsWith(getCounter("sql_input_rows") - rowCountBefore + " ");
+    }
+  }
+
+  /** The two zeros are one group, of which either can be shown. */
+  private String generateKey() {
+    TestColumn column = pickElement(COLUMNS.subList(1, COLUMNS.size()));
+    String name = column.quoteName();
+    if (column.type().kind() == ColumnType.Kind.TIMESTAMP && column.type().scale() < 9) {
+      return pickElement(
+              List.of("%s", "%s::DATE", "date_trunc('hour', %s)", "year(%s)", "second(%s)"))
+          .formatted(name);
+    }
+    return column.type().isFloatingPoint()
+        ? name + " + 0"
+        : random.nextInt(5) == 0 ? name + " IS NULL" : name;
+  }
+
+  /** Sums of floating-point values depend on their order in the last digits and the sign of NaN. */
+  private String generateAggregate() {
+    TestColumn column = pickElement(COLUMNS);
+    List<String> calls =
+        new ArrayList<>(
+            List.of(
+                "count(*)@", "count(%s)@", "count(DISTINCT %s)@", "count(%s IS NULL OR NULL)@"));
+    if (column.type().isFloatingPoint()) {
+      calls.addAll(
+          List.of(
+              "min(%s)@ + 0",
+              "max(%s)@ + 0",
+              "replace((round(sum(%s)@, 3) + 0)::VARCHAR, '-nan', 'nan')",
+              "replace((round(avg(%s)@, 3) + 0)::VARCHAR, '-nan', 'nan')"));
+    } else {
+      calls.addAll(List.of("min(%s)@", "max(%s)@"));
+    }
+    if (column.sqlType().matches(".*INT.*|DECIMAL.*")) {
+      calls.addAll(
+          List.of(
+              "sum(%s)@",
+              "sum(a.%s)@", "avg(%s)@::FLOAT", "sum(CASE WHEN flag THEN %s ELSE 2 END)@"));
+    }
+    return pickElement(calls)
+        .replace("@", random.nextInt(4) == 0 ? " FILTER (WHERE $P)" : "")
+        .formatted(column.quoteName())
+        .replace("$P", generatePredicate("a", 0));
+  }
+
+  private String generateList(int maxSize, Supplier<String> generator) {
+    return Stream.generate(generator)
+        .limit(1 + random.nextInt(maxSize))
+        .collect(Collectors.joining(", "));
+  }
+
+  private String generateWhereClause() {
+    return random.nextInt(4) == 0 ? "" : " WHERE " + generatePredicate("a", 1);
+  }
+
+  @Test
+  void agreesOnRandomAggregates() throws SQLException {
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      String aggregates = generateList(3, this::generateAggregate);
+      String keys = generateList(3, this::generateKey);
+      String source = " FROM $T a" + generateWhereClause();
+      compareResults(
+          switch (index % 5) {
+            case 0 -> "SELECT " + aggregates + source;
+            case 1 -> "SELECT DISTINCT " + keys + source;
+            case 2 ->
+                "SELECT " + keys + ", " + aggregates + source + " GROUP BY ROLLUP (" + keys + ")";
+            case 3 ->
+                "SELECT " + keys + ", " + aggregates + source + " GROUP BY ALL HAVING count(*) > 3";
+            default -> "SELECT " + aggregates + source + " GROUP BY id % 100, " + keys;
+          });
+    }
+  }
+
+  @Test
+  void agreesOnRandomTopRows() throws SQLException {
+    for (int index = 0; index < QUERY_COUNT / 2; index++) {
+      String order =
+          generateList(
+              2,
+              () ->
+                  pickElement(COLUMNS).quoteName()
+                      + pickElement(List.of("", " DESC"))
+                      + pickElement(List.of("", " NULLS FIRST", " NULLS LAST")));
+      compareResults(
+          "SELECT %s FROM $T a%s ORDER BY %s, id, region LIMIT %d OFFSET %d"
+              .formatted(
+                  index % 4 == 0 ? "*" : "id, region",
+                  generateWhereClause(),
+                  order,
+                  1 + random.nextInt(400),
+                  random.nextInt(3)));
+    }
+  }
+
+  @Test
+  void agreesWhereNamesOrDuplicatesMatter() throws SQLException {
+    for (String template :
+        List.of(
+            "SELECT region, -sum(id) AS id FROM $T GROUP BY 1 HAVING sum(id) > 0 ORDER BY sum(id) LIMIT 1",
+            "SELECT region, sum(count(*)) OVER (), rank() OVER (ORDER BY sum(id)) FROM $T GROUP BY 1",
+            "SELECT DISTINCT region, count(*) OVER (PARTITION BY region) FROM $T",
+            "SELECT 1 FROM $T GROUP BY ALL",
+            "SELECT median(id), count(*), max(id, 3), sum(id * 2), geomean(id + 1)::FLOAT FROM $T",
+            "SELECT count(*), sum(id), avg(id), min(id) FROM $T WHERE id < 0",
+            "SELECT count(*), sum(n9) FROM $T WHERE id IN (1, 17) AND region = 'north' AND n9 > 0",
+            "SELECT count(*) > 0, count(*) < 6000 FROM $T WHERE random() < 0.5",
+            "SELECT count(DISTINCT a), count(COLUMNS('^n')) FROM $T a",
+            "SELECT \"count_star()\" FROM (SELECT count(*) FROM $T)",
+            "SELECT count(*) FROM $T WHERE region COLLATE NOCASE = 'NORTH' AND id > 5 AND id < 90",
+            "SELECT n, (SELECT count(*) FROM $T WHERE id < n) FROM range(5) r(n)",
+            "SELECT n, (SELECT count(*) FILTER (WHERE id < n) FROM $T) FROM range(5) r(n)",
+            "WITH $T AS (SELECT 1 id) SELECT count(*) FROM $T",
+            "WITH s AS NOT MATERIALIZED (SELECT region, count(*) n FROM $T WHERE id < 9 GROUP BY 1)"
+                + " FROM s WHERE region = 'north' UNION ALL FROM s WHERE region = 'North'",
+            "SELECT -id AS id, region FROM $T ORDER BY id, 2 LIMIT 5",
+            "SELECT id AS n9, region FROM $T ORDER BY n9 DESC, region LIMIT 5",
+            "SELECT * REPLACE (-id AS id) FROM $T ORDER BY id, region LIMIT 5",
+            "SELECT id, count(*) OVER () FROM $T ORDER BY id LIMIT 5",
+            "SELECT id, unnest(CASE WHEN id > 9 THEN [1] END) FROM $T ORDER BY id LIMIT 5",
+            "SELECT id FROM $T WHERE id % 7 = 3 ORDER BY id LIMIT 5",
+            "FROM (SELECT id FROM $T ORDER BY id LIMIT 50) WHERE id > 10")) {
+      compareResults(template);
+    }
+  }
+
+  @Test
+  void ownersSendOnlyGroupsAndFirstRows() throws SQLException {
+    for (String template :
+        List.of(
+            "SELECT count(*), sum(n18), avg(id), max(d) FROM $T WHERE region = 'north' AND d > 0",
+            "SELECT flag, count(n9) FROM $T WHERE id > 5 AND id < 2000 GROUP BY ALL ORDER BY ALL",
+            "SELECT count(DISTINCT region) FROM $T WHERE id BETWEEN 5 AND 2000",
+            "SELECT t6::DATE, sum(CASE WHEN flag THEN 1 ELSE 0 END) FROM $T GROUP BY 1",
+            "SELECT extract(year FROM z6), count(*) FROM $T WHERE id > 5 AND z0 > now() - INTERVAL 99 YEAR GROUP BY 1",
+            "SELECT DISTINCT region FROM $T WHERE id IN (1, 5, 9, 11, 13, 17, 19, 23, 29, 31, 37)",
+            "FROM $T WHERE n9 IS NOT NULL ORDER BY d DESC, id, region LIMIT 10")) {
+      long rowCountBefore = getCounter("sql_input_rows");
+      compareResults(template);
+      assertThat(getCounter("sql_input_rows") - rowCountBefore).as(template).isBetween(1L, 10L);
     }
   }
 

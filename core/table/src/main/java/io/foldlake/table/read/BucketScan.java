@@ -28,10 +28,12 @@ public final class BucketScan implements Iterator<RowBatch> {
   private final SliceStore store;
   private final TableSchema schema;
   private final List<Integer> columnIndexes;
-  private final List<ColumnFilter> filters;
+  private List<ColumnFilter> filters;
   private final List<DeletedPositions> positions;
   private final List<Slice> slices = new ArrayList<>();
   private int nextSliceIndex;
+  private long nextSliceRow;
+  private int skippedRowCount;
   private @Nullable SliceScan sliceScan;
   private @Nullable RowBatch nextBatch;
 
@@ -49,6 +51,28 @@ public final class BucketScan implements Iterator<RowBatch> {
     positions = positionStore.loadPositions(bucket.runs());
     // Young runs come first: they are in memory now, and their files are the first to expire.
     bucket.runs().reversed().forEach(run -> slices.addAll(run.slices()));
+  }
+
+  /**
+   * Returns the number of stored rows, deleted ones included, up to the end of the last batch. Call
+   * it directly after {@link #next}.
+   */
+  public long getStoredRow() {
+    return nextSliceRow - requireNonNull(sliceScan).getRemainingRowCount();
+  }
+
+  /** Makes a new scan start at a {@link #getStoredRow} of the same bucket version. */
+  public void skipRows(long storedRow) {
+    while (nextSliceIndex < slices.size()
+        && nextSliceRow + slices.get(nextSliceIndex).rowCount() <= storedRow) {
+      nextSliceRow += slices.get(nextSliceIndex++).rowCount();
+    }
+    skippedRowCount = Math.toIntExact(storedRow - nextSliceRow);
+  }
+
+  /** Replaces the filters, from the next slice on. */
+  public void narrowFilters(List<ColumnFilter> newFilters) {
+    filters = newFilters;
   }
 
   @Override
@@ -107,7 +131,15 @@ public final class BucketScan implements Iterator<RowBatch> {
           DeletedPositions.computeDeletionVector(positions, SliceId.of(slice));
       sliceScan =
           new SliceScan(
-              store, schema, slice, new DeletionVector(deletedRows), columnIndexes, filters);
+              store,
+              schema,
+              slice,
+              new DeletionVector(deletedRows),
+              columnIndexes,
+              filters,
+              skippedRowCount);
+      skippedRowCount = 0;
+      nextSliceRow += slice.rowCount();
       nextSliceIndex++;
     }
   }

@@ -43,7 +43,8 @@ final class SliceScan {
       Slice slice,
       DeletionVector deletionVector,
       List<Integer> columnIndexes,
-      List<ColumnFilter> filters) {
+      List<ColumnFilter> filters,
+      int skippedRowCount) {
     this.schema = schema;
     this.slice = slice;
     this.deletionVector = deletionVector;
@@ -56,11 +57,12 @@ final class SliceScan {
     resident = store.findResidentFile(schema, slice);
     file = resident == null ? store.openFile(slice.file()) : null;
     readers = new RowReader[schema.columns().size()];
+    int fromRow = slice.firstRow() + skippedRowCount;
     int toRow = slice.firstRow() + slice.rowCount();
     ranges =
         (file == null || filters.isEmpty()
-                ? List.of(new RowRange(slice.firstRow(), toRow))
-                : file.pruneRows(filters, slice.firstRow(), toRow))
+                ? List.of(new RowRange(fromRow, toRow))
+                : file.pruneRows(filters, fromRow, toRow))
             .iterator();
     selectedRows = new int[Math.min(slice.rowCount(), store.getBatchRowCount(schema, slice))];
   }
@@ -80,7 +82,13 @@ final class SliceScan {
         return batch;
       }
     }
+    nextRow = endRow = slice.rowCount();
     return null;
+  }
+
+  /** Returns the number of stored rows after the last batch. */
+  int getRemainingRowCount() {
+    return slice.rowCount() - nextRow;
   }
 
   private @Nullable RowBatch readMatchingRows(int from, int to) {

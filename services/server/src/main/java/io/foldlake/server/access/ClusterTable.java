@@ -15,6 +15,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.PlanResults;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.committer.CommitterChoice;
@@ -26,6 +27,7 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.prepare.EarlyCommit;
+import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
@@ -179,6 +181,19 @@ final class ClusterTable implements TableHandle {
     pins.pinSnapshot(snapshotId);
     return new PinnedSnapshotReader(
         table.engine(), resolver, snapshot, () -> pins.unpinSnapshot(snapshotId));
+  }
+
+  @Override
+  public PlanResults startPlan(
+      Snapshot head, Snapshot snapshot, ScanPlan plan, int maxStreamsPerOwner) {
+    var scan =
+        new DistributedScan(
+            context,
+            new DistributedScan.Target(
+                getTableId(), head, snapshot, resolver, this::getBucketOwners),
+            plan);
+    scan.startStreams(maxStreamsPerOwner);
+    return scan;
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -89,6 +90,12 @@ public interface TableHandle {
 
   /** As {@link #openSnapshot}, but usually reads no manifest to scan the buckets of this node. */
   SnapshotReader openSnapshotLazily(@Nullable Long snapshotId);
+
+  /**
+   * Starts {@code plan} on the owners of all buckets of {@code snapshot}, which the caller has
+   * opened, and which is at or before {@code head}.
+   */
+  PlanResults startPlan(Snapshot head, Snapshot snapshot, ScanPlan plan, int maxStreamsPerOwner);
 
   /** The result of a lookup and the snapshot that it read. */
   record LookupResponse(long snapshotId, TableSchema schema, TableEngine.LookupResult result) {}

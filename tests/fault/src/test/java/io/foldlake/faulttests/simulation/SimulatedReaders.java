@@ -91,7 +91,13 @@ final class SimulatedReaders {
                     minimumSnapshotId,
                     null,
                     reader.getSnapshot().getDefinition().schema(),
-                    simulatedTable.scanRows(reader));
+                    reader.getSnapshot().getSnapshotId() % 3 == 0
+                        ? simulatedTable.scanOnOwners(
+                            table,
+                            reader.getSnapshot(),
+                            reader.getSnapshot().getSnapshotId() % 2 == 0,
+                            () -> {})
+                        : simulatedTable.scanRows(reader));
               }
             },
             canExpire || snapshotId == null)

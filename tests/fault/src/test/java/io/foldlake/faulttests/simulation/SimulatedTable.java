@@ -16,14 +16,18 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.PlanResults;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.MergeOptions.Rule;
+import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.scan.ScanOutput;
+import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -235,6 +239,27 @@ final class SimulatedTable {
               IntStream.range(0, schema.columns().size()).boxed().toList(),
               List.of())
           .forEachRemaining(batch -> addRows(rows, schema, batch));
+    }
+    return rows;
+  }
+
+  /** Has the owners send all rows. A grouped plan has a group for each. */
+  Map<Long, String> scanOnOwners(
+      TableHandle table, Snapshot snapshot, boolean isGrouped, Runnable afterResult) {
+    TableSchema schema = snapshot.getDefinition().schema();
+    List<ScanOutput> outputs =
+        IntStream.range(0, schema.columns().size())
+            .mapToObj(index -> new ScanOutput(ScanOutput.Function.VALUE, index))
+            .toList();
+    var plan = new ScanPlan(outputs, List.of(), isGrouped, null);
+    Map<Long, String> rows = new TreeMap<>();
+    try (PlanResults results = table.startPlan(table.readHead().snapshot(), snapshot, plan, 2)) {
+      for (RowBatch batch; (batch = results.takeRows()) != null; ) {
+        if (batch.rowCount() > 0) {
+          addRows(rows, schema, batch);
+          afterResult.run();
+        }
+      }
     }
     return rows;
   }

@@ -1,0 +1,200 @@
+package io.foldlake.server.scan;
+
+import io.foldlake.format.RowBatch;
+import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.BucketStateCache;
+import io.foldlake.server.LocalTable;
+import io.foldlake.server.ServerContext;
+import io.foldlake.server.ServerCounters;
+import io.foldlake.server.ServerSettings;
+import io.foldlake.server.TableRegistry;
+import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.server.protocol.ScanProtocol;
+import io.foldlake.server.protocol.ScanProtocol.ReadRequest;
+import io.foldlake.server.protocol.ScanProtocol.ReadResponse;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.scan.PlanCursor;
+import io.foldlake.table.scan.ScanPosition;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link ScanProtocol}. A request works for one time slice, so that queries share the cores
+ * and an abandoned one stops. Between requests a cursor is only a cache. Thread-safe.
+ */
+public final class ScanService {
+  private static final long TIME_SLICE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final Duration ADMISSION_INTERVAL = Duration.ofMillis(50);
+
+  /** A cursor that has been idle for this long gives its memory to a waiting one. */
+  private static final Duration EVICTION_IDLE_TIME = Duration.ofSeconds(2);
+
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
+  private static final long READ_AHEAD_BYTES = 4 << 20;
+
+  private final Scheduler scheduler;
+  private final TableRegistry registry;
+  private final ServerCounters counters;
+  private final Semaphore corePermits;
+  private final long budgetBytes;
+  private final long maxStateBytes;
+  private final Map<Long, OpenCursor> cursors = new LinkedHashMap<>();
+
+  /** Only the request that has set {@code isBusy} uses the fields from {@code start} on. */
+  private static final class OpenCursor {
+    final long reservedBytes;
+    boolean isBusy;
+    long idleSinceNanos;
+    @Nullable ScanPosition start;
+    @Nullable PlanCursor cursor;
+    PlanCursor.@Nullable Result result;
+
+    OpenCursor(long reservedBytes) {
+      this.reservedBytes = reservedBytes;
+    }
+  }
+
+  public ScanService(
+      ServerContext context,
+      TableRegistry registry,
+      ServerSettings settings,
+      ServerCounters counters) {
+    this.scheduler = context.scheduler();
+    this.registry = registry;
+    this.counters = counters;
+    corePermits = new Semaphore(settings.coreCount(), true);
+    budgetBytes = settings.cacheBytes() / 5;
+    maxStateBytes = Math.min(budgetBytes / 5, 32 << 20);
+    context.transport().register(ScanProtocol.READ, this::readResult);
+    context.transport().register(ScanProtocol.CLOSE, request -> closeCursor(request.cursorId()));
+  }
+
+  private ReadResponse readResult(ReadRequest request) {
+    OpenCursor open = claimCursor(request);
+    if (open == null) {
+      scheduler.sleep(ADMISSION_INTERVAL);
+      return new ReadResponse(RowBatch.EMPTY, request.start(), 0);
+    }
+    boolean isFinished = true;
+    try {
+      ReadResponse response = advanceCursor(open, request);
+      isFinished = response.end().bucketIndex() == request.buckets().buckets().length;
+      return response;
+    } finally {
+      synchronized (this) {
+        open.isBusy = false;
+        open.idleSinceNanos = scheduler.getNanoTime();
+        if (isFinished) {
+          cursors.remove(request.cursorId());
+        }
+      }
+    }
+  }
+
+  /** Returns null if a repeated request holds the cursor, or if there is no memory for it. */
+  private synchronized @Nullable OpenCursor claimCursor(ReadRequest request) {
+    OpenCursor open = cursors.get(request.cursorId());
+    if (open == null) {
+      open =
+          new OpenCursor(READ_AHEAD_BYTES + (request.plan().hasGrowingState() ? maxStateBytes : 0));
+      if (!hasMemory(open)) {
+        evictCursors(EVICTION_IDLE_TIME);
+      }
+      if (!hasMemory(open)) {
+        return null;
+      }
+      cursors.put(request.cursorId(), open);
+    }
+    if (open.isBusy) {
+      return null;
+    }
+    open.isBusy = true;
+    return open;
+  }
+
+  private boolean hasMemory(OpenCursor added) {
+    return cursors.isEmpty()
+        || added.reservedBytes
+                + cursors.values().stream().mapToLong(open -> open.reservedBytes).sum()
+            <= budgetBytes;
+  }
+
+  private ReadResponse advanceCursor(OpenCursor open, ReadRequest request) {
+    if (open.cursor == null || !request.start().equals(open.start)) {
+      open.cursor = createCursor(request);
+      open.start = request.start();
+      open.result = null;
+    }
+    PlanCursor.Result result =
+        open.result != null ? open.result : runTimeSlice(open.cursor, request.plan().isReducing());
+    if (result == null) {
+      return new ReadResponse(RowBatch.EMPTY, request.start(), 0);
+    }
+    if (result.rows().getSizeBytes() > request.maxResultBytes()) {
+      open.result = result;
+      return new ReadResponse(RowBatch.EMPTY, request.start(), result.rows().getSizeBytes());
+    }
+    open.result = null;
+    open.start = result.end();
+    return new ReadResponse(result.rows(), result.end(), 0);
+  }
+
+  private PlanCursor.@Nullable Result runTimeSlice(PlanCursor cursor, boolean isReducing) {
+    corePermits.acquireUninterruptibly();
+    try {
+      long rowCount = 0;
+      long startNanos = scheduler.getNanoTime();
+      do {
+        scheduler.getCommitGate().awaitTurn();
+        rowCount += cursor.readBatch();
+      } while (!cursor.hasResult() && scheduler.getNanoTime() - startNanos < TIME_SLICE_NANOS);
+      counters.addCount("owner_scan_rows", rowCount);
+      return cursor.hasResult() || !isReducing ? cursor.takeResult() : null;
+    } finally {
+      corePermits.release();
+    }
+  }
+
+  private PlanCursor createCursor(ReadRequest request) {
+    LocalTable table = registry.getTable(request.tableId());
+    BucketVersions versions = request.buckets();
+    List<Integer> buckets = Arrays.stream(versions.buckets()).boxed().toList();
+    // The owner's own record of the snapshot spares it the manifests.
+    BucketStateCache.OwnedBuckets owned =
+        table.bucketStates().findOwnedBuckets(versions.snapshotId());
+    Map<Integer, BucketState> states = owned == null ? Map.of() : owned.states();
+    if (!states.keySet().containsAll(buckets)) {
+      states = table.bucketStates().resolveStates(versions);
+    }
+    return new PlanCursor(
+        table.engine(),
+        table.bucketStates().resolveDefinition(versions),
+        buckets.stream().map(states::get).toList(),
+        request.plan(),
+        request.start(),
+        maxStateBytes);
+  }
+
+  private synchronized Empty closeCursor(long cursorId) {
+    cursors.remove(cursorId);
+    return new Empty();
+  }
+
+  /** Releases the cursors whose gateways have stopped calling. */
+  public void releaseIdleCursors() {
+    evictCursors(MAX_IDLE_TIME);
+  }
+
+  private synchronized void evictCursors(Duration minIdleTime) {
+    long nowNanos = scheduler.getNanoTime();
+    cursors
+        .values()
+        .removeIf(open -> !open.isBusy && nowNanos - open.idleSinceNanos >= minIdleTime.toNanos());
+  }
+}

@@ -1,0 +1,49 @@
+package io.foldlake.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of DuckDB's functions that a {@link Reduction} depends on, by name in lower case. */
+record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
+  /** A macro can hide an aggregate. These do not. */
+  private static final Set<String> SCALAR_MACROS =
+      Set.of("ago", "date_add", "if", "nullif", "split_part");
+
+  /** These see the names of their arguments. */
+  private static final Pattern NAMING_FUNCTION =
+      Pattern.compile("alias|stats|struct_.*|union_value");
+
+  private static volatile @Nullable FunctionKinds loaded;
+
+  static FunctionKinds getKinds(Session session) {
+    FunctionKinds kinds = loaded;
+    if (kinds == null) {
+      kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>());
+      String sql =
+          "SELECT lower(function_name), bool_and(function_type = 'aggregate') FROM duckdb_functions()"
+              + " WHERE function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
+              + " HAVING bool_and(function_type = 'aggregate')"
+              + " OR bool_and(function_type = 'scalar' AND stability != 'VOLATILE')";
+      for (List<String> row : session.readTextRows(sql, List.of())) {
+        (Boolean.parseBoolean(row.getLast()) ? kinds.aggregates : kinds.pureScalars)
+            .add(row.getFirst());
+      }
+      kinds.pureScalars.removeIf(NAMING_FUNCTION.asMatchPredicate());
+      loaded = kinds;
+    }
+    return kinds;
+  }
+
+  boolean isAggregate(JsonNode node) {
+    return SyntaxTrees.hasClass(node, "FUNCTION")
+        && aggregates.contains(SyntaxTrees.getFunctionName(node));
+  }
+
+  boolean isPureScalar(JsonNode node) {
+    return pureScalars.contains(SyntaxTrees.getFunctionName(node));
+  }
+}

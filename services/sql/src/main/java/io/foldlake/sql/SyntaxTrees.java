@@ -1,0 +1,148 @@
+package io.foldlake.sql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Reads, builds and prints the syntax trees of DuckDB's {@code json_serialize_sql}. */
+final class SyntaxTrees {
+  private static final List<String> LOCATION_FIELDS =
+      List.of("query_location", "query_location_length");
+  private static final Map<String, JsonNode> TEMPLATES = new ConcurrentHashMap<>();
+
+  private final Session session;
+
+  SyntaxTrees(Session session) {
+    this.session = session;
+  }
+
+  /** Returns a tree without locations, so that equal expressions have equal trees. */
+  JsonNode parseQuery(String sql) {
+    JsonNode tree = StatementGuard.parseQueries(session, sql, false);
+    visitObjects(tree, node -> node.remove(LOCATION_FIELDS));
+    return tree;
+  }
+
+  String formatQuery(JsonNode tree) {
+    return session
+        .readTextRows(
+            "SELECT json_deserialize_sql(?::VARCHAR::JSON)",
+            List.of(new QueryParameter("VARCHAR", tree.toString())))
+        .getFirst()
+        .getFirst();
+  }
+
+  /** Returns the name that DuckDB gives to a result column without an alias. */
+  String formatExpression(JsonNode expression) {
+    return formatQuery(fillTemplate("SELECT $1", expression)).substring("SELECT ".length());
+  }
+
+  /** Returns the select node of one of a few constant texts, with {@code arguments} for $1, $2. */
+  ObjectNode createSelect(String template, JsonNode... arguments) {
+    return (ObjectNode) fillTemplate(template, arguments).at("/statements/0/node");
+  }
+
+  /** As {@link #createSelect}, for an expression. */
+  ObjectNode createExpression(String template, JsonNode... arguments) {
+    return (ObjectNode) createSelect("SELECT " + template, arguments).at("/select_list/0");
+  }
+
+  ObjectNode createColumnReference(String name) {
+    ObjectNode reference = createExpression("name");
+    reference.putArray("column_names").add(name);
+    return reference;
+  }
+
+  ObjectNode createInteger(long value) {
+    return replaceLiteral(createExpression("0"), Long.toString(value));
+  }
+
+  ObjectNode createString(String value) {
+    return replaceLiteral(createExpression("''"), value);
+  }
+
+  private static ObjectNode replaceLiteral(ObjectNode constant, String text) {
+    constant.withObjectProperty("literal").put("text", text);
+    return constant;
+  }
+
+  private JsonNode fillTemplate(String template, JsonNode... arguments) {
+    JsonNode tree = TEMPLATES.computeIfAbsent(template, this::parseQuery).deepCopy();
+    visitObjects(
+        tree,
+        node -> {
+          if (hasClass(node, "PARAMETER")) {
+            replaceNode(node, arguments[node.path("identifier").asInt() - 1].deepCopy());
+          }
+        });
+    return tree;
+  }
+
+  static void replaceNode(ObjectNode node, JsonNode replacement) {
+    node.removeAll().setAll((ObjectNode) replacement);
+  }
+
+  /** Makes {@code call} a call of another function, with the same modifiers. */
+  static void replaceCall(ObjectNode call, String name, List<JsonNode> arguments) {
+    call.put("function_name", name).put("schema", "").put("catalog", "").put("alias", "");
+    call.putObject("qualified_name").putArray("path").add(name);
+    ArrayNode array = call.putArray("arguments");
+    arguments.forEach(argument -> array.addObject().put("name", "").set("expression", argument));
+  }
+
+  static List<JsonNode> listArguments(JsonNode call) {
+    return call.path("arguments")
+        .valueStream()
+        .map(argument -> argument.path("expression"))
+        .toList();
+  }
+
+  static String getFunctionName(JsonNode call) {
+    return foldCase(call.path("function_name").asText());
+  }
+
+  static boolean hasClass(JsonNode node, String className) {
+    return node.path("class").asText().equals(className);
+  }
+
+  static boolean hasType(JsonNode node, String typeName) {
+    return node.path("type").asText().equals(typeName);
+  }
+
+  /** Returns the value of an integer literal of at most six digits, or else -1. */
+  static int findSmallInteger(JsonNode node) {
+    String text = node.at("/literal/text").asText();
+    return node.at("/literal/kind").asText().equals("INTEGER") && text.matches("\\d{1,6}")
+        ? Integer.parseInt(text)
+        : -1;
+  }
+
+  /** Visits each object of a tree after its children, so that the visitor can change it. */
+  static void visitObjects(JsonNode node, Consumer<ObjectNode> visitor) {
+    node.forEach(child -> visitObjects(child, visitor));
+    if (node instanceof ObjectNode object) {
+      visitor.accept(object);
+    }
+  }
+
+  static boolean containsNode(JsonNode node, Predicate<JsonNode> condition) {
+    return condition.test(node)
+        || node.valueStream().anyMatch(child -> containsNode(child, condition));
+  }
+
+  /** DuckDB's names ignore the case of ASCII letters only. */
+  static String foldCase(String name) {
+    char[] characters = name.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
+}
