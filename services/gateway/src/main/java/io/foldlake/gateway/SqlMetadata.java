@@ -9,6 +9,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.server.api.TableCatalog;
 import io.foldlake.sql.QueryParameter;
+import io.foldlake.sql.SchemaNames;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import org.apache.arrow.flight.sql.SqlInfoBuilder;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BitVector;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.IntVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
@@ -32,7 +34,7 @@ import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the metadata commands of Flight SQL. Tables have no catalog and no schema. */
+/** Answers the metadata commands of Flight SQL. All tables are in one schema, without a catalog. */
 final class SqlMetadata {
   private static final String TABLE_TYPE = "TABLE";
 
@@ -67,6 +69,18 @@ final class SqlMetadata {
     Schema schema = getResultSchema(command);
     sender.sendSchema(schema);
     switch (FlightSqlService.getCommandName(command)) {
+      case "CommandGetDbSchemas" -> {
+        var request = FlightSqlService.unpackCommand(command, FlightSql.CommandGetDbSchemas.class);
+        if (selectsSchema(request.getCatalog(), request.getDbSchemaFilterPattern())) {
+          sendRows(schema, List.of(Map.of("db_schema_name", SchemaNames.MAIN)), sender);
+        }
+      }
+      case "CommandGetXdbcTypeInfo" ->
+          sendRows(
+              schema,
+              SqlTypeInfo.listTypes(
+                  FlightSqlService.unpackCommand(command, FlightSql.CommandGetXdbcTypeInfo.class)),
+              sender);
       case "CommandGetTableTypes" ->
           sendRows(schema, List.of(Map.of("table_type", TABLE_TYPE)), sender);
       case "CommandGetTables" ->
@@ -90,9 +104,14 @@ final class SqlMetadata {
     }
   }
 
+  /** An empty pattern selects the schema too, as clients send it for a database without any. */
+  private static boolean selectsSchema(String catalog, String schemaPattern) {
+    return catalog.isEmpty()
+        && (schemaPattern.isEmpty() || matchesPattern(SchemaNames.MAIN, schemaPattern));
+  }
+
   private List<Map<String, Object>> listTables(FlightSql.CommandGetTables command) {
-    if (!command.getCatalog().isEmpty()
-        || !matchesPattern("", command.getDbSchemaFilterPattern())
+    if (!selectsSchema(command.getCatalog(), command.getDbSchemaFilterPattern())
         || (command.getTableTypesCount() > 0
             && !command.getTableTypesList().contains(TABLE_TYPE))) {
       return List.of();
@@ -104,6 +123,8 @@ final class SqlMetadata {
         .sorted(Comparator.comparing(TableState::tableName))
         .map(table ->
             Map.<String, Object>of(
+                "db_schema_name",
+                SchemaNames.MAIN,
                 "table_name",
                 table.tableName(),
                 "table_type",
@@ -121,6 +142,7 @@ final class SqlMetadata {
             .map(column -> {
               var metadata =
                   new FlightSqlColumnMetadata.Builder()
+                      .schemaName(SchemaNames.MAIN)
                       .tableName(table.tableName())
                       .typeName(QueryParameter.createParameter(column.type(), null).typeName())
                       .isReadOnly(true);
@@ -167,6 +189,8 @@ final class SqlMetadata {
     return IntStream.range(0, keyColumns.size())
         .mapToObj(index ->
             Map.<String, Object>of(
+                "db_schema_name",
+                SchemaNames.MAIN,
                 "table_name",
                 tableName,
                 "column_name",
@@ -184,6 +208,7 @@ final class SqlMetadata {
         for (int row = 0; row < rows.size(); row++) {
           switch (rows.get(row).get(vector.getName())) {
             case Integer number -> ((IntVector) vector).setSafe(row, number);
+            case Boolean flag -> ((BitVector) vector).setSafe(row, flag ? 1 : 0);
             case String text ->
                 ((VariableWidthFieldVector) vector)
                     .setSafe(row, text.getBytes(StandardCharsets.UTF_8));

@@ -55,9 +55,11 @@ final class AggregateRewriter {
   private final SyntaxTrees trees;
   private final FunctionKinds functions;
   private final TableScope scope;
+  private final boolean isUtc;
   private final Set<String> aliases = new HashSet<>();
 
-  AggregateRewriter(SyntaxTrees trees, FunctionKinds functions, TableScope scope) {
+  AggregateRewriter(SyntaxTrees trees, FunctionKinds functions, TableScope scope, boolean isUtc) {
+    this.isUtc = isUtc;
     this.trees = trees;
     this.functions = functions;
     this.scope = scope;
@@ -153,6 +155,7 @@ final class AggregateRewriter {
     ColumnDefinition column = scope.getColumns().get(index);
     if (Function.DAY.acceptsType(column.type())
         && column.type().scale() <= MAX_ROUNDED_SCALE
+        && (isUtc || column.type().timeZone() == null)
         && !aliases.contains(foldCase(column.name()))) {
       Function function = part.equals("hour") ? Function.HOUR : Function.DAY;
       replaceNode((ObjectNode) operand, scope.addOutput(new ScanOutput(function, index)));

@@ -25,6 +25,7 @@ final class Database {
           "allocator_background_threads = true",
           // It would merge two scans of a table although they were given different filters.
           "disabled_optimizers = 'common_subplan'",
+          "allowed_configs = ['TimeZone']",
           "enable_external_access = false",
           "lock_configuration = true");
 

@@ -18,6 +18,7 @@ final class Execution {
   private final ProcessMessage.Execute request;
   private final NodeClient node;
   private final List<Reduction> reductions = new ArrayList<>();
+  private boolean isUtc;
   private volatile @Nullable Session session;
   private volatile @Nullable Throwable stepFailure;
   private volatile boolean isInterrupted;
@@ -41,6 +42,10 @@ final class Execution {
     return Pattern.compile("(?<![\\w'])" + Pattern.quote(name.replace("\"", "\"\"")) + "(?![\\w'])")
         .matcher(request.sql())
         .find();
+  }
+
+  boolean isUtc() {
+    return isUtc;
   }
 
   boolean isSchemaOnly() {
@@ -123,7 +128,10 @@ final class Execution {
   }
 
   private ProcessMessage executeStatement(Session opened, ProcessConnection output) {
-    String statement = StatementGuard.admitStatement(opened, request.sql());
+    ZonedStatement zoned = ZonedStatement.parseText(request.sql());
+    zoned.applyTimeZone(opened);
+    isUtc = zoned.isUtc();
+    String statement = StatementGuard.admitStatement(opened, zoned.statement());
     List<QueryParameter> parameters = request.parameters();
     List<ParameterUse> uses =
         parameters == null ? ParameterInference.inferUses(opened, statement) : List.of();

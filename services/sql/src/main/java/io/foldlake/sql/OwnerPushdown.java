@@ -102,7 +102,7 @@ final class OwnerPushdown {
     if (!scope.hasDistinctNames() || !scope.isRowExpression(predicate)) {
       return;
     }
-    var aggregates = new AggregateRewriter(trees, functions, scope);
+    var aggregates = new AggregateRewriter(trees, functions, scope, execution.isUtc());
     boolean isAggregating = aggregates.isAggregating(select);
     ScanPlan.TopN topN = isAggregating ? null : TopNFinder.findTopN(select, scope);
     if (isAggregating ? !aggregates.rewriteSelect(select) : topN == null) {
@@ -132,9 +132,12 @@ final class OwnerPushdown {
     String alias = source.path("alias").asText();
     if (hasType(source, "BASE_TABLE")) {
       String name = source.path("table_name").asText();
-      return source.at("/qualified_name/path").size() != 1
-              || !source.path("at_clause").isNull()
-              || commonTableNames.contains(foldCase(name))
+      List<String> path = SchemaNames.foldPath(source.at("/qualified_name/path"));
+      boolean isTable =
+          path.size() == 1
+              ? !commonTableNames.contains(path.getFirst())
+              : path.equals(List.of(SchemaNames.MAIN, foldCase(name)));
+      return !isTable || !source.path("at_clause").isNull()
           ? null
           : new TableCall(
               TableFunction.READ_TABLE,

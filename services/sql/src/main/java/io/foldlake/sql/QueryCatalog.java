@@ -104,6 +104,9 @@ final class QueryCatalog implements AutoCloseable {
     if (function == TableFunction.TABLES) {
       return SystemTable.listTables(service.listTables(), service.getClockSteps());
     }
+    if (function == TableFunction.INFORMATION_SCHEMA) {
+      return InformationSchema.createView((String) getArgument(function, arguments, 0), service);
+    }
     // NAME/TABLE_ID gives the table id of a position. A table name has no slash.
     String[] nameAndId = ((String) getArgument(function, arguments, 0)).split("/", 2);
     String tableName = nameAndId[0];

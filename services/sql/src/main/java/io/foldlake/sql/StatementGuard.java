@@ -27,7 +27,8 @@ final class StatementGuard {
   private static final int MAX_NESTING_DEPTH = 100;
 
   private static final Pattern EXPLAIN_PREFIX =
-      Pattern.compile("^\\s*EXPLAIN\\s+(ANALYZE\\s+)?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("^\\s*EXPLAIN\\b\\s*(ANALYZE\\b\\s*)?", Pattern.CASE_INSENSITIVE);
+  private static final Pattern BLANK_TOKEN = Pattern.compile("^\\s*+(?:--|/\\*|\\z)");
   private static final Pattern SHOW_TABLES =
       Pattern.compile("\\s*+SHOW\\s++(?:ALL\\s++)?TABLES[\\s;]*+", Pattern.CASE_INSENSITIVE);
   private static final SortedSet<String> ALLOWED_FUNCTIONS =
@@ -66,17 +67,22 @@ final class StatementGuard {
       throw FoldlakeException.invalidArgument(
           "the statement has a NUL character at index=%d", sql.indexOf(0));
     }
-    if (SHOW_TABLES.matcher(sql).matches()) {
+    List<String> tokens = session.splitTokens(sql);
+    String withoutComments =
+        tokens.stream().dropWhile(BLANK_TOKEN.asPredicate()).collect(Collectors.joining());
+    if (SHOW_TABLES.matcher(withoutComments).matches()) {
       return "FROM tables() ORDER BY table_name";
     }
-    List<String> tokens = session.splitTokens(sql);
+    checkNestingDepth(tokens);
+    String statement =
+        SchemaNames.resolveSchemas(
+            session, EXPLAIN_PREFIX.matcher(withoutComments).find() ? withoutComments : sql);
     String shape = removeConstants(tokens);
     if (ADMITTED_SHAPES.getIfPresent(shape) == null) {
-      checkNestingDepth(tokens);
-      checkStatement(session, sql);
+      checkStatement(session, statement);
       ADMITTED_SHAPES.put(shape, true);
     }
-    return sql;
+    return statement;
   }
 
   /** Replaces each plain constant that is not called like a function with a NUL character. */
@@ -178,7 +184,7 @@ final class StatementGuard {
         };
     if (readsCatalog) {
       throw FoldlakeException.invalidArgument(
-          "name=%s refers to DuckDB's own catalog, which has no Foldlake tables; use tables(),"
+          "name=%s refers to DuckDB's own catalog, which has no Foldlake tables; use information_schema,"
               + " DESCRIBE or read_table('NAME')",
           tableName);
     }

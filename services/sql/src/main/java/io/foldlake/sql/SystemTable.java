@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.RowBatch;
@@ -19,18 +20,26 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table with one row for each item. Only the columns that a query uses are computed. */
 final class SystemTable<T> implements RowSource {
   private static final int BATCH_ROW_COUNT = 256;
 
-  private final List<T> items;
+  private final long estimatedRowCount;
+  private final Function<List<ColumnFilter>, Stream<T>> listItems;
   private final List<ColumnDefinition> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> getters = new ArrayList<>();
 
-  private SystemTable(List<T> items) {
-    this.items = items;
+  SystemTable(List<T> items) {
+    this(items.size(), _ -> items.stream());
+  }
+
+  /** {@code listItems} is called for each scan, and may omit the items that its filters reject. */
+  SystemTable(long estimatedRowCount, Function<List<ColumnFilter>, Stream<T>> listItems) {
+    this.estimatedRowCount = estimatedRowCount;
+    this.listItems = listItems;
   }
 
   private SystemTable<T> addColumn(
@@ -40,7 +49,11 @@ final class SystemTable<T> implements RowSource {
     return this;
   }
 
-  private SystemTable<T> addInteger(String name, Function<T, @Nullable Object> getter) {
+  SystemTable<T> addString(String name, Function<T, @Nullable Object> getter) {
+    return addColumn(name, SqlTypes.STRING, getter);
+  }
+
+  SystemTable<T> addInteger(String name, Function<T, @Nullable Object> getter) {
     return addColumn(name, SqlTypes.BIGINT, getter);
   }
 
@@ -55,8 +68,8 @@ final class SystemTable<T> implements RowSource {
 
   static RowSource listTables(List<TableState> tables, ClockSteps steps) {
     return new SystemTable<>(tables)
-        .addColumn("table_name", SqlTypes.STRING, TableState::tableName)
-        .addColumn("table_id", SqlTypes.STRING, TableState::tableId)
+        .addString("table_name", TableState::tableName)
+        .addString("table_id", TableState::tableId)
         .addInteger("snapshot_id", TableState::headSnapshotId)
         .addTime("created_at", steps, TableState::createdAtMillis);
   }
@@ -80,7 +93,7 @@ final class SystemTable<T> implements RowSource {
     return new SystemTable<>(slices)
         .addInteger("bucket", FileSlice::bucket)
         .addInteger("run_id", FileSlice::runId)
-        .addColumn("file", SqlTypes.STRING, item -> item.slice().file().getName(tableId))
+        .addString("file", item -> item.slice().file().getName(tableId))
         .addInteger("file_bytes", item -> item.slice().file().sizeBytes())
         .addInteger("first_row", item -> item.slice().firstRow())
         .addInteger("row_count", item -> item.slice().rowCount());
@@ -88,7 +101,7 @@ final class SystemTable<T> implements RowSource {
 
   static RowSource listConsumers(TableState state, ClockSteps steps) {
     return new SystemTable<>(List.copyOf(state.consumers().entrySet()))
-        .addColumn("consumer", SqlTypes.STRING, Map.Entry::getKey)
+        .addString("consumer", Map.Entry::getKey)
         .addInteger("snapshot_id", entry -> entry.getValue().snapshotId())
         .addInteger(
             "lag_snapshots", entry -> state.headSnapshotId() - entry.getValue().snapshotId())
@@ -101,7 +114,7 @@ final class SystemTable<T> implements RowSource {
 
   static RowSource listTags(TableState state) {
     return new SystemTable<>(List.copyOf(state.tags().entrySet()))
-        .addColumn("tag", SqlTypes.STRING, Map.Entry::getKey)
+        .addString("tag", Map.Entry::getKey)
         .addInteger("snapshot_id", Map.Entry::getValue);
   }
 
@@ -112,14 +125,15 @@ final class SystemTable<T> implements RowSource {
 
   @Override
   public long estimateRowCount() {
-    return items.size();
+    return estimatedRowCount;
   }
 
   @Override
   public List<Split> createSplits(ScanPlan plan) {
     List<Integer> columnIndexes = plan.listInputColumns();
     return List.of(() ->
-        items.stream()
+        listItems
+            .apply(plan.filters())
             .gather(java.util.stream.Gatherers.windowFixed(BATCH_ROW_COUNT))
             .map(window ->
                 new RowBatch(

@@ -165,21 +165,28 @@ final class TableCallbacks {
     return type.cast(requireNonNull(OBJECTS.get(getLong(getter, owner))));
   }
 
-  /** Replaces an unqualified name that DuckDB's catalog lacks with a call of {@code read_table}. */
+  /** Replaces a name that DuckDB's catalog lacks with a call of a table function. */
   private static void resolveName(long[] arguments) {
     long info = arguments[0];
     try (Arena arena = Arena.ofConfined();
         Handle name = createHandle("qname", "replacement_scan_get_name", info)) {
-      if (getLong("qname_get_part_count", name.address()) != 1) {
+      long partCount = getLong("qname_get_part_count", name.address());
+      String schemaName =
+          partCount == 1
+              ? SchemaNames.MAIN
+              : SyntaxTrees.foldCase(DuckDb.getString("qname_get_part", name.address(), 0));
+      if (partCount > 2
+          || !List.of(SchemaNames.MAIN, SchemaNames.INFORMATION).contains(schemaName)) {
         return;
       }
-      String tableName = DuckDb.getString("qname_get_part", name.address(), 0);
+      TableFunction reader =
+          schemaName.equals(SchemaNames.MAIN)
+              ? TableFunction.READ_TABLE
+              : TableFunction.INFORMATION_SCHEMA;
+      String tableName = DuckDb.getString("qname_get_part", name.address(), partCount - 1);
       try (Handle function =
               createHandle(
-                  "qname",
-                  "qname_create",
-                  DuckDb.allocateViews(arena, TableFunction.READ_TABLE.getSqlName()),
-                  1);
+                  "qname", "qname_create", DuckDb.allocateViews(arena, reader.getSqlName()), 1);
           Handle argument =
               DuckDb.createValue(
                   getLong("context_get_factory", arguments[1]), "VARCHAR", tableName)) {

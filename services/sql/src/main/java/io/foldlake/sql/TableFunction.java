@@ -19,7 +19,9 @@ enum TableFunction {
   SNAPSHOTS,
   FILES,
   CONSUMERS,
-  TAGS;
+  TAGS,
+  /** Takes the name of a view. */
+  INFORMATION_SCHEMA;
 
   String getSqlName() {
     return name().toLowerCase(Locale.ROOT);
@@ -37,7 +39,7 @@ enum TableFunction {
   List<ColumnType> getParameterTypes() {
     return switch (this) {
       case TABLES -> List.of();
-      case READ_TABLE, SNAPSHOTS, FILES, CONSUMERS, TAGS -> List.of(STRING);
+      case READ_TABLE, SNAPSHOTS, FILES, CONSUMERS, TAGS, INFORMATION_SCHEMA -> List.of(STRING);
       case AT_SNAPSHOT -> List.of(STRING, BIGINT);
       case AT_TIME -> List.of(STRING, INSTANT);
       case AT_TAG -> List.of(STRING, STRING);

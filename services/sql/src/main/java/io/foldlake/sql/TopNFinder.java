@@ -7,8 +7,11 @@ import static io.foldlake.sql.SyntaxTrees.hasType;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.foldlake.format.ColumnType;
+import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.table.scan.ScanPlan;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +47,7 @@ final class TopNFinder {
     List<ScanPlan.SortKey> keys = new ArrayList<>();
     for (JsonNode order : modifiers.at("/0/orders")) {
       int index = scope.findColumn(resolveOrder(order.path("expression"), items));
-      if (index < 0) {
+      if (index < 0 || !hasStoredOrder(scope.getColumns().get(index).type())) {
         return null;
       }
       keys.add(
@@ -54,6 +57,12 @@ final class TopNFinder {
               order.path("null_order").asText().equals("NULLS FIRST")));
     }
     return new ScanPlan.TopN(keys, limitCount + offsetCount);
+  }
+
+  /** Returns whether DuckDB orders the values as their stored numbers or bytes. */
+  private static boolean hasStoredOrder(ColumnType type) {
+    return type.isStoredAsLong()
+        || EnumSet.of(Kind.STRING, Kind.BINARY, Kind.DECIMAL, Kind.UUID).contains(type.kind());
   }
 
   /** Returns whether {@code node} is a star that neither renames nor replaces a column. */

@@ -8,6 +8,8 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClientCommandsTest extends RunningClusterTest {
   private void assertFailure(int expectedExitCode, String expectedPrefix, String... arguments) {
@@ -49,6 +52,21 @@ class ClientCommandsTest extends RunningClusterTest {
         .contains("lifecycle");
     cluster.runCommand("table", "drop", "lifecycle");
     assertFailure(1, "TABLE_NOT_FOUND: ", "table", "describe", "lifecycle");
+  }
+
+  @Test
+  void importCreatesTableWithBucketCount(@TempDir Path directory) throws IOException {
+    String file = Files.writeString(directory.resolve("rows.csv"), "id\n1\n").toString();
+    cluster.runCommand("import", "bucketed", file, "--primary-key", "id", "--bucket-count", "3");
+    assertThat(client.openTable("bucketed").getBucketCount()).isEqualTo(3);
+    assertFailure(
+        1,
+        "INVALID_ARGUMENT: table=bucketed has bucket_count=3",
+        "import",
+        "bucketed",
+        file,
+        "--bucket-count",
+        "4");
   }
 
   @Test

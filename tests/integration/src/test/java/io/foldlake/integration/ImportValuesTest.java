@@ -70,7 +70,8 @@ class ImportValuesTest extends RunningClusterTest {
       throws IOException {
     FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
     var options =
-        new ImportOptions(file, format, UTF_8, List.of("id"), null, null, null, Map.of(), debezium);
+        new ImportOptions(
+            file, format, UTF_8, List.of("id"), null, null, null, Map.of(), null, debezium);
     return new FileImport(client, table, options, (_, _) -> {}).runImport();
   }
 

@@ -111,6 +111,15 @@ class SqlPushdownTest {
               "AAECAwQFBgcICQoLDA0ODw=="),
           createColumn(
               "day", ColumnType.Kind.DATE, "DATE", "1969-12-31", "2027-01-07", "2027-01-08"),
+          createColumn(
+              "clock", ColumnType.Kind.TIME, "TIME", "00:00:00", "04:30:00.000001", "23:59:59"),
+          createColumn(
+              "uid",
+              ColumnType.Kind.UUID,
+              "UUID",
+              "00000000-0000-0000-0000-000000000001",
+              "7fffffff-0000-0000-8000-000000000000",
+              "80000000-0000-0000-0000-000000000000"),
           createDecimal(4, "-99.99", "2.50", "0.00"),
           createDecimal(9, "-9999999.99", "2.50", "2.51"),
           createDecimal(18, "9999999999999999.99", "-0.01", "2.50"),
@@ -544,6 +553,17 @@ class SqlPushdownTest {
             "FROM (SELECT id FROM $T ORDER BY id LIMIT 50) WHERE id > 10")) {
       compareResults(template);
     }
+  }
+
+  @Test
+  void groupsByTheDaysOfTheStatementsTimeZone() throws SQLException {
+    String sql =
+        "SELECT z0::DATE::VARCHAR, hour(z0) FROM "
+            + TABLE
+            + " WHERE z0 < '2000-01-01' GROUP BY ALL";
+    assertThat(SqlTest.runQuery(actual, "SET TimeZone = 'Asia/Kolkata'; " + sql))
+        .containsExactly("1970-01-01, 5");
+    assertThat(SqlTest.runQuery(actual, sql)).containsExactly("1969-12-31, 23");
   }
 
   @Test

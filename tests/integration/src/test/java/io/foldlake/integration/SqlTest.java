@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Calendar;
@@ -111,7 +112,7 @@ class SqlTest extends RunningClusterTest {
                 "SELECT id, status FROM JDBC_ROWS WHERE id = ? OR status = ? OR charge > ? ORDER BY id")) {
       var metadata = connection.getMetaData();
       assertThat(metadata.getDatabaseProductName()).isEqualTo("Foldlake");
-      assertThat(readRows(metadata.getSchemas())).isEmpty();
+      assertThat(readRows(metadata.getSchemas(), "TABLE_SCHEM")).containsExactly("main");
       assertThat(readRows(metadata.getTables(null, "%", "jdbc\\_r_w%", null), "TABLE_NAME"))
           .containsExactly("jdbc_rows");
       assertThat(
@@ -154,6 +155,78 @@ class SqlTest extends RunningClusterTest {
           Calendar.getInstance(TimeZone.getTimeZone("UTC")));
       assertThat(readRows(statement.executeQuery())).containsExactly("second");
     }
+  }
+
+  @Test
+  void answersTheQueriesOfBiTools() throws Exception {
+    commitRows(createTable("reported"), List.of(1, "a", "4.50"), List.of(2, "a", "7.00"));
+    try (Connection connection = openConnection()) {
+      assertThat(
+              readRows(
+                  connection.getMetaData().getTables(null, "main", "reported", null),
+                  "TABLE_SCHEM"))
+          .containsExactly("main");
+      assertThat(
+              runQuery(
+                  connection,
+                  "SELECT \"main\".\"reported\".\"status\", sum(main.reported.id) FROM \"main\".\"reported\" GROUP BY 1"))
+          .containsExactly("a, 3");
+      assertThat(
+              runQuery(
+                  connection,
+                  "WITH reported AS (FROM main.reported WHERE id = 2) SELECT count(*) FROM reported"))
+          .containsExactly("1");
+      assertThat(
+              runQuery(
+                  connection,
+                  "SELECT table_schema, table_type, column_name, data_type, numeric_scale FROM information_schema.tables t"
+                      + " JOIN INFORMATION_SCHEMA.COLUMNS USING (table_schema, table_name)"
+                      + " WHERE table_name = 'reported' AND information_schema.columns.ordinal_position = 3"))
+          .containsExactly("main, BASE TABLE, charge, DECIMAL(12,2), 2");
+      assertThat(
+              runQuery(
+                  connection,
+                  "SELECT constraint_type, column_name FROM information_schema.table_constraints"
+                      + " JOIN information_schema.key_column_usage k USING (constraint_name) WHERE k.table_name = 'reported'"))
+          .containsExactly("PRIMARY KEY, id");
+      assertThat(runQuery(connection, "SELECT schema_name FROM information_schema.schemata"))
+          .containsExactly("main");
+      assertThat(
+              runQuery(
+                      connection,
+                      "-- Why slow?\n/* a /* b */ */ EXPLAIN SELECT count(*) FROM main.reported")
+                  .toString())
+          .containsIgnoringCase("owners");
+      assertThatThrownBy(() -> runQuery(connection, "SET TimeZone = 'Asia/Tokyo'"))
+          .hasMessageContaining("keeps no settings");
+    }
+    try (FlightClient flight =
+            FlightClient.builder(client.getAllocator(), new Location(cluster.getEndpoint(0)))
+                .build();
+        FlightStream types =
+            flight.getStream(
+                new FlightSqlClient(flight)
+                    .getXdbcTypeInfo(Types.DECIMAL)
+                    .getEndpoints()
+                    .getFirst()
+                    .getTicket())) {
+      assertThat(types.next()).isTrue();
+      assertThat(types.getRoot().contentToTSVString()).contains("DECIMAL\t3\t38");
+    }
+  }
+
+  @Test
+  void commandPrintsCsvPlansAndLocalTimes() {
+    assertThat(
+            cluster.runCommand(
+                "sql",
+                "--format",
+                "csv",
+                "SET TimeZone = 'Asia/Kolkata'; SELECT TIMESTAMPTZ '2027-01-07 20:00Z' AS t, t::DATE AS d, -1 AS n, NULL AS z, '' AS e, '=1,2' AS f"))
+        .isEqualTo("t,d,n,z,e,f\n2027-01-08T01:30:00+05:30,2027-01-08,-1,,\"\",\"'=1,2\"\n");
+    assertThat(cluster.runCommand("sql", "EXPLAIN SELECT 1"))
+        .contains("╮\n")
+        .doesNotContain("\\x0a");
   }
 
   @Test

@@ -463,7 +463,7 @@ class SqlValuesTest {
     assertThatThrownBy(() -> runQuery("SELECT \"CODE\" FROM read_table('pg_class')"))
         .hasStackTraceContaining("CODE_1");
     for (String sql :
-        List.of("FROM pg_class", "FROM information_schema.tables", "FROM (SHOW TABLES)")) {
+        List.of("FROM pg_class", "FROM system.information_schema.tables", "FROM (SHOW TABLES)")) {
       assertThatThrownBy(() -> runQuery(sql))
           .as(sql)
           .hasStackTraceContaining("DuckDB's own catalog");

@@ -58,6 +58,12 @@ final class ImportCommand extends ClientCommand {
   List<String> primaryKey = new ArrayList<>();
 
   @Option(
+      names = "--bucket-count",
+      paramLabel = "COUNT",
+      description = "The number of hash partitions of the created table. It cannot be changed.")
+  @Nullable Integer bucketCount;
+
+  @Option(
       names = "--option",
       paramLabel = "NAME=VALUE",
       description = "An option of the created table, such as merge_rule=first_row. Repeatable.")
@@ -152,6 +158,7 @@ final class ImportCommand extends ClientCommand {
             decimalMark,
             leadingApostrophe,
             tableOptions,
+            bucketCount,
             isDebezium ? new DebeziumOptions(sourceTables, decimalMode) : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);

@@ -3,6 +3,7 @@ package io.foldlake.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.foldlake.client.ArrowValues;
+import io.foldlake.transfer.CsvText;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -38,13 +39,15 @@ final class Printer {
   enum Format {
     TEXT,
     JSON,
-    JSONL
+    JSONL,
+    CSV
   }
 
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
-      description = "text (the default), json (one value) or jsonl (one row a line).")
+      description =
+          "text (the default), json (one value), jsonl (one row a line) or csv (for rows).")
   Format format = Format.TEXT;
 
   /** Unlike {@code System.out}, this reports a closed pipe or a full disk. */
@@ -53,13 +56,19 @@ final class Printer {
           new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), StandardCharsets.UTF_8),
           1 << 16);
 
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
+  static boolean isTerminal() {
+    java.io.Console console = System.console();
+    return console != null && console.isTerminal();
+  }
+
   boolean isText() {
     return format == Format.TEXT;
   }
 
-  /** Prints {@code text} in the text format, and {@code value} in the others. */
+  /** Prints {@code text} in the text and CSV formats, and else {@code value}. */
   void printResult(Object value, String text) throws IOException {
-    printLine(isText() ? text : MAPPER.writeValueAsString(value));
+    printLine(isText() || format == Format.CSV ? text : MAPPER.writeValueAsString(value));
   }
 
   void printLine(String line) throws IOException {
@@ -76,7 +85,7 @@ final class Printer {
     rows.finishRows();
   }
 
-  RowPrinter startRows(Schema schema) {
+  RowPrinter startRows(Schema schema) throws IOException {
     return startRows(listNames(schema));
   }
 
@@ -84,7 +93,7 @@ final class Printer {
     return schema.getFields().stream().map(Field::getName).toList();
   }
 
-  RowPrinter startRows(List<String> columns) {
+  RowPrinter startRows(List<String> columns) throws IOException {
     return new RowPrinter(columns);
   }
 
@@ -129,18 +138,21 @@ final class Printer {
     private List<String> columns = List.of();
     private final List<List<String>> bufferedLines = new ArrayList<>();
     private int[] widths = new int[0];
+    private final boolean isOnTerminal = format == Format.CSV && isTerminal();
     private long rowCount;
     private long bufferedCharacterCount;
 
-    private RowPrinter(List<String> columns) {
+    private RowPrinter(List<String> columns) throws IOException {
       setColumns(columns);
     }
 
-    private void setColumns(List<String> names) {
+    private void setColumns(List<String> names) throws IOException {
       columns = names;
       widths = new int[names.size()];
       if (isText()) {
         bufferLine(names);
+      } else if (format == Format.CSV) {
+        printCsvRecord(names);
       }
     }
 
@@ -176,6 +188,8 @@ final class Printer {
         if (bufferedLines.size() > MEASURED_ROW_COUNT || bufferedCharacterCount > 1 << 24) {
           flushRows();
         }
+      } else if (format == Format.CSV) {
+        printCsvRecord(values);
       } else {
         Map<String, @Nullable Object> fields = new LinkedHashMap<>();
         for (int index = 0; index < columns.size(); index++) {
@@ -187,6 +201,18 @@ final class Printer {
         output.append(MAPPER.writeValueAsString(fields)).append(format == Format.JSONL ? "\n" : "");
       }
       rowCount++;
+    }
+
+    private void printCsvRecord(List<? extends @Nullable Object> values) throws IOException {
+      List<@Nullable Object> cells = new ArrayList<>();
+      for (Object value : values) {
+        cells.add(
+            value instanceof List || value instanceof Map
+                ? MAPPER.writeValueAsString(value)
+                : value);
+      }
+      String line = CsvText.formatRecord(cells);
+      output.append(isOnTerminal ? formatText(line) : line).append('\n');
     }
 
     private void bufferLine(List<? extends @Nullable Object> values) {

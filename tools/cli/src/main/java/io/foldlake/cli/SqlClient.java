@@ -6,13 +6,20 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.arrow.flight.FlightClient;
@@ -29,6 +36,7 @@ import org.apache.arrow.vector.complex.BaseListVector;
 import org.apache.arrow.vector.complex.FixedSizeListVector;
 import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.complex.StructVector;
+import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +44,19 @@ import org.jspecify.annotations.Nullable;
 /** Runs statements over Flight SQL on the first gateway that answers, and prints their rows. */
 final class SqlClient implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final List<String> PLAN_COLUMNS = List.of("explain_key", "explain_value");
+  private static final Pattern TIME_ZONE_SETTING =
+      Pattern.compile(
+          "(?i)\\s*+(?:(?<set>SET\\s+TIME\\s*ZONE\\b[^;]*)|(?<reset>RESET\\s+TIME\\s*ZONE))[\\s;]*");
 
   private final BufferAllocator allocator = new RootAllocator();
   private final List<FlightClient> gateways = new ArrayList<>();
   private final Duration retryTimeout;
   private int gatewayIndex;
+
+  /** A gateway keeps no settings, so each statement is sent after this text. */
+  private String timeZonePrefix = "";
+
   private volatile @Nullable FlightStream runningStream;
 
   SqlClient(ClientOptions options) {
@@ -53,8 +69,20 @@ final class SqlClient implements AutoCloseable {
   /** Prints the result of a statement and returns its row count. Throws CommandFailure. */
   long printResult(String sql, Printer printer) throws IOException {
     try {
-      FlightStream stream = openStream(sql);
-      Printer.RowPrinter rows = printer.startRows(getUniqueNames(stream.getSchema()));
+      Matcher setting = TIME_ZONE_SETTING.matcher(sql);
+      if (setting.matches()) {
+        String prefix = setting.group("reset") == null ? setting.group("set") + ";" : "";
+        // The gateway refuses an unknown zone.
+        openStream(prefix + "SELECT 1");
+        timeZonePrefix = prefix;
+        return 0;
+      }
+      FlightStream stream = openStream(timeZonePrefix + sql);
+      List<String> names = getUniqueNames(stream.getSchema());
+      if (printer.isText() && names.equals(PLAN_COLUMNS)) {
+        return printPlans(stream, printer);
+      }
+      Printer.RowPrinter rows = printer.startRows(names);
       while (stream.next()) {
         VectorSchemaRoot batch = stream.getRoot();
         for (int row = 0; row < batch.getRowCount(); row++) {
@@ -71,14 +99,26 @@ final class SqlClient implements AutoCloseable {
       throw new CommandFailure(
           e.status().code() == FlightStatusCode.CANCELLED
               ? "The query was cancelled."
-              : e.status()
-                  .description()
-                  .lines()
-                  .map(Printer::formatText)
-                  .collect(Collectors.joining("\n")));
+              : formatLines(e.status().description()));
     } finally {
       closeStream();
     }
+  }
+
+  /** Prints the result of EXPLAIN, which is a drawing of several lines. */
+  private static long printPlans(FlightStream stream, Printer printer) throws IOException {
+    long planCount = 0;
+    while (stream.next()) {
+      FieldVector plans = stream.getRoot().getVector(1);
+      for (int row = 0; row < plans.getValueCount(); row++, planCount++) {
+        printer.printLine(formatLines(String.valueOf(plans.getObject(row))));
+      }
+    }
+    return planCount;
+  }
+
+  private static String formatLines(String text) {
+    return text.lines().map(Printer::formatText).collect(Collectors.joining("\n"));
   }
 
   /** Stops the statement that another thread is running. */
@@ -161,9 +201,19 @@ final class SqlClient implements AutoCloseable {
         };
     return switch (value) {
       case null -> null;
+      case Instant instant ->
+          formatInstant(instant, (ArrowType.Timestamp) vector.getField().getType());
       case org.apache.arrow.vector.PeriodDuration interval -> interval.toISO8601IntervalString();
       default -> isNested ? ArrowValues.convertToJson(value) : value;
     };
+  }
+
+  /** Shows an instant in the zone of the statement, which is that of its Arrow type. */
+  private static String formatInstant(Instant instant, ArrowType.Timestamp type) {
+    ZonedDateTime time = instant.atZone(TimeZone.getTimeZone(type.getTimezone()).toZoneId());
+    return time.getOffset().equals(ZoneOffset.UTC)
+        ? instant.toString()
+        : DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time);
   }
 
   private static List<@Nullable Object> readElements(

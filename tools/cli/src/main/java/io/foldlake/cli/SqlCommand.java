@@ -21,7 +21,7 @@ final class SqlCommand extends ClientCommand {
     try (SqlClient client = new SqlClient(createClientOptions())) {
       if (statement != null) {
         client.printResult(statement, printer);
-      } else if (isTerminal()) {
+      } else if (Printer.isTerminal()) {
         SqlShell.runShell(client, printer);
       } else {
         String script =
@@ -34,12 +34,6 @@ final class SqlCommand extends ClientCommand {
       }
     }
     return 0;
-  }
-
-  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
-  private static boolean isTerminal() {
-    java.io.Console console = System.console();
-    return console != null && console.isTerminal();
   }
 
   private static void checkScriptComplete(String script) {

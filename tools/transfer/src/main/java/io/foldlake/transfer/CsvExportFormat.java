@@ -99,7 +99,7 @@ final class CsvExportFormat {
     }
   }
 
-  private static String formatLine(List<@Nullable String> values, IntPredicate isAlwaysQuoted)
+  static String formatLine(List<@Nullable String> values, IntPredicate isAlwaysQuoted)
       throws IOException {
     var line = new StringWriter();
     try (CsvWriter csv = createWriter(line, isAlwaysQuoted)) {

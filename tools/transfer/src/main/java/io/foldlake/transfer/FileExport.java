@@ -103,10 +103,7 @@ public final class FileExport {
           for (int column = 0; column < values.length; column++) {
             Object value = readValue(batch.getVector(column), row);
             String text = value == null ? null : String.valueOf(ArrowValues.convertToJson(value));
-            values[column] =
-                text == null || (value instanceof Number && !text.equals("-Infinity"))
-                    ? text
-                    : SpreadsheetText.escapeText(text);
+            values[column] = text == null ? null : CsvText.escapeValue(value, text);
             if (text != null && !text.equals(values[column])) {
               hasEscapes = true;
               omitsLineEnding |= isHeaderAmbiguous && CsvExportFormat.needsQuotes("'" + text);

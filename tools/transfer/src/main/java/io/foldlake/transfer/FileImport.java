@@ -202,6 +202,11 @@ public final class FileImport {
           "table=%s has primary_key=%s, not %s",
           tableName, table.getPrimaryKey(), options.primaryKey());
     }
+    if (options.bucketCount() != null && options.bucketCount() != table.getBucketCount()) {
+      throw FoldlakeException.invalidArgument(
+          "table=%s has bucket_count=%d, not %d",
+          tableName, table.getBucketCount(), options.bucketCount());
+    }
     if (!options.tableOptions().isEmpty()) {
       Map<String, String> actual = table.describeTable().options();
       if (!actual.entrySet().containsAll(options.tableOptions().entrySet())) {
@@ -232,7 +237,12 @@ public final class FileImport {
                     keysByColumn.getOrDefault(field.getName(), field.getName()), field.getType()))
             .toList();
     Table table =
-        client.createTable(tableName, new Schema(fields), primaryKey, null, options.tableOptions());
+        client.createTable(
+            tableName,
+            new Schema(fields),
+            primaryKey,
+            options.bucketCount(),
+            options.tableOptions());
     createdTable = table;
     return table;
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
  * @param leadingApostrophe how to read {@code '=1} in CSV; null to take it from an export's header
  * @param tableOptions of the table to create; else a subset of the table's
+ * @param bucketCount of the table to create; else the table's. Null for the default, or for any
  * @param debezium set if the lines of a JSON Lines file or pipe are change events
  */
 public record ImportOptions(
@@ -26,6 +27,7 @@ public record ImportOptions(
     @Nullable DecimalMark decimalMark,
     @Nullable LeadingApostrophe leadingApostrophe,
     Map<String, String> tableOptions,
+    @Nullable Integer bucketCount,
     @Nullable DebeziumOptions debezium) {
   public static final Path STANDARD_INPUT = Path.of("-");
 

@@ -36,6 +36,7 @@ class TextParsingTest {
         null,
         null,
         Map.of(),
+        null,
         null);
   }
 
