@@ -80,3 +80,24 @@ waiting for the scrubber.
 
 A scenario runs under one fixed schedule, which any change to server code reshuffles. To see whether they depend on it,
 the 25 cases ran under 30 other seeds each. One of 750 failed, in the test: it read changes without reading the head first.
+
+## Charging for resources
+
+Messages, tasks and disk operations were free, so no seed could show overload. Each node now has a processor, two links and a disk.
+
+| Option | Assessment |
+|---|---|
+| Measure each task's real CPU time or allocation | A seed would not repeat |
+| One queue in order of arrival | A heartbeat would wait behind a megabyte, which separate connections and threads prevent |
+| Share each resource equally among its jobs, with weights for `nice` | Chosen. Rows are charged by the bytes that move, not by the work on them |
+
+The first goodput check sent the ordinary random commits, and failed 2 of 160 seeds without any fault left. Both had limits so small that nearly every commit was large, and a
+table prepares those one at a time. The check now sends one-row commits. Of 300 further seeds, 285 had recovered within 1 s, and the slowest in under 8 s.
+The simulation's tests took 211 s of CPU before and 214 s after, with the build, one run each.
+
+The seeds' traffic is too light to saturate a healthy node. Overload is covered by `OverloadScenarioTest` and `SlowNodeScenarioTest`, which also reproduced these:
+
+| Case | Cause | Fix |
+|---|---|---|
+| `compact` under a steady writer made 25 large merges of 16 buckets | Every plan requested all buckets again, and the first eight took the slots | The committer names the remaining buckets |
+| A hot bucket's chunk had 392 KB, with a limit of 64 KiB | Rows in memory counted as spread evenly, with no key to cut at | A gateway samples one key for each 1/32 of a chunk. Exact sizes by bucket would cost every small commit, and give no cut |
