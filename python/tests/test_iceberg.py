@@ -179,6 +179,36 @@ def create_generators(generator, engine):
             yield pa.timestamp(unit, time_zone), draw_integer(bit_count)
 
 
+def test_reads_nested_columns(client, engine):
+    stop = pa.struct({"fee": pa.decimal128(30, 2), "due": pa.timestamp("ms"), "is_final": pa.bool_()})
+    counts = pa.map_(pa.string(), pa.list_(pa.int16()))
+    schema = pa.schema(
+        [COUNTER_SCHEMA.field("id"), pa.field("stop", stop, nullable=False), ("counts", counts)]
+    )
+    table = create_table(client, schema, bucket_count=1)
+    rows = [
+        {
+            "id": key,
+            "stop": {"fee": Decimal(key), "due": None, "is_final": key % 3 == 0},
+            "counts": {"a": [key % 100, None], "b": []} if key % 5 else None,
+        }
+        for key in range(40_000)
+    ]
+    table.upsert_rows(rows)
+    table.delete_rows(range(100))
+
+    if isinstance(engine, PyIceberg):
+        assert_same_rows(engine.read_table(table.name, schema)[1], table.scan_rows().to_arrow())
+    else:
+        result = engine.run_statement(
+            "SELECT count(*), count(counts), sum(stop.fee), sum(element_at(element_at(counts, 'a'), 1))"
+            f" FROM foldlake.main.{table.name} WHERE stop.is_final AND id >= 50"
+        )
+        keys = range(102, 40_000, 3)
+        counted = [key % 100 for key in keys if key % 5]
+        assert list(map(Decimal, result[0])) == [len(keys), len(counted), sum(keys), sum(counted)]
+
+
 def test_reads_every_type_and_encoding(client, engine):
     generator = random.Random(2)
     generators = [

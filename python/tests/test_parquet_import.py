@@ -192,7 +192,7 @@ def test_skips_an_unnamed_pandas_index_only_if_it_numbers_the_rows(import_file, 
 @pytest.mark.parametrize(
     ("columns", "expected_error"),
     [
-        ({"id": [1], "stops": [[1, 2]]}, "column=stops is a list"),
+        ({"id": [[1, 2]]}, "column=id has the nested type"),
         ({"id": [1, None]}, "column=id: null at row=1"),
     ],
 )

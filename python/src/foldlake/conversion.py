@@ -19,12 +19,12 @@ _BATCH_BYTES = 2 << 20
 
 
 def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
-    """Return `rows` as an Arrow table. `schema` is used only for an empty list."""
+    """Return `rows` as an Arrow table. `schema` shapes nested values, and types an empty list."""
     pandas = sys.modules.get("pandas")
     try:
         if pandas is not None and isinstance(rows, pandas.DataFrame):
             # A named index holds data, such as the key. An unnamed one only numbers the rows.
-            rows = _convert_pandas_objects(pandas, rows)
+            rows = _convert_pandas_objects(pandas, rows, schema)
             table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
             return correct_temporal_columns(table, lambda name: _find_pandas_objects(rows, name))
         if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
@@ -33,7 +33,10 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
                 return schema.empty_table()
             rows = {name: [row.get(name) for row in rows] for name in names}
         if isinstance(rows, Mapping):
-            rows = {**rows, **_convert_object_columns({name: _find_objects(rows[name]) for name in rows})}
+            rows = {
+                **rows,
+                **_convert_object_columns({name: _find_objects(rows[name]) for name in rows}, schema),
+            }
             return correct_temporal_columns(pa.table(rows), lambda name: _find_objects(rows[name]))
         return pa.table(rows)
     except InvalidArgumentError:
@@ -44,14 +47,21 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
         ) from error
 
 
-def _convert_object_columns(columns: Mapping[str, Sequence[Any] | None]) -> dict[str, pa.Array]:
-    arrays = {name: convert_objects(values) for name, values in columns.items() if values is not None}
+def _convert_object_columns(
+    columns: Mapping[str, Sequence[Any] | None], schema: pa.Schema | None
+) -> dict[str, pa.Array]:
+    types = {field.name: field.type for field in schema or []}
+    arrays = {
+        name: convert_objects(name, values, types.get(name))
+        for name, values in columns.items()
+        if values is not None
+    }
     return {name: array for name, array in arrays.items() if array is not None}
 
 
-def _convert_pandas_objects(pandas: Any, frame: Any) -> Any:
+def _convert_pandas_objects(pandas: Any, frame: Any, schema: pa.Schema | None) -> Any:
     names = [name for name in (*frame.columns, *frame.index.names) if isinstance(name, str)]
-    arrays = _convert_object_columns({name: _find_pandas_objects(frame, name) for name in names})
+    arrays = _convert_object_columns({name: _find_pandas_objects(frame, name) for name in names}, schema)
     if index_names := [name for name in arrays if name not in frame.columns]:
         frame = frame.reset_index(index_names)
     return (
@@ -143,12 +153,23 @@ def _flatten_column(column: pa.ChunkedArray, plain_type: pa.DataType) -> pa.Chun
         return pa.chunked_array(
             [chunk.dictionary.cast(plain_type).take(chunk.indices) for chunk in column.chunks], plain_type
         )
-    return column.cast(plain_type)
+    return column if column.type == plain_type else column.cast(plain_type)
 
 
 def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_dictionary(data_type):
         return _get_plain_type(data_type.value_type)
+    if pa.types.is_struct(data_type):
+        return pa.struct([field.with_type(_get_plain_type(field.type)) for field in data_type])
+    if pa.types.is_map(data_type):
+        return pa.map_(_get_plain_type(data_type.key_type), _get_plain_type(data_type.item_type))
+    if (
+        pa.types.is_list(data_type)
+        or pa.types.is_large_list(data_type)
+        or pa.types.is_fixed_size_list(data_type)
+    ):
+        element_type = _get_plain_type(data_type.value_type)
+        return data_type if element_type == data_type.value_type else pa.large_list(element_type)
     if pa.types.is_string_view(data_type):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(data_type) else data_type

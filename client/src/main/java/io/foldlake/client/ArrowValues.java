@@ -1,5 +1,7 @@
 package io.foldlake.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.UuidText;
@@ -12,6 +14,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +37,8 @@ import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -50,7 +55,46 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowValues {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
+  /** Writes a value that is neither null nor nested. Throws IllegalArgumentException. */
+  public interface ScalarWriter {
+    void writeValue(FieldVector vector, int rowIndex, Object value);
+  }
+
   private ArrowValues() {}
+
+  /** Returns whether a vector has lists, structs or maps, whose values are lists and maps. */
+  public static boolean isNested(FieldVector vector) {
+    return vector instanceof ListVector || vector instanceof StructVector;
+  }
+
+  /**
+   * Writes a list, a map or their JSON text to a nested vector, after its earlier rows. Throws
+   * IllegalArgumentException.
+   */
+  public static void writeNestedValue(
+      FieldVector vector, int rowIndex, Object value, ScalarWriter scalars) {
+    NestedValues.writeValue(
+        vector,
+        rowIndex,
+        value instanceof String json ? NestedValues.parseJson(json) : value,
+        scalars);
+  }
+
+  /** Copies a value to a vector of the same type, after its earlier rows. */
+  public static void copyValue(
+      FieldVector source, int sourceIndex, FieldVector target, int targetIndex) {
+    if (isNested(source)) {
+      NestedValues.copyValue(source, sourceIndex, target, targetIndex);
+    } else {
+      target.copyFromSafe(sourceIndex, targetIndex, source);
+    }
+  }
+
+  /** Returns the text of a result of {@link #readValue}, which is JSON for a nested one. */
+  public static String formatValue(Object value) {
+    Object json = requireNonNull(convertToJson(value));
+    return json instanceof List || json instanceof Map ? Json.formatValue(json) : json.toString();
+  }
 
   /**
    * Returns a batch of rows, each given as values in the order of the schema. The caller closes it.
@@ -115,7 +159,7 @@ public final class ArrowValues {
               Math.floorMod(value, unitsPerSecond) * (NANOS_PER_SECOND / unitsPerSecond));
       return hasTimeZone(type) ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
     }
-    return vector.getObject(rowIndex);
+    return isNested(vector) ? NestedValues.readValue(vector, rowIndex) : vector.getObject(rowIndex);
   }
 
   /**
@@ -132,6 +176,16 @@ public final class ArrowValues {
     if (value instanceof LocalDateTime timestamp) {
       return java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(timestamp);
     }
+    if (value instanceof List<?> elements) {
+      List<@Nullable Object> converted = new ArrayList<>();
+      elements.forEach(element -> converted.add(convertToJson(element)));
+      return converted;
+    }
+    if (value instanceof Map<?, ?> entries) {
+      Map<String, @Nullable Object> converted = new LinkedHashMap<>();
+      entries.forEach((key, entry) -> converted.put(formatValue(key), convertToJson(entry)));
+      return converted;
+    }
     if (value instanceof LocalTime time) {
       return java.time.format.DateTimeFormatter.ISO_LOCAL_TIME.format(time);
     }
@@ -144,6 +198,8 @@ public final class ArrowValues {
     try {
       if (value == null) {
         vector.setNull(rowIndex);
+      } else if (isNested(vector)) {
+        writeNestedValue(vector, rowIndex, value, ArrowValues::writeValue);
       } else if (vector instanceof VarBinaryVector binaries) {
         binaries.setSafe(
             rowIndex,

@@ -6,12 +6,13 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.arrow.compression.Lz4CompressionCodec;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.Buffer;
 import org.apache.arrow.flatbuf.CompressionType;
+import org.apache.arrow.flatbuf.FieldNode;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
@@ -42,21 +43,24 @@ final class BatchDecoder implements AutoCloseable {
   }
 
   /** The buffers of a batch, at their offsets in one allocation. Closing it releases that. */
-  record DecodedBatch(int rowCount, int[] nullCounts, ArrowBuf memory, int[] offsets, int[] sizes)
+  record DecodedBatch(
+      int rowCount, int[] lengths, int[] nullCounts, ArrowBuf memory, int[] offsets, int[] sizes)
       implements AutoCloseable {
     /** Replaces the content of {@code rows}, which keeps the memory until it is cleared. */
     void loadVectors(VectorSchemaRoot rows) {
       int bufferIndex = 0;
-      for (int column = 0; column < nullCounts.length; column++) {
-        FieldVector vector = rows.getVector(column);
-
+      List<FieldVector> vectors = new ArrayList<>(nullCounts.length);
+      flattenTrees(rows.getFieldVectors(), FieldVector::getChildrenFromFields, vectors);
+      for (int nodeIndex = 0; nodeIndex < nullCounts.length; nodeIndex++) {
+        FieldVector vector = vectors.get(nodeIndex);
         List<ArrowBuf> buffers = new ArrayList<>(3);
         for (int count = TypeLayout.getTypeBufferCount(vector.getField().getType());
             count > 0;
             count--, bufferIndex++) {
           buffers.add(memory.slice(offsets[bufferIndex], sizes[bufferIndex]));
         }
-        vector.loadFieldBuffers(new ArrowFieldNode(rowCount, nullCounts[column]), buffers);
+        vector.loadFieldBuffers(
+            new ArrowFieldNode(lengths[nodeIndex], nullCounts[nodeIndex]), buffers);
       }
       rows.setRowCount(rowCount);
     }
@@ -89,7 +93,15 @@ final class BatchDecoder implements AutoCloseable {
     int[] sizes = new int[sources.length];
     int totalBytes = 0;
     int bufferIndex = 0;
-    for (Field field : schema.getFields()) {
+    List<Field> fields = new ArrayList<>(batch.nodesLength());
+    flattenTrees(schema.getFields(), Field::getChildren, fields);
+    int[] lengths = new int[fields.size()];
+    int[] nullCounts = new int[fields.size()];
+    for (int nodeIndex = 0; nodeIndex < fields.size(); nodeIndex++) {
+      Field field = fields.get(nodeIndex);
+      FieldNode node = batch.nodes(nodeIndex);
+      lengths[nodeIndex] = Math.toIntExact(node.length());
+      nullCounts[nodeIndex] = Math.toIntExact(node.nullCount());
       for (int index = 0;
           index < TypeLayout.getTypeBufferCount(field.getType());
           index++, bufferIndex++) {
@@ -98,7 +110,7 @@ final class BatchDecoder implements AutoCloseable {
         // Arrow would allocate the bitmap that a column without nulls omits.
         sizes[bufferIndex] =
             index == 0
-                ? Math.max(sources[bufferIndex].size(), (Math.toIntExact(batch.length()) + 7) / 8)
+                ? Math.max(sources[bufferIndex].size(), (lengths[nodeIndex] + 7) / 8)
                 : sources[bufferIndex].size();
         offsets[bufferIndex] = totalBytes;
         totalBytes = Math.addExact(totalBytes, padLength(sizes[bufferIndex]));
@@ -119,17 +131,27 @@ final class BatchDecoder implements AutoCloseable {
           decompressZstd(message.bytes(), source, view, offsets[index]);
         }
       }
-      int[] nullCounts = new int[batch.nodesLength()];
-      Arrays.setAll(nullCounts, column -> Math.toIntExact(batch.nodes(column).nullCount()));
       DecodedBatch decoded =
-          new DecodedBatch(message.getRowCount(), nullCounts, memory, offsets, sizes);
+          new DecodedBatch(message.getRowCount(), lengths, nullCounts, memory, offsets, sizes);
       if (message.rowMask() != null) {
-        new RowCompactor(decoded, message.rowMask()).compactColumns(schema);
+        new RowCompactor(decoded).compactFields(schema.getFields(), message.rowMask());
       }
       return decoded;
     } catch (RuntimeException e) {
       memory.close();
       throw e;
+    }
+  }
+
+  /** Adds the nodes in the depth-first order that a record batch has. */
+  private static <T> void flattenTrees(
+      List<T> roots, Function<T, List<T>> getChildren, List<T> nodes) {
+    for (T root : roots) {
+      nodes.add(root);
+      List<T> children = getChildren.apply(root);
+      if (!children.isEmpty()) {
+        flattenTrees(children, getChildren, nodes);
+      }
     }
   }
 

@@ -86,7 +86,8 @@ final class BatchLoader implements AutoCloseable {
       int remainingCount = all.getRowCount() - droppedCount;
       for (int column = 0; column < all.getFieldVectors().size(); column++) {
         for (int row = 0; row < remainingCount; row++) {
-          remainder.getVector(column).copyFromSafe(droppedCount + row, row, all.getVector(column));
+          ArrowValues.copyValue(
+              all.getVector(column), droppedCount + row, remainder.getVector(column), row);
         }
       }
       remainder.setRowCount(remainingCount);

@@ -36,6 +36,14 @@ final class Json {
     }
   }
 
+  static String formatValue(Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Parses a value; no bytes give a node without fields. */
   static JsonNode parseValue(byte[] bytes) {
     try {

@@ -16,7 +16,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.arrow.compression.CommonsCompressionFactory;
 import org.apache.arrow.flight.impl.Flight;
@@ -25,6 +27,7 @@ import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.VectorUnloader;
 import org.apache.arrow.vector.compression.CompressionUtil;
+import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.ipc.WriteChannel;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
@@ -32,6 +35,7 @@ import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.junit.jupiter.api.AfterEach;
@@ -49,7 +53,17 @@ class BatchDecoderTest {
               Field.nullable("charge", new ArrowType.Decimal(12, 2, 128)),
               Field.nullable("day", new ArrowType.Date(DateUnit.DAY)),
               Field.nullable("local", new ArrowType.Timestamp(TimeUnit.NANOSECOND, null)),
-              Field.nullable("instant", new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC"))));
+              Field.nullable("instant", new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC")),
+              new Field(
+                  "stops",
+                  FieldType.nullable(ArrowType.List.INSTANCE),
+                  List.of(
+                      new Field(
+                          "item",
+                          FieldType.nullable(ArrowType.Struct.INSTANCE),
+                          List.of(
+                              Field.nullable("city", ArrowType.Utf8.INSTANCE),
+                              Field.nullable("id", UuidType.INSTANCE)))))));
 
   private final BufferAllocator allocator = new RootAllocator();
 
@@ -72,7 +86,16 @@ class BatchDecoderTest {
               BigDecimal.valueOf(random.nextInt(), 2),
               LocalDate.ofEpochDay(row - 250),
               LocalDateTime.of(1969, 12, 31, 23, 59, 59, row),
-              Instant.ofEpochMilli(random.nextInt())));
+              Instant.ofEpochMilli(random.nextInt()),
+              row % 7 == 0
+                  ? null
+                  : random
+                      .ints(row % 4)
+                      .mapToObj(number ->
+                          number % 3 == 0
+                              ? null
+                              : Map.of("city", "c" + number, "id", new UUID(number, 1)))
+                      .toList()));
     }
     var codec =
         codecType == CompressionUtil.CodecType.NO_COMPRESSION

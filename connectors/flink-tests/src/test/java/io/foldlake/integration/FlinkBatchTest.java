@@ -3,6 +3,7 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
 import io.foldlake.client.TableDescription.ColumnDescription;
@@ -65,6 +66,31 @@ class FlinkBatchTest {
     cluster.commitRows("events", List.of(3L, opening.plusNanos(1000), event));
     assertThatThrownBy(() -> runQuery("SELECT * FROM events"))
         .hasStackTraceContaining("whose microseconds Flink's TIME cannot hold");
+  }
+
+  @Test
+  void readsAndWritesNestedValues() throws Exception {
+    for (String name : List.of("routes", "routes_copy")) {
+      createTable(name, "stops ARRAY<ROW<city STRING, due TIMESTAMP(6), fee DECIMAL(30, 2)>>", "");
+      tables.executeSql("ALTER TABLE " + name + " ADD counts MAP<STRING, ARRAY<INT>>");
+    }
+    String stops =
+        "[{\"city\":\"Zürich, longer than a slot\",\"due\":\"2027-01-07T04:30:00.000001\",\"fee\":\"1.50\"},"
+            + "null,{\"city\":null,\"due\":null,\"fee\":null}]";
+    String counts = "{\"z\":[1,null],\"a\":[],\"m\":null}";
+    cluster.commitRows(
+        "routes",
+        List.of(1L, stops, counts),
+        Arrays.asList(2L, null, null),
+        List.of(3L, "[]", "{}"));
+
+    tables.executeSql("INSERT INTO routes_copy SELECT * FROM routes").await();
+
+    assertThat(cluster.scanRows("routes_copy").stream().map(ArrowValues::formatValue))
+        .containsExactlyInAnyOrder(
+            "[1," + stops + "," + counts + "]", "[2,null,null]", "[3,[],{}]");
+    assertThat(runQuery("SELECT stops[1].fee, counts['z'][1] FROM routes WHERE id = 1"))
+        .containsExactly(Row.of(new BigDecimal("1.50"), 1));
   }
 
   @Test

@@ -131,7 +131,7 @@ public final class ChangelogBatch {
       return ColumnDecoder.createNullColumn(column, stored.rowCount(), null);
     }
     ArrowField field = fields.get(index);
-    ArrowArray array = stored.readArray(index, field.type());
+    ArrowArray array = stored.readArray(index, field);
     return requireNonNull(
         new ColumnDecoder(field, column)
             .decodeRows(array, 0, stored.rowCount(), null, Integer.MAX_VALUE));

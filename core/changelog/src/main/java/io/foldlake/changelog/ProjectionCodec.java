@@ -26,7 +26,7 @@ final class ProjectionCodec {
   static List<ByteBuffer> encodeBatch(EncodedBatch batch, BucketRanges ranges, BitSet maskedRows) {
     int valueCount = 3 + 2 * ranges.buckets().length + maskedRows.cardinality();
     for (EncodedColumn column : batch.columns()) {
-      valueCount += 1 + column.bufferLengths().length;
+      valueCount += 1 + column.bufferLengths().length + column.childNodes().length;
     }
     ByteBuffer header = ByteBuffer.allocate(Integer.BYTES * valueCount);
     var values = header.asIntBuffer();
@@ -35,7 +35,7 @@ final class ProjectionCodec {
     values.put(maskedRows.cardinality()).put(maskedRows.stream().toArray());
     List<ByteBuffer> parts = new ArrayList<>(List.of(header));
     for (EncodedColumn column : batch.columns()) {
-      values.put(column.nullCount()).put(column.bufferLengths());
+      values.put(column.nullCount()).put(column.bufferLengths()).put(column.childNodes());
       parts.add(column.bytes().duplicate());
     }
     return parts;
@@ -46,9 +46,7 @@ final class ProjectionCodec {
     Map<Integer, Integer> columnIndexesByFieldId = new HashMap<>();
     for (ColumnDefinition column : columns) {
       columnIndexesByFieldId.put(column.fieldId(), fields.size());
-      fields.add(
-          new ArrowField(
-              column.name(), ArrowTypes.toArrowType(column.type()), column.isNullable(), null, 0));
+      fields.add(ArrowTypes.toArrowField(column.name(), column.type(), column.isNullable()));
     }
     List<ChangelogBatch> batches = new ArrayList<>();
     for (ByteBuffer input = content.slice().order(ByteOrder.BIG_ENDIAN); input.hasRemaining(); ) {
@@ -69,10 +67,12 @@ final class ProjectionCodec {
   private static List<EncodedColumn> readColumns(ByteBuffer input, List<ArrowField> fields) {
     int[] nullCounts = new int[fields.size()];
     int[][] bufferLengths = new int[fields.size()][];
+    int[][] childNodes = new int[fields.size()][];
     for (int index = 0; index < fields.size(); index++) {
       nullCounts[index] = input.getInt();
-      bufferLengths[index] =
-          readValues(input, ArrowArray.getFixedBufferCount(fields.get(index).type()));
+      bufferLengths[index] = readValues(input, ArrowArray.countBuffers(fields.get(index)));
+      childNodes[index] =
+          readValues(input, 2 * ArrowArray.countNodes(fields.get(index).children()));
     }
     List<EncodedColumn> columns = new ArrayList<>();
     for (int index = 0; index < fields.size(); index++) {
@@ -82,7 +82,10 @@ final class ProjectionCodec {
       }
       columns.add(
           new EncodedColumn(
-              nullCounts[index], input.slice(input.position(), sizeBytes), bufferLengths[index]));
+              nullCounts[index],
+              input.slice(input.position(), sizeBytes),
+              bufferLengths[index],
+              childNodes[index]));
       input.position(input.position() + sizeBytes);
     }
     return columns;

@@ -1,5 +1,6 @@
 package io.foldlake.common;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param kind the name without parameters, of which {@code boolean}, {@code decimal} and {@code
  *     date} replace their aliases
  * @param scale that of a decimal, or the fractional second digits of a timestamp
+ * @param fields the element of a list, the fields of a struct, or the key and value of a map
  */
-public record TypeName(String kind, int precision, int scale, @Nullable String timeZone) {
+public record TypeName(
+    String kind, int precision, int scale, @Nullable String timeZone, List<Field> fields) {
   public static final String SYNTAX =
       "bool, int8, int16, int32, int64, float, double, decimal128(precision, scale), string, "
-          + "binary, uuid, date32, time64[us], timestamp[unit] or timestamp[unit, tz=zone], with the unit s, ms, us or ns";
+          + "binary, uuid, date32, time64[us], timestamp[unit] or timestamp[unit, tz=zone], with the unit s, ms, us or ns, "
+          + "list<type>, struct<name: type, ...> or map<type, type>";
 
   private static final Pattern DECIMAL =
       Pattern.compile("decimal(?:128)?\\((\\d{1,2}),\\s*(\\d{1,2})\\)");
@@ -24,8 +28,63 @@ public record TypeName(String kind, int precision, int scale, @Nullable String t
       Pattern.compile("timestamp(?:\\[(s|ms|us|ns)(?:,\\s*tz=(\\S{1,255}))?\\])?");
   private static final List<String> TIME_UNITS = List.of("s", "ms", "us", "ns");
 
+  private static final Pattern NESTED = Pattern.compile("(list|struct|map)<(.*)>", Pattern.DOTALL);
+  private static final Pattern NAMED_TYPE = Pattern.compile("([^:<]+):(.*)", Pattern.DOTALL);
+  private static final int MAX_DEPTH = 64;
+
+  /** A part of a nested type. */
+  public record Field(String name, TypeName type) {}
+
+  private TypeName(String kind, int precision, int scale, @Nullable String timeZone) {
+    this(kind, precision, scale, timeZone, List.of());
+  }
+
+  /** Splits a text at the commas that are outside brackets of any kind. */
+  public static List<String> splitList(String text) {
+    List<String> parts = new ArrayList<>();
+    int depth = 0;
+    int start = 0;
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      depth += "<([".indexOf(character) >= 0 ? 1 : ">)]".indexOf(character) >= 0 ? -1 : 0;
+      if (character == ',' && depth <= 0) {
+        parts.add(text.substring(start, index).strip());
+        start = index + 1;
+      }
+    }
+    parts.add(text.substring(start).strip());
+    return parts;
+  }
+
   /** Returns null for an unknown name. */
   public static @Nullable TypeName parseType(String text) {
+    return parseType(text, 0);
+  }
+
+  private static @Nullable TypeName parseNestedType(String kind, List<String> parts, int depth) {
+    boolean isStruct = kind.equals("struct");
+    if (depth == MAX_DEPTH || (!isStruct && parts.size() != (kind.equals("map") ? 2 : 1))) {
+      return null;
+    }
+    List<Field> fields = new ArrayList<>();
+    for (String part : parts) {
+      Matcher named = NAMED_TYPE.matcher(part);
+      // A time zone can have a colon.
+      boolean isNamed = named.matches() && !part.startsWith("timestamp[");
+      TypeName type = parseType(isNamed ? named.group(2).strip() : part, depth + 1);
+      if (type == null || (isStruct && !isNamed)) {
+        return null;
+      }
+      fields.add(new Field(isNamed ? named.group(1).strip() : "", type));
+    }
+    return new TypeName(kind, 0, 0, null, fields);
+  }
+
+  private static @Nullable TypeName parseType(String text, int depth) {
+    Matcher nested = NESTED.matcher(text);
+    if (nested.matches()) {
+      return parseNestedType(nested.group(1), splitList(nested.group(2)), depth);
+    }
     Matcher decimal = DECIMAL.matcher(text);
     if (decimal.matches()) {
       return new TypeName(

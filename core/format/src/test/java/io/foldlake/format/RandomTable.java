@@ -152,6 +152,7 @@ public final class RandomTable {
       case INT16 -> (short) number;
       case INT32, DATE -> (int) number;
       case INT64, TIMESTAMP -> number;
+      case LIST, STRUCT, MAP -> throw new IllegalArgumentException("nested type=" + type);
       case TIME -> Math.floorMod(number, 86_400_000_000L);
       case UUID ->
           ByteBuffer.allocate(16)

@@ -11,6 +11,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.table.metadata.ColumnChange;
 import io.foldlake.table.metadata.TableAlteration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
 /** Serves {@code alter_table}. The committer checks the changes against the latest definition. */
@@ -64,6 +65,15 @@ final class AlterAction {
       throw FoldlakeException.invalidArgument(
           "type=%.200s of column=%s is not one of %s", text, columnName, TypeName.SYNTAX);
     }
+    return convertType(columnName, text, type);
+  }
+
+  private static ColumnType convertType(String columnName, String text, TypeName type) {
+    List<ColumnType.Child> children =
+        type.fields().stream()
+            .map(field ->
+                new ColumnType.Child(field.name(), convertType(columnName, text, field.type())))
+            .toList();
     ColumnType.Kind kind = ColumnType.Kind.valueOf(type.kind().toUpperCase(Locale.ROOT));
     if (kind == ColumnType.Kind.DECIMAL
         && (type.precision() < Math.max(1, type.scale())
@@ -72,7 +82,12 @@ final class AlterAction {
           "type=%s of column=%s needs a precision from 1 to %d that is at least its scale",
           text, columnName, ArrowTypes.MAX_DECIMAL_PRECISION);
     }
-    return new ColumnType(kind, type.precision(), type.scale(), type.timeZone());
+    return switch (kind) {
+      case LIST -> ColumnType.createList(children.getFirst().type());
+      case STRUCT -> ColumnType.createStruct(children);
+      case MAP -> ColumnType.createMap(children.getFirst().type(), children.getLast().type());
+      default -> new ColumnType(kind, type.precision(), type.scale(), type.timeZone());
+    };
   }
 
   private static String getString(JsonRequest change, String field) {

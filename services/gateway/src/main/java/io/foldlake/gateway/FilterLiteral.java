@@ -59,6 +59,8 @@ record FilterLiteral(@Nullable Object floor, @Nullable Object ceiling) {
         case STRING -> createExact(JsonRequest.readString(column.name(), value));
         case BINARY ->
             createExact(Base64.getDecoder().decode(JsonRequest.readString(column.name(), value)));
+        case LIST, STRUCT, MAP ->
+            throw new IllegalArgumentException("a nested column has only is_null and is_not_null");
         case UUID -> createExact(UuidText.parseUuid(JsonRequest.readString(column.name(), value)));
         case TIME ->
             roundToInteger(

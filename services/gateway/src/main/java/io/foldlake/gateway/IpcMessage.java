@@ -4,7 +4,6 @@ import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.common.FoldlakeException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.arrow.flatbuf.DictionaryBatch;
@@ -13,7 +12,6 @@ import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.MetadataVersion;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.flatbuf.Schema;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /** The Arrow content of a received message, whose buffers are valid as long as that message is. */
@@ -64,12 +62,9 @@ sealed interface IpcMessage {
       }
       if (fields != null && message.headerType() == MessageHeader.RecordBatch) {
         RecordBatch header = (RecordBatch) message.header(new RecordBatch());
-        List<ArrowType> types = new ArrayList<>(fields.size());
-        for (ArrowField field : fields) {
-          types.add(field.getStorageType());
-        }
         return new Rows(
-            (int) header.length(), ArrowArray.readArrays(header, data.body(), types, reserveBytes));
+            (int) header.length(),
+            ArrowArray.readArrays(header, data.body(), fields, reserveBytes));
       }
       if (fields != null && message.headerType() == MessageHeader.DictionaryBatch) {
         DictionaryBatch header = (DictionaryBatch) message.header(new DictionaryBatch());
@@ -81,7 +76,11 @@ sealed interface IpcMessage {
                     FoldlakeException.invalidArgument(
                         "no column uses dictionary_id=%d", header.id()));
         ArrowArray values =
-            ArrowArray.readArrays(header.data(), data.body(), List.of(field.type()), reserveBytes)
+            ArrowArray.readArrays(
+                    header.data(),
+                    data.body(),
+                    List.of(new ArrowField(field.name(), field.type(), true, null, 0)),
+                    reserveBytes)
                 .getFirst();
         return new Dictionary(header.id(), header.isDelta(), values);
       }

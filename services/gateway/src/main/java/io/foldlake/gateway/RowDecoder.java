@@ -196,6 +196,7 @@ final class RowDecoder {
       stringFieldCount += column.type().isStoredAsLong() ? 0 : 1;
       hasIndirectValues |=
           field.indexType() != null
+              || !field.children().isEmpty()
               || field.type() instanceof ArrowType.Utf8View
               || field.type() instanceof ArrowType.BinaryView;
     }

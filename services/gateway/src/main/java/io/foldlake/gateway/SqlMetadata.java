@@ -144,7 +144,7 @@ final class SqlMetadata {
                   new FlightSqlColumnMetadata.Builder()
                       .schemaName(SchemaNames.MAIN)
                       .tableName(table.tableName())
-                      .typeName(QueryParameter.createParameter(column.type(), null).typeName())
+                      .typeName(QueryParameter.getTypeName(column.type()))
                       .isReadOnly(true);
               if (column.type().kind() == ColumnType.Kind.DECIMAL) {
                 metadata.precision(column.type().precision()).scale(column.type().scale());

@@ -25,6 +25,9 @@ import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.VariableWidthFieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.MapVector;
+import org.apache.arrow.vector.complex.impl.UnionMapWriter;
+import org.apache.arrow.vector.complex.writer.BaseWriter;
 import org.apache.arrow.vector.compression.CompressionCodec;
 import org.apache.arrow.vector.compression.CompressionUtil.CodecType;
 import org.apache.arrow.vector.dictionary.Dictionary;
@@ -137,5 +140,28 @@ final class ArrowStreams {
                   : (byte[]) value);
       default -> throw new IllegalArgumentException("unsupported vector=" + target.getField());
     }
+  }
+
+  /** Adds five rows of maps from strings to lists of integers. */
+  ArrowStreams addNestedColumn(String name) {
+    MapVector maps = MapVector.empty(name, ALLOCATOR, false);
+    UnionMapWriter writer = maps.getWriter();
+    for (int row = 0; row < 5; row += row == 1 ? 2 : 1) {
+      writer.setPosition(row);
+      writer.startMap();
+      for (int entry = 0; entry < row; entry++) {
+        writer.startEntry();
+        writer.key().varChar().writeVarChar("key " + entry);
+        BaseWriter.ListWriter list = writer.value().list();
+        list.startList();
+        list.integer().writeInt(entry);
+        list.endList();
+        writer.endEntry();
+      }
+      writer.endMap();
+    }
+    maps.setValueCount(5);
+    vectors.add(maps);
+    return this;
   }
 }

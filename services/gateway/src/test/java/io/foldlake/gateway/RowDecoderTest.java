@@ -271,6 +271,9 @@ class RowDecoderTest {
             .addColumn("value", NANOS, 1000, null, 0, 4, 5)
             .encodeMessages(CodecType.NO_COMPRESSION),
         MICROS);
+    inputs.put(
+        keys.get().addNestedColumn("value").encodeMessages(CodecType.NO_COMPRESSION),
+        ColumnType.createMap(STRING, ColumnType.createList(ColumnType.of(ColumnType.Kind.INT64))));
     Random random = new Random(2);
     inputs.forEach((messages, type) -> {
       int refusedCount = 0;

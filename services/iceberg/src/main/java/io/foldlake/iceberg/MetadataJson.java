@@ -37,7 +37,11 @@ final class MetadataJson {
             .put("location", location.getTableUri())
             .put("last-sequence-number", snapshotId)
             .put("last-updated-ms", timestampMillis)
-            .put("last-column-id", snapshot.reader().getSnapshot().getDefinition().getLastFieldId())
+            .put(
+                "last-column-id",
+                Math.max(
+                    snapshot.reader().getSnapshot().getDefinition().getLastFieldId(),
+                    SchemaMapping.convertSchema(snapshot.getSchema()).highestFieldId()))
             .put("current-schema-id", schema.schemaId())
             .put("default-spec-id", 0)
             .put("last-partition-id", LAST_PARTITION_ID)

@@ -7,6 +7,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.files.ParallelLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
@@ -26,14 +27,41 @@ final class SchemaMapping {
   }
 
   private static Types.NestedField convertColumn(ColumnDefinition column) {
-    Type type = convertType(column.type());
+    Type type = convertType(column.type(), column.fieldId(), 0);
     return column.isNullable()
         ? Types.NestedField.optional(column.fieldId(), column.name(), type)
         : Types.NestedField.required(column.fieldId(), column.name(), type);
   }
 
-  private static Type convertType(ColumnType type) {
+  private static List<Types.NestedField> convertChildren(
+      ColumnType type, int columnId, int nodeIndex) {
+    List<Types.NestedField> fields = new ArrayList<>();
+    int childIndex = nodeIndex + 1;
+    for (ColumnType.Child child : type.children()) {
+      fields.add(
+          Types.NestedField.optional(
+              ColumnType.computeNestedFieldId(columnId, childIndex),
+              child.name(),
+              convertType(child.type(), columnId, childIndex)));
+      childIndex += child.type().countNodes();
+    }
+    return fields;
+  }
+
+  private static Type convertType(ColumnType type, int columnId, int nodeIndex) {
+    List<Types.NestedField> children = convertChildren(type, columnId, nodeIndex);
     return switch (type.kind()) {
+      case STRUCT -> Types.StructType.of(children);
+      case LIST ->
+          Types.ListType.ofOptional(children.getFirst().fieldId(), children.getFirst().type());
+      case MAP -> {
+        List<Types.NestedField> entry = children.getFirst().type().asStructType().fields();
+        yield Types.MapType.ofOptional(
+            entry.getFirst().fieldId(),
+            entry.getLast().fieldId(),
+            entry.getFirst().type(),
+            entry.getLast().type());
+      }
       case BOOLEAN -> Types.BooleanType.get();
       case INT8, INT16, INT32 -> Types.IntegerType.get();
       case INT64 -> Types.LongType.get();

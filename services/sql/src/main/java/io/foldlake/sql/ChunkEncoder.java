@@ -9,9 +9,11 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
+import io.foldlake.format.ColumnTree;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
 import io.foldlake.format.LongColumn;
+import io.foldlake.format.NestedCodec;
 import io.foldlake.format.RowBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -24,7 +26,9 @@ import java.util.List;
  *
  * <p>A chunk is its row count and its columns. A column is the sizes of its values, validity bits
  * and string content, and then those three. Counts and sizes take 8 bytes. A string that is not
- * inline has an offset into the content in place of its pointer.
+ * inline has an offset into the content in place of its pointer. A nested column has its negated
+ * child count in place of the content size, and is followed by the row count and the column of each
+ * child.
  */
 final class ChunkEncoder {
   /** A string takes 16 bytes: its length, then 12 bytes of content or a prefix and a pointer. */
@@ -48,9 +52,51 @@ final class ChunkEncoder {
     int rowCount = Math.min(batch.rowCount() - from, MAX_ROW_COUNT);
     MEMORY.set(JAVA_LONG_UNALIGNED, output.appendBytes(Long.BYTES), rowCount);
     for (int index = 0; index < types.size(); index++) {
-      encodeColumn(types.get(index), batch.columns().get(index), from, rowCount, output);
+      ColumnType type = types.get(index);
+      Column column = batch.columns().get(index);
+      if (type.isNested()) {
+        encodeTree(
+            type,
+            NestedCodec.decodeValues(type, (BytesColumn) column, from, from + rowCount),
+            output);
+      } else {
+        encodeColumn(type, column, from, rowCount, output);
+      }
     }
     return rowCount;
+  }
+
+  private static void encodeTree(ColumnType type, ColumnTree tree, NativeBuffer output) {
+    int rowCount = tree.rowCount();
+    if (!(tree instanceof ColumnTree.Branch branch)) {
+      encodeColumn(type, ((ColumnTree.Leaf) tree).values(), 0, rowCount, output);
+      return;
+    }
+    long[] validity = branch.validity();
+    int wordCount = validity == null ? 0 : Math.ceilDiv(rowCount, Long.SIZE);
+    long validityBytes = (long) wordCount * Long.BYTES;
+    long entriesBytes = type.kind() == ColumnType.Kind.STRUCT ? 0 : 2L * Long.BYTES * rowCount;
+    long header = output.appendBytes(COLUMN_HEADER_BYTES + entriesBytes + validityBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header, entriesBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header + Long.BYTES, validityBytes);
+    MEMORY.set(JAVA_LONG_UNALIGNED, header + 2 * Long.BYTES, -branch.children().size());
+    long target = header + COLUMN_HEADER_BYTES;
+    for (int row = 0; entriesBytes > 0 && row < rowCount; row++) {
+      int offset = branch.offsets()[row];
+      long entry = target + 2L * Long.BYTES * row;
+      MEMORY.set(JAVA_LONG_UNALIGNED, entry, offset);
+      MEMORY.set(
+          JAVA_LONG_UNALIGNED, entry + Long.BYTES, (long) branch.offsets()[row + 1] - offset);
+    }
+    if (validity != null) {
+      MemorySegment.copy(
+          validity, 0, MEMORY, JAVA_LONG_UNALIGNED, target + entriesBytes, wordCount);
+    }
+    for (int index = 0; index < branch.children().size(); index++) {
+      ColumnTree child = branch.children().get(index);
+      MEMORY.set(JAVA_LONG_UNALIGNED, output.appendBytes(Long.BYTES), child.rowCount());
+      encodeTree(type.getChildType(index), child, output);
+    }
   }
 
   private static void encodeColumn(

@@ -49,7 +49,8 @@ final class ChunkReader implements AutoCloseable {
     long validityBytes = readLong();
     long contentBytes = readLong();
     DuckDb.callFunction("vector_set_size", vector, rowCount);
-    long values = DuckDb.getLong("vector_get_data_mutable", vector);
+    // A vector of structs has no values of its own.
+    long values = valuesBytes == 0 ? 0 : DuckDb.getLong("vector_get_data_mutable", vector);
     copyBytes(values, valuesBytes);
     if (validityBytes > 0) {
       copyBytes(DuckDb.getLong("vector_flat_get_validity_mutable", vector), validityBytes);
@@ -60,6 +61,9 @@ final class ChunkReader implements AutoCloseable {
               "arena_allocate", DuckDb.getLong("vector_get_arena", vector), contentBytes);
       copyBytes(content, contentBytes);
       relocateStrings(values, rowCount, content);
+    }
+    for (int index = 0; index < -contentBytes; index++) {
+      writeVector(DuckDb.getLong("vector_get_child", vector, index), (int) readLong());
     }
   }
 

@@ -22,7 +22,17 @@ public record QueryParameter(String typeName, @Nullable String text) {
 
   /** Returns the parameter for a {@link ColumnValues} object. */
   public static QueryParameter createParameter(ColumnType type, @Nullable Object value) {
+    if (type.isNested()) {
+      throw FoldlakeException.invalidArgument(
+          "a parameter has the nested type=%s; send its text, and cast that",
+          SqlTypes.getTypeName(type));
+    }
     return new QueryParameter(
         SqlTypes.getTypeName(type), value == null ? null : SqlTypes.formatValue(type, value));
+  }
+
+  /** Returns the SQL name of any column type. */
+  public static String getTypeName(ColumnType type) {
+    return SqlTypes.getTypeName(type);
   }
 }

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,17 @@ final class SqlTypes {
       case DECIMAL -> "DECIMAL(" + type.precision() + "," + type.scale() + ")";
       case STRING -> "VARCHAR";
       case BINARY -> "BLOB";
+      case LIST -> getTypeName(type.getChildType(0)) + "[]";
+      case STRUCT ->
+          type.children().stream()
+              .map(child ->
+                  '"' + child.name().replace("\"", "\"\"") + "\" " + getTypeName(child.type()))
+              .collect(Collectors.joining(", ", "STRUCT(", ")"));
+      case MAP -> {
+        ColumnType entry = type.getChildType(0);
+        yield "MAP(%s, %s)"
+            .formatted(getTypeName(entry.getChildType(0)), getTypeName(entry.getChildType(1)));
+      }
       case TIMESTAMP -> {
         if (type.timeZone() != null) {
           yield type.scale() == 9 ? "TIMESTAMPTZ_NS" : "TIMESTAMP WITH TIME ZONE";
@@ -69,7 +81,7 @@ final class SqlTypes {
                     new ColumnType(Kind.TIMESTAMP, 0, scale, null),
                     new ColumnType(Kind.TIMESTAMP, 0, scale, "UTC")));
     return Stream.concat(timestamps, Stream.of(Kind.values()).map(ColumnType::of))
-        .filter(type -> getTypeName(type).equals(typeName))
+        .filter(type -> !type.isNested() && getTypeName(type).equals(typeName))
         .findFirst()
         .orElse(typeName.equals("HUGEINT") ? BIGINT : STRING);
   }
@@ -100,6 +112,8 @@ final class SqlTypes {
       case BINARY -> DuckDb.getBytes("value_get_blob", value);
       case TIME -> DuckDb.getLong("value_get_time", value);
       case UUID -> readUuid(value);
+      // No filter compares a nested value.
+      case LIST, STRUCT, MAP -> null;
       case DATE -> (long) (int) DuckDb.getLong("value_get_date", value);
       case TIMESTAMP -> {
         String suffix =

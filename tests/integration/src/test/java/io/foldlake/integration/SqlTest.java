@@ -137,6 +137,33 @@ class SqlTest extends RunningClusterTest {
   }
 
   @Test
+  void driverReadsTimesUuidsAndNestedValues() throws SQLException {
+    String id = "855a3104-b672-4349-add2-e4a75d76247a";
+    cluster.runCommand(
+        "table",
+        "create",
+        "typed",
+        "--primary-key=id",
+        "--columns=id:uuid,opening:time,tags:list<string>,sizes:map<string, struct<x: int32>>");
+    commitRows(
+        client.openTable("typed"),
+        List.of(id, "04:30:00.5", List.of("a", "b"), "{\"box\":{\"x\":7}}"));
+    try (Connection connection = openConnection();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT id, opening::VARCHAR, tags, sizes['box'].x FROM typed WHERE id = ? AND opening > ?")) {
+      statement.setString(1, id);
+      statement.setString(2, "04:30:00");
+      assertThat(readRows(statement.executeQuery()))
+          .containsExactly(id + ", 04:30:00.5, [\"a\",\"b\"], 7");
+      assertThat(
+              readRows(
+                  connection.getMetaData().getColumns(null, null, "typed", null), "COLUMN_NAME"))
+          .containsExactly("id", "opening", "tags", "sizes");
+    }
+  }
+
+  @Test
   void readsChangesAfterTimeParameter() throws SQLException {
     Table table = createTable("timed");
     commitRows(table, List.of(1, "first", 0));

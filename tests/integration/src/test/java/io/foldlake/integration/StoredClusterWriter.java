@@ -1,6 +1,7 @@
 package io.foldlake.integration;
 
 import io.foldlake.client.ArrowValues;
+import io.foldlake.client.FollowRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableChange;
 import io.foldlake.client.TableWriter;
@@ -10,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -32,7 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 class StoredClusterWriter {
   private static final String SCHEMA =
       "id:int64,region:string,flag:bool,tiny:int8,small:int16,count:int32,ratio:float,weight:double,"
-          + "charge:decimal128(12,2),total:decimal128(30,4),payload:binary,day:date32,time:timestamp[us, tz=UTC]";
+          + "charge:decimal128(12,2),total:decimal128(30,4),payload:binary,day:date32,time:timestamp[us, tz=UTC],"
+          + "opening:time,token:uuid,stops:list<struct<city: string, fees: map<int8, decimal(30, 1)>>>";
 
   /** Above the number of log entries after which a coordinator takes a snapshot. */
   private static final int CONSUMER_UPDATE_COUNT = 21_000;
@@ -70,6 +74,8 @@ class StoredClusterWriter {
       IntStream.range(0, CONSUMER_UPDATE_COUNT)
           .parallel()
           .forEach(_ -> table.setConsumer("billing", 3));
+      table.renameTable("renamed").renameTable("plain");
+      table.openFollower(FollowRequest.startAt("follower", null)).close();
       commands.runCommand(
           "backup", "create", "plain", "early", content.resolve("backup").toString(), endpoint);
       commands.runCommand(
@@ -138,6 +144,11 @@ class StoredClusterWriter {
         Base64.getEncoder().encodeToString(new byte[random.nextInt(9)]),
         LocalDate.ofEpochDay(random.nextInt(30_000)).toString(),
         Instant.ofEpochSecond(random.nextInt(), 1000).toString(),
+        LocalTime.ofSecondOfDay(random.nextInt(86_400)),
+        new UUID(random.nextLong(), random.nextLong()),
+        random.nextInt(5) == 0
+            ? null
+            : "[null,{\"city\":\"ö\",\"fees\":{\"%d\":1.5}}]".formatted(random.nextInt(99)),
         random.nextInt(8) == 0 ? "D" : "U");
   }
 }

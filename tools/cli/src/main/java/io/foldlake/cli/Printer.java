@@ -176,7 +176,11 @@ final class Printer {
       for (int row = 0; row < batch.getRowCount() && rowCount < maxRowCount; row++) {
         values.clear();
         for (FieldVector vector : vectors) {
-          values.add(ArrowValues.readValue(vector, row));
+          Object value = ArrowValues.readValue(vector, row);
+          values.add(
+              (isText() || format == Format.CSV) && value != null && ArrowValues.isNested(vector)
+                  ? ArrowValues.formatValue(value)
+                  : value);
         }
         printRow(values);
       }

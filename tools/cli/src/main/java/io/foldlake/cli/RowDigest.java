@@ -10,6 +10,7 @@ import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.ListVector;
 
 /**
  * An order-independent digest of a multiset of rows of any schema: their count and the sum of their
@@ -58,23 +59,41 @@ final class RowDigest {
   }
 
   private static void hashColumn(FieldVector vector, long[] hashes) {
-    ArrowBuf data = vector.getDataBuffer();
     for (int row = 0; row < hashes.length; row++) {
-      if (vector.isNull(row)) {
-        hashes[row] = mixWord(hashes[row], -1);
-      } else if (vector instanceof BitVector booleans) {
-        hashes[row] = mixWord(hashes[row], booleans.get(row));
-      } else if (vector instanceof BaseVariableWidthVector values) {
-        hashes[row] =
-            hashBytes(hashes[row], data, values.getStartOffset(row), values.getEndOffset(row));
-      } else {
-        long width =
-            vector instanceof UuidVector
-                ? UuidVector.TYPE_WIDTH
-                : ((BaseFixedWidthVector) vector).getTypeWidth();
-        hashes[row] = hashBytes(hashes[row], data, row * width, (row + 1) * width);
-      }
+      hashes[row] = hashValue(hashes[row], vector, row);
     }
+  }
+
+  private static long hashValue(long seed, FieldVector vector, int row) {
+    if (vector.isNull(row)) {
+      return mixWord(seed, -1);
+    }
+    return switch (vector) {
+      case BitVector booleans -> mixWord(seed, booleans.get(row));
+      case BaseVariableWidthVector values ->
+          hashBytes(
+              seed, values.getDataBuffer(), values.getStartOffset(row), values.getEndOffset(row));
+      case BaseFixedWidthVector values -> {
+        long width = values.getTypeWidth();
+        yield hashBytes(seed, values.getDataBuffer(), row * width, (row + 1) * width);
+      }
+      case UuidVector uuids -> hashValue(seed, uuids.getUnderlyingVector(), row);
+      case ListVector lists -> {
+        int end = lists.getElementEndIndex(row);
+        long hash = mixWord(seed, (long) end - lists.getElementStartIndex(row));
+        for (int index = lists.getElementStartIndex(row); index < end; index++) {
+          hash = hashValue(hash, lists.getDataVector(), index);
+        }
+        yield hash;
+      }
+      default -> {
+        long hash = mixWord(seed, 0);
+        for (FieldVector field : vector.getChildrenFromFields()) {
+          hash = hashValue(hash, field, row);
+        }
+        yield hash;
+      }
+    };
   }
 
   private static long hashBytes(long seed, ArrowBuf data, long start, long end) {

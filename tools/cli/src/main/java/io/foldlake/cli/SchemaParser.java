@@ -22,15 +22,13 @@ import org.apache.arrow.vector.types.pojo.Schema;
 final class SchemaParser {
 
   /** A comma outside brackets. */
-  private static final Pattern SEPARATOR = Pattern.compile(",(?![^(\\[]*[)\\]])");
-
   private static final Pattern COLUMN = Pattern.compile("([^:]+):\\s*(.+?)(\\s+not null)?");
 
   private SchemaParser() {}
 
   static Schema parseSchema(String text, List<String> primaryKey) {
     List<Field> fields = new ArrayList<>();
-    for (String column : SEPARATOR.split(text)) {
+    for (String column : TypeName.splitList(text)) {
       Matcher matcher = COLUMN.matcher(column.strip());
       TypeName type = matcher.matches() ? TypeName.parseType(matcher.group(2)) : null;
       if (type == null) {
@@ -39,18 +37,35 @@ final class SchemaParser {
             column.strip(), TypeName.SYNTAX);
       }
       String name = matcher.group(1).strip();
-      fields.add(
-          new Field(
-              name,
-              new FieldType(
-                  matcher.group(3) == null && !primaryKey.contains(name), convertType(type), null),
-              null));
+      fields.add(createField(name, type, matcher.group(3) == null && !primaryKey.contains(name)));
     }
     return new Schema(fields);
   }
 
+  private static Field createField(String name, TypeName type, boolean isNullable) {
+    List<TypeName.Field> parts = type.fields();
+    List<Field> children =
+        switch (type.kind()) {
+          case "list" -> List.of(createField("item", parts.getFirst().type(), true));
+          case "map" ->
+              List.of(
+                  new Field(
+                      "entries",
+                      FieldType.notNullable(ArrowType.Struct.INSTANCE),
+                      List.of(
+                          createField("key", parts.getFirst().type(), false),
+                          createField("value", parts.getLast().type(), true))));
+          default ->
+              parts.stream().map(part -> createField(part.name(), part.type(), true)).toList();
+        };
+    return new Field(name, new FieldType(isNullable, convertType(type), null), children);
+  }
+
   private static ArrowType convertType(TypeName type) {
     return switch (type.kind()) {
+      case "list" -> ArrowType.List.INSTANCE;
+      case "struct" -> ArrowType.Struct.INSTANCE;
+      case "map" -> new ArrowType.Map(false);
       case "boolean" -> ArrowType.Bool.INSTANCE;
       case "float" -> new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE);
       case "double" -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);

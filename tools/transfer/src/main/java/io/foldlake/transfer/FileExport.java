@@ -102,7 +102,7 @@ public final class FileExport {
         for (int row = 0; row < batch.getRowCount(); row++) {
           for (int column = 0; column < values.length; column++) {
             Object value = readValue(batch.getVector(column), row);
-            String text = value == null ? null : String.valueOf(ArrowValues.convertToJson(value));
+            String text = value == null ? null : ArrowValues.formatValue(value);
             values[column] = text == null ? null : CsvText.escapeValue(value, text);
             if (text != null && !text.equals(values[column])) {
               hasEscapes = true;

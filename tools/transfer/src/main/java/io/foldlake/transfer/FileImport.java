@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IOSupplier;
@@ -233,8 +234,10 @@ public final class FileImport {
         schema.getFields().stream()
             .filter(field -> !field.getName().equals(ColumnNames.OPERATION_COLUMN))
             .map(field ->
-                Field.nullable(
-                    keysByColumn.getOrDefault(field.getName(), field.getName()), field.getType()))
+                new Field(
+                    keysByColumn.getOrDefault(field.getName(), field.getName()),
+                    FieldType.nullable(field.getType()),
+                    field.getChildren()))
             .toList();
     Table table =
         client.createTable(

@@ -1,11 +1,15 @@
 package io.foldlake.transfer;
 
 import dev.hardwood.OutputFile;
+import dev.hardwood.Validity;
+import dev.hardwood.metadata.ConvertedType;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
+import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
+import dev.hardwood.schema.SchemaNode;
 import dev.hardwood.writer.ColumnBatch;
 import dev.hardwood.writer.Compression;
 import dev.hardwood.writer.ParquetFileWriter;
@@ -13,7 +17,9 @@ import dev.hardwood.writer.WriterConfig;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.apache.arrow.vector.BaseIntVector;
@@ -28,6 +34,7 @@ import org.apache.arrow.vector.TimeMicroVector;
 import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.complex.ListVector;
 import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
@@ -45,9 +52,12 @@ final class ParquetExport {
   /** {@code batches} returns null at the end. */
   static void writeFile(Path file, Schema schema, Supplier<@Nullable VectorSchemaRoot> batches)
       throws IOException {
-    FileSchema.Builder builder = FileSchema.builder("schema");
-    schema.getFields().forEach(field -> addColumn(builder, field));
-    FileSchema fileSchema = builder.build();
+    List<SchemaElement> elements = new ArrayList<>();
+    elements.add(createGroup("schema", RepetitionType.REQUIRED, schema.getFields().size(), null));
+    schema
+        .getFields()
+        .forEach(field -> addElements(field.getName(), field, RepetitionType.OPTIONAL, elements));
+    FileSchema fileSchema = FileSchema.fromSchemaElements(elements);
     WriterConfig settings =
         WriterConfig.builder()
             .compression(Compression.zstd())
@@ -61,29 +71,117 @@ final class ParquetExport {
         writer
             .columnWriter()
             .writeBatch(target -> {
-              for (ColumnSchema column : fileSchema.getColumns()) {
-                copyValues(rows.getVector(column.columnIndex()), column, target);
+              List<SchemaNode> columns = fileSchema.getRootNode().children();
+              for (int index = 0; index < columns.size(); index++) {
+                copyTree(
+                    rows.getVector(index), columns.get(index), columns.get(index).name(), target);
               }
             });
       }
     }
   }
 
-  private static void addColumn(FileSchema.Builder builder, Field field) {
-    RepetitionType optional = RepetitionType.OPTIONAL;
+  private static void addElements(
+      String name, Field field, RepetitionType repetition, List<SchemaElement> elements) {
+    List<Field> children = field.getChildren();
     switch (field.getType()) {
-      case ArrowType.Bool _ -> builder.primitive(field.getName(), PhysicalType.BOOLEAN, optional);
-      case ArrowType.Binary _ ->
-          builder.primitive(field.getName(), PhysicalType.BYTE_ARRAY, optional);
+      case ArrowType.Struct _ -> {
+        elements.add(createGroup(name, repetition, children.size(), null));
+        children.forEach(
+            child -> addElements(child.getName(), child, RepetitionType.OPTIONAL, elements));
+      }
+      case ArrowType.List _ -> {
+        elements.add(createGroup(name, repetition, 1, ConvertedType.LIST));
+        elements.add(createGroup("list", RepetitionType.REPEATED, 1, null));
+        addElements("element", children.getFirst(), RepetitionType.OPTIONAL, elements);
+      }
+      case ArrowType.Map _ -> {
+        List<Field> pair = children.getFirst().getChildren();
+        elements.add(createGroup(name, repetition, 1, ConvertedType.MAP));
+        elements.add(createGroup("key_value", RepetitionType.REPEATED, 2, null));
+        addElements("key", pair.getFirst(), RepetitionType.REQUIRED, elements);
+        addElements("value", pair.getLast(), RepetitionType.OPTIONAL, elements);
+      }
+      default -> elements.add(createLeaf(name, field.getType(), repetition));
+    }
+  }
+
+  private static SchemaElement createGroup(
+      String name, RepetitionType repetition, int childCount, @Nullable ConvertedType annotation) {
+    return new SchemaElement(
+        name, null, null, repetition, childCount, annotation, null, null, null, null);
+  }
+
+  /** The library's builder chooses the physical type. */
+  private static SchemaElement createLeaf(
+      String name, ArrowType arrowType, RepetitionType repetition) {
+    FileSchema.Builder builder = FileSchema.builder("schema");
+    switch (arrowType) {
+      case ArrowType.Bool _ -> builder.primitive(name, PhysicalType.BOOLEAN, repetition);
+      case ArrowType.Binary _ -> builder.primitive(name, PhysicalType.BYTE_ARRAY, repetition);
       case ArrowType.FloatingPoint type ->
           builder.primitive(
-              field.getName(),
+              name,
               type.getPrecision() == FloatingPointPrecision.SINGLE
                   ? PhysicalType.FLOAT
                   : PhysicalType.DOUBLE,
-              optional);
-      default -> builder.primitive(field.getName(), getLogicalType(field.getType()), optional);
+              repetition);
+      default -> builder.primitive(name, getLogicalType(arrowType), repetition);
     }
+    ColumnSchema column = builder.build().getColumns().getFirst();
+    return new SchemaElement(
+        name,
+        column.type(),
+        column.typeLength(),
+        repetition,
+        null,
+        null,
+        null,
+        null,
+        null,
+        column.logicalType());
+  }
+
+  /** Passes a vector of a scan, whose null lists are empty, with all of its descendants. */
+  private static void copyTree(
+      FieldVector vector, SchemaNode node, String path, ColumnBatch target) {
+    if (!(node instanceof SchemaNode.GroupNode group)) {
+      copyValues(vector, ((SchemaNode.PrimitiveNode) node).column(), target);
+      return;
+    }
+    Validity validity = Validity.ofNulls(readNulls(vector));
+    FieldVector holder = vector;
+    SchemaNode.GroupNode holderNode = group;
+    String holderPath = path;
+    if (vector instanceof ListVector lists) {
+      int[] offsets = new int[lists.getValueCount() + 1];
+      Arrays.setAll(offsets, row -> row == 0 ? 0 : lists.getElementEndIndex(row - 1));
+      var _ =
+          group.isMap()
+              ? target.map(path, offsets, validity)
+              : target.list(path, offsets, validity);
+      holder = group.isMap() ? lists.getDataVector() : lists;
+      holderNode = (SchemaNode.GroupNode) group.children().getFirst();
+      holderPath = path + "." + holderNode.name();
+    } else {
+      target.struct(path, validity);
+    }
+    for (int index = 0; index < holderNode.children().size(); index++) {
+      SchemaNode child = holderNode.children().get(index);
+      copyTree(
+          holder.getChildrenFromFields().get(index),
+          child,
+          holderPath + "." + child.name(),
+          target);
+    }
+  }
+
+  private static boolean[] readNulls(FieldVector vector) {
+    boolean[] nulls = new boolean[vector.getValueCount()];
+    for (int row = 0; row < nulls.length; row++) {
+      nulls[row] = vector.isNull(row);
+    }
+    return nulls;
   }
 
   private static LogicalType getLogicalType(ArrowType arrowType) {
@@ -108,46 +206,44 @@ final class ParquetExport {
 
   private static void copyValues(FieldVector vector, ColumnSchema column, ColumnBatch target) {
     int index = column.columnIndex();
-    boolean[] nulls = new boolean[vector.getValueCount()];
-    for (int row = 0; row < nulls.length; row++) {
-      nulls[row] = vector.isNull(row);
-    }
+    boolean isRequired = column.repetitionType() == RepetitionType.REQUIRED;
+    boolean[] nulls = readNulls(vector);
     switch (column.type()) {
       case BOOLEAN -> {
         boolean[] values = new boolean[nulls.length];
         for (int row = 0; row < nulls.length; row++) {
           values[row] = !nulls[row] && ((BitVector) vector).get(row) != 0;
         }
-        target.booleans(index, values, nulls);
+        var _ = isRequired ? target.booleans(index, values) : target.booleans(index, values, nulls);
       }
       case FLOAT -> {
         float[] values = new float[nulls.length];
         for (int row = 0; row < nulls.length; row++) {
           values[row] = Float4Vector.get(vector.getDataBuffer(), row);
         }
-        target.floats(index, values, nulls);
+        var _ = isRequired ? target.floats(index, values) : target.floats(index, values, nulls);
       }
       case DOUBLE -> {
         double[] values = new double[nulls.length];
         Arrays.setAll(values, row -> Float8Vector.get(vector.getDataBuffer(), row));
-        target.doubles(index, values, nulls);
+        var _ = isRequired ? target.doubles(index, values) : target.doubles(index, values, nulls);
       }
       case INT32 -> {
         IntToLongFunction integers = readIntegers(vector);
         int[] values = new int[nulls.length];
         Arrays.setAll(values, row -> nulls[row] ? 0 : (int) integers.applyAsLong(row));
-        target.ints(index, values, nulls);
+        var _ = isRequired ? target.ints(index, values) : target.ints(index, values, nulls);
       }
       case INT64 -> {
         IntToLongFunction integers = readIntegers(vector);
         long[] values = new long[nulls.length];
         Arrays.setAll(values, row -> nulls[row] ? 0 : integers.applyAsLong(row));
-        target.longs(index, values, nulls);
+        var _ = isRequired ? target.longs(index, values) : target.longs(index, values, nulls);
       }
       case BYTE_ARRAY -> {
         byte[][] values = new byte[nulls.length][];
         Arrays.setAll(values, ((BaseVariableWidthVector) vector)::get);
-        target.bytes(index, values, nulls);
+        var _ = isRequired ? target.bytes(index, values) : target.bytes(index, values, nulls);
       }
       case FIXED_LEN_BYTE_ARRAY -> {
         byte[][] values = new byte[nulls.length][column.typeLength()];
@@ -158,7 +254,7 @@ final class ParquetExport {
             copyDecimalBytes(vector, row, values[row]);
           }
         }
-        target.fixed(index, values, nulls);
+        var _ = isRequired ? target.fixed(index, values) : target.fixed(index, values, nulls);
       }
       case INT96 -> throw new IllegalStateException("unsupported column=" + column);
     }

@@ -3,7 +3,6 @@ package io.foldlake.transfer;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.BinaryValues;
@@ -13,12 +12,16 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.ParquetReadException;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.SchemaNode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -35,20 +38,17 @@ final class ParquetSource {
   private static final Pattern UNNAMED_INDEX = Pattern.compile("__index_level_\\d+__");
 
   private final ParquetFileReader file;
-  private final List<ColumnSchema> columns = new ArrayList<>();
+  private final List<ParquetField> columns = new ArrayList<>();
 
   private ParquetSource(ParquetFileReader file) {
     this.file = file;
-    List<SchemaElement> elements = file.getFileMetaData().schema();
-    for (SchemaElement element : elements.subList(1, elements.size())) {
-      if (element.isGroup() || element.repetitionType() == RepetitionType.REPEATED) {
-        throw FoldlakeException.invalidArgument(
-            "column=%s is a list, map, struct or variant, which a table cannot hold; write it as JSON text",
-            element.name());
-      }
-    }
+    List<SchemaElement> leaves =
+        file.getFileMetaData().schema().stream()
+            .skip(1)
+            .filter(element -> !element.isGroup())
+            .toList();
     for (ColumnSchema column : file.getFileSchema().getColumns()) {
-      SchemaElement element = elements.get(column.columnIndex() + 1);
+      SchemaElement element = leaves.get(column.columnIndex());
       // The library drops an invalid annotation, so a decimal would be read without its scale.
       if (column.logicalType() == null
           && (element.logicalType() != null || element.convertedType() != null)) {
@@ -56,12 +56,16 @@ final class ParquetSource {
             "column=%s has a logical type that is not valid for physical_type=%s",
             column.name(), column.type());
       }
-      if (!UNNAMED_INDEX.matcher(column.name()).matches()) {
+    }
+    for (SchemaNode node : file.getFileSchema().getRootNode().children()) {
+      ParquetField column = ParquetField.convertNode(node);
+      if (!UNNAMED_INDEX.matcher(node.name()).matches()) {
         columns.add(column);
-      } else if (!(ParquetColumn.getColumnType(column) instanceof ArrowType.Int)) {
+      } else if (!(column.inferField(ParquetColumn::getColumnType).getType()
+          instanceof ArrowType.Int)) {
         throw FoldlakeException.invalidArgument(
             "column=%s is an unnamed pandas index that holds more than row numbers; name it, or write the file with index=False",
-            column.name());
+            node.name());
       }
     }
   }
@@ -78,16 +82,18 @@ final class ParquetSource {
 
   /** Returns the columns of a new table. */
   Schema inferSchema() throws IOException {
-    List<Field> fields = new ArrayList<>();
-    for (ColumnSchema column : columns) {
-      fields.add(
-          Field.nullable(
-              column.name(),
-              column.type() == PhysicalType.INT96 && hasNanoseconds(column)
-                  ? new ArrowType.Timestamp(TimeUnit.NANOSECOND, null)
-                  : ParquetColumn.getColumnType(column)));
+    Set<ColumnSchema> preciseColumns = new HashSet<>();
+    for (ColumnSchema column : file.getFileSchema().getColumns()) {
+      if (column.type() == PhysicalType.INT96 && hasNanoseconds(column)) {
+        preciseColumns.add(column);
+      }
     }
-    return new Schema(fields);
+    Function<ColumnSchema, ArrowType> inferType =
+        column ->
+            preciseColumns.contains(column)
+                ? new ArrowType.Timestamp(TimeUnit.NANOSECOND, null)
+                : ParquetColumn.getColumnType(column);
+    return new Schema(columns.stream().map(column -> column.inferField(inferType)).toList());
   }
 
   private boolean hasNanoseconds(ColumnSchema int96Column) throws IOException {
@@ -116,19 +122,15 @@ final class ParquetSource {
       throws IOException {
     List<String> names =
         ColumnNames.matchNames(
-            columns.stream().map(ColumnSchema::name).toList(),
+            columns.stream().map(ParquetField::getName).toList(),
             tableSchema.getFields().stream().map(Field::getName).toList());
-    List<ParquetColumn> converters = new ArrayList<>();
     List<Field> fields = new ArrayList<>();
     for (String name : names) {
-      ColumnSchema column = columns.get(converters.size());
-      ArrowType tableType =
+      Field tableField =
           name.equals(ColumnNames.OPERATION_COLUMN)
-              ? ArrowType.Utf8.INSTANCE
-              : tableSchema.findField(name).getType();
-      checkTimeZone(column, tableType);
-      converters.add(new ParquetColumn(column, tableType));
-      fields.add(Field.nullable(name, converters.getLast().getVectorType()));
+              ? Field.nullable(name, ArrowType.Utf8.INSTANCE)
+              : tableSchema.findField(name);
+      fields.add(columns.get(fields.size()).bindField(tableField, this::checkTimeZone));
     }
     long rowCount = 0;
     try (ColumnReaders readers =
@@ -138,8 +140,7 @@ final class ParquetSource {
           to = findBatchEnd(readers, from);
           try (VectorSchemaRoot batch = VectorSchemaRoot.create(new Schema(fields), allocator)) {
             for (int index = 0; index < columns.size(); index++) {
-              ColumnReader reader = readers.getColumnReader(columns.get(index).columnIndex());
-              converters.get(index).copyRows(reader, from, to, rowCount, batch.getVector(index));
+              columns.get(index).copyRows(readers, from, to, rowCount, batch.getVector(index));
             }
             batch.setRowCount(to - from);
             commits.commitBatch(batch, rowCount + to);
@@ -177,8 +178,9 @@ final class ParquetSource {
   /** Limits the size of a commit, in which each use of a dictionary entry is a copy. */
   private int findBatchEnd(ColumnReaders readers, int from) {
     BinaryValues[] binaryColumns =
-        columns.stream()
-            .filter(column -> column.type() == PhysicalType.BYTE_ARRAY)
+        file.getFileSchema().getColumns().stream()
+            .filter(column ->
+                column.type() == PhysicalType.BYTE_ARRAY && column.maxRepetitionLevel() == 0)
             .map(column -> readers.getColumnReader(column.columnIndex()).getBinaryValues())
             .toArray(BinaryValues[]::new);
     int end = from;

@@ -36,7 +36,8 @@ final class PartialBatches {
       try (VectorSchemaRoot part = VectorSchemaRoot.create(schema, allocator)) {
         for (int column = 0; column < sources.size(); column++) {
           for (int row = 0; row < group.rows().size(); row++) {
-            part.getVector(column).copyFromSafe(group.rows().get(row), row, sources.get(column));
+            ArrowValues.copyValue(
+                sources.get(column), group.rows().get(row), part.getVector(column), row);
           }
         }
         part.setRowCount(group.rows().size());

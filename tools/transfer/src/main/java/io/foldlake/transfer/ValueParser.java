@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.foldlake.client.ArrowValues;
 import io.foldlake.common.UuidText;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
@@ -25,6 +26,8 @@ import org.apache.arrow.vector.TimeStampVector;
 import org.apache.arrow.vector.UuidVector;
 import org.apache.arrow.vector.VarBinaryVector;
 import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.complex.ListVector;
+import org.apache.arrow.vector.complex.StructVector;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +111,8 @@ final class ValueParser {
             writeDecimal(
                 decimals, row, new BigDecimal(parseNumber(text)).setScale(decimals.getScale()));
         case BitVector booleans -> booleans.setSafe(row, parseBoolean(text) ? 1 : 0);
+        case ListVector _, StructVector _ ->
+            ArrowValues.writeNestedValue(vector, row, text, this::writeElement);
         case UuidVector uuids -> uuids.setSafe(row, UuidText.parseUuid(text));
         case TimeMicroVector times ->
             times.setSafe(
@@ -122,6 +127,13 @@ final class ValueParser {
       throw new IllegalArgumentException(INEXACT_REASON, e);
     }
     return true;
+  }
+
+  /** JSON has a null of its own, and a dot as its decimal mark. */
+  private void writeElement(FieldVector vector, int row, Object text) {
+    if (!createPlainParser(dateOrder).writeValue(vector, row, (String) text)) {
+      throw new IllegalArgumentException("field=" + vector.getName() + " has no valid value");
+    }
   }
 
   private long parseInteger(String text, int bitWidth) {

@@ -13,11 +13,11 @@ import io.foldlake.flink.rows.TypeMapping;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.Configuration;
@@ -79,10 +79,7 @@ final class TableDefinitions {
               .formatted(column.getName()));
     }
     LogicalType type = column.getDataType().getLogicalType();
-    return new Field(
-        column.getName(),
-        new FieldType(type.isNullable(), TypeMapping.toArrowType(column.getName(), type), null),
-        null);
+    return TypeMapping.toArrowField(column.getName(), type, type.isNullable());
   }
 
   static Stream<io.foldlake.client.TableChange> translateChange(TableChange change) {
@@ -98,7 +95,7 @@ final class TableDefinitions {
     if (change instanceof TableChange.AddColumn add && add.getPosition() == null) {
       Field field = toField(add.getColumn());
       if (field.isNullable()) {
-        return Stream.of(addColumn(field.getName(), formatType(field.getType())));
+        return Stream.of(addColumn(field.getName(), formatType(field)));
       }
     }
     if (change instanceof TableChange.ModifyPhysicalColumnType modify) {
@@ -106,8 +103,8 @@ final class TableDefinitions {
       Field after = toField(modify.getNewColumn());
       if (after.isNullable() || !before.isNullable()) {
         Stream.Builder<io.foldlake.client.TableChange> steps = Stream.builder();
-        if (!after.getType().equals(before.getType())) {
-          steps.add(widenColumn(after.getName(), formatType(after.getType())));
+        if (!formatType(after).equals(formatType(before))) {
+          steps.add(widenColumn(after.getName(), formatType(after)));
         }
         if (after.isNullable() && !before.isNullable()) {
           steps.add(makeNullable(after.getName()));
@@ -121,8 +118,10 @@ final class TableDefinitions {
             .formatted(change));
   }
 
-  /** Returns the name that the protocol has for a type of {@link TypeMapping#toArrowType}. */
-  private static String formatType(ArrowType type) {
+  /** Returns the name that the protocol has for a type of {@link TypeMapping#toArrowField}. */
+  private static String formatType(Field field) {
+    ArrowType type = field.getType();
+    List<Field> children = field.getChildren();
     if (type instanceof ArrowType.Int integer) {
       return "int" + integer.getBitWidth();
     }
@@ -142,6 +141,15 @@ final class TableDefinitions {
       case Binary -> "binary";
       case Date -> "date32";
       case Time -> "time64[us]";
+      case List -> "list<" + formatType(children.get(0)) + ">";
+      case Struct ->
+          children.stream()
+              .map(child -> child.getName() + ": " + formatType(child))
+              .collect(Collectors.joining(", ", "struct<", ">"));
+      case Map ->
+          children.get(0).getChildren().stream()
+              .map(TableDefinitions::formatType)
+              .collect(Collectors.joining(", ", "map<", ">"));
       default -> throw new IllegalArgumentException("Unsupported type=" + type);
     };
   }

@@ -43,7 +43,7 @@ public final class BatchBuilder implements AutoCloseable {
   private static final int MAX_ROW_BYTES = 32 << 20;
   private static final byte[] UPSERT = {'U'};
 
-  private interface ValueCopier {
+  interface ValueCopier {
     /** Copies a value that is not null, and returns its length if it has a variable one. */
     int copyValue(RowData row, int rowIndex);
   }
@@ -72,8 +72,7 @@ public final class BatchBuilder implements AutoCloseable {
     List<Field> fields = new ArrayList<>();
     for (int fieldIndex : fieldIndexes) {
       String name = rowType.getFieldNames().get(fieldIndex);
-      fields.add(
-          Field.nullable(name, TypeMapping.toArrowType(name, rowType.getTypeAt(fieldIndex))));
+      fields.add(TypeMapping.toArrowField(name, rowType.getTypeAt(fieldIndex), true));
     }
     if (removalOperation != null) {
       fields.add(Field.notNullable("_op", ArrowType.Utf8.INSTANCE));
@@ -133,7 +132,7 @@ public final class BatchBuilder implements AutoCloseable {
     byteCount = 0;
   }
 
-  private static ValueCopier createCopier(FieldVector vector, int field, LogicalType type) {
+  static ValueCopier createCopier(FieldVector vector, int field, LogicalType type) {
     if (TypeMapping.isUuid(type)) {
       return (row, index) -> {
         if (!TypeMapping.isUuidText(row.getString(field))) {
@@ -148,6 +147,7 @@ public final class BatchBuilder implements AutoCloseable {
       case VARCHAR ->
           (row, index) ->
               copyString((BinaryStringData) row.getString(field), (VarCharVector) vector, index);
+      case ARRAY, ROW, MAP -> NestedCopiers.createCopier(vector, field, type);
       case VARBINARY ->
           (row, index) -> {
             byte[] bytes = row.getBinary(field);

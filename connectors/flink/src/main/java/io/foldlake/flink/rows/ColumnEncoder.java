@@ -38,7 +38,8 @@ final class ColumnEncoder {
     WIDE_DECIMAL,
     TIMESTAMP,
     TIME,
-    UUID
+    UUID,
+    NESTED
   }
 
   private final FieldVector vector;
@@ -46,6 +47,7 @@ final class ColumnEncoder {
   private final int precision;
   private final int slotOffset;
   private final int nullBitIndex;
+  private final byte[][] nestedValues;
   private final ByteBuffer data;
   private final ByteBuffer valueOffsets;
   private final @Nullable ByteBuffer validity;
@@ -57,6 +59,7 @@ final class ColumnEncoder {
           case BOOLEAN -> Encoding.BIT;
           case VARCHAR, VARBINARY -> vector instanceof UuidVector ? Encoding.UUID : Encoding.BYTES;
           case TIME_WITHOUT_TIME_ZONE -> Encoding.TIME;
+          case ARRAY, ROW, MAP -> Encoding.NESTED;
           case DECIMAL ->
               DecimalData.isCompact(LogicalTypeChecks.getPrecision(type))
                   ? Encoding.FIXED
@@ -67,7 +70,10 @@ final class ColumnEncoder {
     precision = encoding == Encoding.TIMESTAMP ? LogicalTypeChecks.getPrecision(type) : 0;
     slotOffset = BinaryRowData.calculateBitSetWidthInBytes(fieldCount) + 8 * fieldIndex;
     nullBitIndex = BinaryRowData.HEADER_SIZE_IN_BITS + fieldIndex;
-    data = viewBuffer(vector.getDataBuffer());
+    nestedValues =
+        encoding == Encoding.NESTED ? NestedReader.serializeValues(vector, type) : new byte[0][];
+    data =
+        encoding == Encoding.NESTED ? ByteBuffer.allocate(0) : viewBuffer(vector.getDataBuffer());
     valueOffsets =
         encoding == Encoding.BYTES ? viewBuffer(vector.getOffsetBuffer()) : ByteBuffer.allocate(0);
     validity = vector.getNullCount() == 0 ? null : viewBuffer(vector.getValidityBuffer());
@@ -79,7 +85,11 @@ final class ColumnEncoder {
 
   /** Adds what each row from {@code firstRow} needs outside its slot. */
   void addVariableBytes(int firstRow, int[] rowBytes) {
-    if (encoding == Encoding.BYTES) {
+    if (encoding == Encoding.NESTED) {
+      for (int row = 0; row < rowBytes.length; row++) {
+        rowBytes[row] += padLength(nestedValues[firstRow + row].length);
+      }
+    } else if (encoding == Encoding.BYTES) {
       for (int row = 0; row < rowBytes.length; row++) {
         int length = isNull(firstRow + row) ? 0 : getLength(firstRow + row);
         rowBytes[row] += length <= BinaryFormat.MAX_FIX_PART_DATA_SIZE ? 0 : padLength(length);
@@ -120,7 +130,14 @@ final class ColumnEncoder {
             case WIDE_DECIMAL -> encodeWideDecimal(index, block, start, usedBytes, row);
             case TIME ->
                 Timestamps.getMillisOfDay(vector.getName(), data.getLong(Long.BYTES * index));
-            case UUID -> encodeUuid(index, block, start, usedBytes, row);
+            case UUID ->
+                appendValue(
+                    vector.getObject(index).toString().getBytes(StandardCharsets.US_ASCII),
+                    block,
+                    start,
+                    usedBytes,
+                    row);
+            case NESTED -> appendValue(nestedValues[index], block, start, usedBytes, row);
             case TIMESTAMP -> encodeTimestamp(index, block, start, usedBytes, row);
           };
       LONGS.set(block, start + slotOffset, slot);
@@ -147,11 +164,9 @@ final class ColumnEncoder {
   }
 
   /** Above a precision of 3, the nanoseconds take the place of the length. */
-  private long encodeUuid(int index, byte[] block, int start, int[] usedBytes, int row) {
-    byte[] text = vector.getObject(index).toString().getBytes(StandardCharsets.US_ASCII);
-    System.arraycopy(text, 0, block, start + usedBytes[row], TypeMapping.UUID_TEXT_LENGTH);
-    return allocateBytes(usedBytes, row, padLength(TypeMapping.UUID_TEXT_LENGTH))
-        | TypeMapping.UUID_TEXT_LENGTH;
+  private static long appendValue(byte[] value, byte[] block, int start, int[] usedBytes, int row) {
+    System.arraycopy(value, 0, block, start + usedBytes[row], value.length);
+    return allocateBytes(usedBytes, row, padLength(value.length)) | value.length;
   }
 
   private long encodeTimestamp(int index, byte[] block, int start, int[] usedBytes, int row) {

@@ -25,6 +25,10 @@ public final class RowReader {
 
   /** Copies the leading columns, and takes the kind of a row from {@code _kind} if there is one. */
   public BinaryRows readRows(VectorSchemaRoot batch) {
+    return readRows(batch, batch.getVector("_kind"));
+  }
+
+  BinaryRows readRows(VectorSchemaRoot batch, @Nullable FieldVector kinds) {
     int rowCount = batch.getRowCount();
     int fieldCount = rowType.getFieldCount();
     ColumnEncoder[] encoders = new ColumnEncoder[rowCount == 0 ? 0 : fieldCount];
@@ -39,11 +43,7 @@ public final class RowReader {
     for (int index = 0; index < blocks.length; index++) {
       int firstRow = index * blockRowCount;
       blocks[index] =
-          encodeBlock(
-              encoders,
-              batch.getVector("_kind"),
-              firstRow,
-              Math.min(blockRowCount, rowCount - firstRow));
+          encodeBlock(encoders, kinds, firstRow, Math.min(blockRowCount, rowCount - firstRow));
     }
     return new BinaryRows(fieldCount, rowCount, blocks);
   }

@@ -1,15 +1,18 @@
 package io.foldlake.flink.rows;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.flink.table.api.DataTypes;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.table.types.logical.VarCharType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
 
@@ -56,6 +59,17 @@ public final class TypeMapping {
           case Binary -> DataTypes.BYTES();
           case Date -> DataTypes.DATE();
           case Time -> DataTypes.TIME(3);
+          case List -> DataTypes.ARRAY(toFlinkType(field.getChildren().get(0)));
+          case Struct ->
+              DataTypes.ROW(
+                  field.getChildren().stream()
+                      .map(child -> DataTypes.FIELD(child.getName(), toFlinkType(child)))
+                      .toList());
+          case Map -> {
+            List<Field> pair = field.getChildren().get(0).getChildren();
+            // The key of a map is nullable in Flink's DDL, unless it says otherwise.
+            yield DataTypes.MAP(toFlinkType(pair.get(0)).nullable(), toFlinkType(pair.get(1)));
+          }
           case FixedSizeBinary -> DataTypes.VARCHAR(UUID_TEXT_LENGTH);
           case Timestamp -> {
             ArrowType.Timestamp timestamp = (ArrowType.Timestamp) type;
@@ -71,7 +85,7 @@ public final class TypeMapping {
     return field.isNullable() ? result.nullable() : result.notNull();
   }
 
-  public static ArrowType toArrowType(String column, LogicalType type) {
+  private static ArrowType toArrowType(String column, LogicalType type) {
     return switch (type.getTypeRoot()) {
       case BOOLEAN -> ArrowType.Bool.INSTANCE;
       case TINYINT -> new ArrowType.Int(8, true);
@@ -86,6 +100,9 @@ public final class TypeMapping {
       case CHAR, VARCHAR -> ArrowType.Utf8.INSTANCE;
       case BINARY, VARBINARY -> ArrowType.Binary.INSTANCE;
       case TIME_WITHOUT_TIME_ZONE -> new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
+      case ARRAY -> ArrowType.List.INSTANCE;
+      case ROW -> ArrowType.Struct.INSTANCE;
+      case MAP -> new ArrowType.Map(false);
       case DATE -> new ArrowType.Date(DateUnit.DAY);
       case TIMESTAMP_WITHOUT_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), null);
       case TIMESTAMP_WITH_LOCAL_TIME_ZONE -> new ArrowType.Timestamp(selectUnit(type), "UTC");
@@ -112,5 +129,31 @@ public final class TypeMapping {
       case 4, 5, 6 -> TimeUnit.MICROSECOND;
       default -> TimeUnit.NANOSECOND;
     };
+  }
+
+  /**
+   * Returns the field that stores a Flink type. Its parts are nullable, except the keys of maps.
+   */
+  public static Field toArrowField(String name, LogicalType type, boolean isNullable) {
+    List<LogicalType> parts = type.getChildren();
+    List<Field> children =
+        switch (type.getTypeRoot()) {
+          case ARRAY -> List.of(toArrowField("item", parts.get(0), true));
+          case ROW ->
+              ((RowType) type)
+                  .getFields().stream()
+                      .map(field -> toArrowField(field.getName(), field.getType(), true))
+                      .toList();
+          case MAP ->
+              List.of(
+                  new Field(
+                      "entries",
+                      FieldType.notNullable(ArrowType.Struct.INSTANCE),
+                      List.of(
+                          toArrowField("key", parts.get(0), false),
+                          toArrowField("value", parts.get(1), true))));
+          default -> List.of();
+        };
+    return new Field(name, new FieldType(isNullable, toArrowType(name, type), null), children);
   }
 }

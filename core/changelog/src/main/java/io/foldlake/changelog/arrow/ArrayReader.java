@@ -83,6 +83,35 @@ final class ArrayReader {
     };
   }
 
+  /** Returns the rows that are used and not null, or null for all. */
+  static long @Nullable [] readPresentRows(
+      ArrowArray array, int from, int rowCount, long @Nullable [] usedRows) {
+    return new ArrayReader(array, from, rowCount, usedRows, 0).presentRows;
+  }
+
+  /** Returns the offsets of lists or maps, which ascend and end within the child array. */
+  static int[] readListOffsets(ArrowArray array, int from, int rowCount) {
+    ArrayReader reader = new ArrayReader(array, from, rowCount, null, 0);
+    int[] offsets =
+        array.type() instanceof ArrowType.FixedSizeList list
+            ? reader.computeOffsets(list.getListSize())
+            : reader.readOffsets(array.type() instanceof ArrowType.LargeList);
+    reader.checkOffsets(offsets, "entry_count", array.children().getFirst().rowCount());
+    return offsets;
+  }
+
+  private void checkOffsets(int[] offsets, String limitName, long limit) {
+    int signBits = offsets[0];
+    for (int row = 0; row < rowCount; row++) {
+      signBits |= offsets[row + 1] | (offsets[row + 1] - offsets[row]);
+    }
+    if (signBits < 0 || offsets[rowCount] > limit) {
+      throw FoldlakeException.invalidArgument(
+          "malformed offsets: they must ascend and end within %s=%d; first=%d, last=%d",
+          limitName, limit, offsets[0], offsets[rowCount]);
+    }
+  }
+
   private LongColumn readBooleans() {
     long[] bits = RowMasks.readBitmap(buffers.get(1), from, rowCount);
     long[] values = new long[rowCount];
@@ -191,15 +220,7 @@ final class ArrayReader {
 
   /** Copies each run of present rows in one piece, and rewrites {@code offsets} for the result. */
   private @Nullable BytesColumn readValues(int[] offsets, ByteRange source) {
-    int signBits = offsets[0];
-    for (int row = 0; row < rowCount; row++) {
-      signBits |= offsets[row + 1] | (offsets[row + 1] - offsets[row]);
-    }
-    if (signBits < 0 || offsets[rowCount] > source.getLength()) {
-      throw FoldlakeException.invalidArgument(
-          "malformed offsets: they must ascend and end within data_bytes=%d; first=%d, last=%d",
-          source.getLength(), offsets[0], offsets[rowCount]);
-    }
+    checkOffsets(offsets, "data_bytes", source.getLength());
     int dataBytes = offsets[rowCount] - offsets[0];
     for (int row = findAbsentRow(0); row < rowCount; row = findAbsentRow(row + 1)) {
       dataBytes -= offsets[row + 1] - offsets[row];

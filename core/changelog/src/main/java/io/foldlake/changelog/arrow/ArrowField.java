@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.arrow.flatbuf.Decimal;
 import org.apache.arrow.flatbuf.DictionaryEncoding;
 import org.apache.arrow.flatbuf.Endianness;
@@ -21,7 +22,7 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A field of a received Arrow schema. Nested types are refused before they are traversed.
+ * A field of a received Arrow schema.
  *
  * @param type the type of the values, also when they are dictionary-encoded
  * @param indexType the type of the dictionary indexes; null without a dictionary
@@ -31,13 +32,25 @@ public record ArrowField(
     ArrowType type,
     boolean isNullable,
     ArrowType.@Nullable Int indexType,
-    long dictionaryId) {
+    long dictionaryId,
+    List<ArrowField> children) {
   public static final int MAX_FIELD_COUNT = 2048;
   private static final int MAX_NAME_LENGTH = 1024;
+  public static final int MAX_NESTED_FIELD_COUNT = 4096;
   private static final int MAX_METADATA_COUNT = 256;
   private static final ByteBuffer EXTENSION_KEY =
       US_ASCII.encode(ArrowType.ExtensionType.EXTENSION_METADATA_KEY_NAME);
   private static final ByteBuffer UUID_NAME = US_ASCII.encode(UuidType.INSTANCE.extensionName());
+
+  /** Creates a field that is not nested. */
+  public ArrowField(
+      String name,
+      ArrowType type,
+      boolean isNullable,
+      ArrowType.@Nullable Int indexType,
+      long dictionaryId) {
+    this(name, type, isNullable, indexType, dictionaryId, List.of());
+  }
 
   /** Returns the fields of {@code schema}. Throws INVALID_ARGUMENT or LIMIT_EXCEEDED. */
   public static List<ArrowField> readFields(Schema schema) {
@@ -49,8 +62,9 @@ public record ArrowField(
           "field_count=%d exceeds limit=%d", schema.fieldsLength(), MAX_FIELD_COUNT);
     }
     List<ArrowField> fields = new ArrayList<>();
+    AtomicInteger nestedCount = new AtomicInteger();
     for (int index = 0; index < schema.fieldsLength(); index++) {
-      fields.add(readField(schema.fields(index)));
+      fields.add(readField(schema.fields(index), 1, nestedCount));
     }
     return fields;
   }
@@ -64,7 +78,38 @@ public record ArrowField(
     return indexType != null ? indexType : type;
   }
 
-  private static ArrowField readField(Field field) {
+  /** The limits hold before a field is traversed, since a header can refer to one many times. */
+  private static List<ArrowField> readChildren(
+      Field field, String name, int depth, AtomicInteger nestedCount) {
+    int count = field.childrenLength();
+    if (count > 0
+        && (depth == ColumnType.MAX_DEPTH
+            || count > MAX_NESTED_FIELD_COUNT - nestedCount.getAndAdd(count))) {
+      throw FoldlakeException.limitExceeded(
+          "column=%s exceeds max_depth=%d, or the schema max_nested_field_count=%d",
+          name, ColumnType.MAX_DEPTH, MAX_NESTED_FIELD_COUNT);
+    }
+    List<ArrowField> children = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      children.add(readField(field.children(index), depth + 1, nestedCount));
+    }
+    return children;
+  }
+
+  private static boolean isReadable(ArrowType type, List<ArrowField> children) {
+    return switch (type) {
+      case ArrowType.Struct _ -> true;
+      case ArrowType.List _, ArrowType.LargeList _ -> children.size() == 1;
+      case ArrowType.FixedSizeList list -> children.size() == 1 && list.getListSize() >= 0;
+      case ArrowType.Map _ ->
+          children.size() == 1
+              && children.getFirst().type() instanceof ArrowType.Struct
+              && children.getFirst().children().size() == 2;
+      default -> children.isEmpty() && isReadable(type);
+    };
+  }
+
+  private static ArrowField readField(Field field, int depth, AtomicInteger nestedCount) {
     String name = Objects.requireNonNullElse(field.name(), "");
     if (name.length() > MAX_NAME_LENGTH) {
       throw FoldlakeException.limitExceeded(
@@ -77,12 +122,17 @@ public record ArrowField(
       throw FoldlakeException.limitExceeded(
           "the time zone of column=%s exceeds max_length=%d", name, MAX_NAME_LENGTH);
     }
-    if (field.childrenLength() != 0 || !isReadable(type)) {
+    List<ArrowField> children = readChildren(field, name, depth, nestedCount);
+    if (!isReadable(type, children)) {
       throw FoldlakeException.invalidArgument("column=%s has the unsupported type=%s", name, type);
     }
     DictionaryEncoding dictionary = field.dictionary();
     if (dictionary == null) {
-      return new ArrowField(name, type, field.nullable(), null, 0);
+      return new ArrowField(name, type, field.nullable(), null, 0, children);
+    }
+    if (depth > 1 || !isReadable(type)) {
+      throw FoldlakeException.invalidArgument(
+          "column=%s is dictionary-encoded, which a nested type and its parts cannot be", name);
     }
     Int index = dictionary.indexType();
     ArrowType.Int indexType =

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.arrow.vector.extension.UuidType;
 import org.apache.arrow.vector.types.DateUnit;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
@@ -45,6 +46,9 @@ public final class ArrowTypes {
       case TIMESTAMP -> new ArrowType.Timestamp(TIME_UNITS.get(type.scale() / 3), type.timeZone());
       case TIME -> new ArrowType.Time(TimeUnit.MICROSECOND, Long.SIZE);
       case UUID -> UuidType.INSTANCE;
+      case LIST -> ArrowType.List.INSTANCE;
+      case STRUCT -> ArrowType.Struct.INSTANCE;
+      case MAP -> new ArrowType.Map(false);
     };
   }
 
@@ -74,6 +78,17 @@ public final class ArrowTypes {
       case ArrowType.Binary _, ArrowType.LargeBinary _, ArrowType.BinaryView _ ->
           ColumnType.of(Kind.BINARY);
       case ArrowType.Date type when type.getUnit() == DateUnit.DAY -> ColumnType.of(Kind.DATE);
+      case ArrowType.List _, ArrowType.LargeList _, ArrowType.FixedSizeList _ ->
+          ColumnType.createList(toColumnType(field.children().getFirst()));
+      case ArrowType.Struct _ ->
+          ColumnType.createStruct(
+              field.children().stream()
+                  .map(child -> new ColumnType.Child(child.name(), toColumnType(child)))
+                  .toList());
+      case ArrowType.Map _ -> {
+        List<ArrowField> entry = field.children().getFirst().children();
+        yield ColumnType.createMap(toColumnType(entry.getFirst()), toColumnType(entry.getLast()));
+      }
       case ArrowType.Time _ -> ColumnType.of(Kind.TIME);
       case UuidType _ -> ColumnType.of(Kind.UUID);
       case ArrowType.Timestamp type ->
@@ -85,7 +100,7 @@ public final class ArrowTypes {
       default ->
           throw FoldlakeException.invalidArgument(
               "column=%s has the unsupported type=%s; supported are boolean, signed integers, float, double,"
-                  + " decimal128 with 0 <= scale <= precision, string, binary, arrow.uuid, date32, time and timestamp",
+                  + " decimal128 with 0 <= scale <= precision, string, binary, arrow.uuid, date32, time, timestamp, list, struct and map",
               field.name(), field.type());
     };
   }
@@ -104,9 +119,36 @@ public final class ArrowTypes {
               : Map.of();
       FieldType type =
           new FieldType(column.isNullable(), toArrowType(column.type()), null, fieldMetadata);
-      fields.add(new Field(column.name(), type, List.of()));
+      fields.add(new Field(column.name(), type, convertChildren(column.type(), false)));
     }
     return new Schema(fields, metadata);
+  }
+
+  private static List<Field> convertChildren(ColumnType type, boolean isMapEntry) {
+    List<Field> fields = new ArrayList<>();
+    boolean isMap = type.kind() == Kind.MAP;
+    for (ColumnType.Child child : type.children()) {
+      boolean isNullable = !isMap && !(isMapEntry && fields.isEmpty());
+      fields.add(
+          new Field(
+              child.name(),
+              new FieldType(isNullable, toArrowType(child.type()), null),
+              convertChildren(child.type(), isMap)));
+    }
+    return fields;
+  }
+
+  /** Returns the field in which a stream has the values of a column type. */
+  public static ArrowField toArrowField(String name, ColumnType type, boolean isNullable) {
+    return new ArrowField(
+        name,
+        toArrowType(type),
+        isNullable,
+        null,
+        0,
+        type.children().stream()
+            .map(child -> toArrowField(child.name(), child.type(), true))
+            .toList());
   }
 
   /** Returns the name of a type as pyarrow prints it, such as {@code timestamp[us, tz=UTC]}. */
@@ -115,6 +157,16 @@ public final class ArrowTypes {
       case BOOLEAN -> "bool";
       case DATE -> "date32";
       case TIME -> "time64[us]";
+      case LIST, STRUCT ->
+          type.children().stream()
+              .map(child -> child.name() + ": " + formatType(child.type()))
+              .collect(
+                  Collectors.joining(", ", type.kind() == Kind.LIST ? "list<" : "struct<", ">"));
+      case MAP -> {
+        ColumnType entry = type.getChildType(0);
+        yield "map<%s, %s>"
+            .formatted(formatType(entry.getChildType(0)), formatType(entry.getChildType(1)));
+      }
       case DECIMAL -> "decimal128(%d, %d)".formatted(type.precision(), type.scale());
       case TIMESTAMP ->
           "timestamp[%s%s]"

@@ -92,7 +92,8 @@ public final class BatchCompressor {
     return new EncodedColumn(
         encoded.nullCount(),
         ByteBuffer.wrap(Arrays.copyOf(compressed, output.position())),
-        lengths);
+        lengths,
+        encoded.childNodes());
   }
 
   /**
@@ -108,7 +109,7 @@ public final class BatchCompressor {
         frameEnd =
             numberCompressor.compressValues(
                 longs.values(), rowCount, valueBytes, compressed, frameStart);
-      } else if (!type.hasFixedLength()) {
+      } else if (!type.hasFixedLength() && !type.isNested()) {
         frameEnd =
             numberCompressor.compressOffsets(
                 ((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);

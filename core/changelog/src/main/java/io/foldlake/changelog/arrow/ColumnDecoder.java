@@ -9,8 +9,10 @@ import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnTree;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
+import io.foldlake.format.NestedCodec;
 import java.util.List;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,17 @@ public final class ColumnDecoder {
   public @Nullable Column decodeRows(
       ArrowArray array, int from, int rowCount, long @Nullable [] usedRows, int maxDataBytes) {
     try {
+      if (!array.children().isEmpty()) {
+        ColumnTree tree =
+            new NestedDecoder(maxDataBytes)
+                .decodeTree(field, target.type(), array, from, rowCount, usedRows);
+        if (tree == null) {
+          return null;
+        }
+        long[] validity =
+            computeValidity(((ColumnTree.Branch) tree).validity(), from, rowCount, usedRows);
+        return NestedCodec.encodeValues(target.type(), tree, validity, maxDataBytes);
+      }
       Column column = ArrayReader.readRows(array, from, rowCount, usedRows, maxDataBytes);
       // Nulls fit every type, and a stream can send their dictionary later or never.
       if (column != null && field.indexType() != null && hasValues(column)) {
@@ -87,12 +100,7 @@ public final class ColumnDecoder {
       if (column == null) {
         return null;
       }
-      long[] validity = RowMasks.computeValidity(column.validity(), usedRows, rowCount);
-      if (validity != null && !target.isNullable()) {
-        throw FoldlakeException.invalidArgument(
-            "null at row=%d, but the column is not nullable",
-            from + RowMasks.findClearBit(validity, 0, rowCount));
-      }
+      long[] validity = computeValidity(column.validity(), from, rowCount, usedRows);
       ArrowType sourceType = hasValues(column) ? field.type() : ArrowType.Null.INSTANCE;
       if (!ColumnCaster.isCastable(sourceType, target.type())) {
         throw FoldlakeException.invalidArgument(
@@ -108,6 +116,17 @@ public final class ColumnDecoder {
     } catch (FoldlakeException e) {
       throw new FoldlakeException(e.getCode(), "column=" + target.name() + ": " + e.getDetail(), e);
     }
+  }
+
+  private long @Nullable [] computeValidity(
+      long @Nullable [] presentRows, int from, int rowCount, long @Nullable [] usedRows) {
+    long[] validity = RowMasks.computeValidity(presentRows, usedRows, rowCount);
+    if (validity != null && !target.isNullable()) {
+      throw FoldlakeException.invalidArgument(
+          "null at row=%d, but the column is not nullable",
+          from + RowMasks.findClearBit(validity, 0, rowCount));
+    }
+    return validity;
   }
 
   private static boolean hasValues(Column column) {

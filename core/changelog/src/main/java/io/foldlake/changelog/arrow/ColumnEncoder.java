@@ -15,6 +15,7 @@ import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes columns in the Arrow layout of their type. */
 public final class ColumnEncoder {
@@ -47,6 +48,7 @@ public final class ColumnEncoder {
           case INT32, FLOAT, DATE -> rowCount * Integer.BYTES;
           case INT64, DOUBLE, TIMESTAMP, TIME -> rowCount * Long.BYTES;
           case DECIMAL, UUID -> rowCount * DECIMAL_BYTES;
+          case LIST, STRUCT, MAP -> NestedEncoder.computeMaxBytes(type, (BytesColumn) column);
           case STRING, BINARY -> column.getSizeBytes() + Long.BYTES;
         };
     return Math.toIntExact((column.validity() == null ? 0 : bitmapBytes) + valueBytes + Long.BYTES);
@@ -65,9 +67,12 @@ public final class ColumnEncoder {
   /** Appends {@code column} to {@code output} and returns a view of it. */
   public static EncodedColumn encodeColumn(ColumnType type, Column column, ByteBuffer output) {
     output.order(ByteOrder.LITTLE_ENDIAN);
+    if (type.isNested()) {
+      return NestedEncoder.encodeColumn(type, (BytesColumn) column, output);
+    }
     int start = output.position();
     int rowCount = column.rowCount();
-    int nullCount = writeValidity(column, output);
+    int nullCount = writeValidity(column.validity(), rowCount, output);
     int validityLength = EncodedColumn.finishBuffer(output, start);
     int valuesStart = output.position();
     int[] lengths;
@@ -92,15 +97,14 @@ public final class ColumnEncoder {
   }
 
   /** Writes the bitmap if there is a null, and returns the number of nulls. */
-  private static int writeValidity(Column column, ByteBuffer output) {
-    long[] validity = column.validity();
+  static int writeValidity(long @Nullable [] validity, int rowCount, ByteBuffer output) {
     if (validity == null) {
       return 0;
     }
     int start = output.position();
-    int nullCount = column.rowCount();
-    for (int row = 0; row < column.rowCount(); row += Long.SIZE) {
-      long word = validity[row >>> 6] & (-1L >>> Math.max(0, row + Long.SIZE - column.rowCount()));
+    int nullCount = rowCount;
+    for (int row = 0; row < rowCount; row += Long.SIZE) {
+      long word = validity[row >>> 6] & (-1L >>> Math.max(0, row + Long.SIZE - rowCount));
       nullCount -= Long.bitCount(word);
       output.putLong(word);
     }

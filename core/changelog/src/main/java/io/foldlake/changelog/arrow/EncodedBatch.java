@@ -2,7 +2,9 @@ package io.foldlake.changelog.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.arrow.flatbuf.BodyCompression;
 import org.apache.arrow.flatbuf.BodyCompressionMethod;
@@ -13,7 +15,6 @@ import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.arrow.vector.ipc.message.IpcOption;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
-import org.apache.arrow.vector.types.pojo.ArrowType;
 
 /** An Arrow record batch whose body is the concatenation of its columns' bytes. */
 public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean isCompressed) {
@@ -24,10 +25,11 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
     List<EncodedColumn> columns = new ArrayList<>(fields.size());
     Buffer buffer = new Buffer();
     int bufferIndex = 0;
+    int nodeIndex = 0;
     int offset = 0;
     for (ArrowField field : fields) {
       int start = offset;
-      int[] lengths = new int[ArrowArray.getFixedBufferCount(field.type())];
+      int[] lengths = new int[ArrowArray.countBuffers(field)];
       for (int index = 0; index < lengths.length; index++) {
         if (header.buffers(buffer, bufferIndex++).offset() != offset) {
           throw new IllegalArgumentException(
@@ -36,8 +38,18 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
         lengths[index] = Math.toIntExact(buffer.length());
         offset += EncodedColumn.padLength(lengths[index]);
       }
-      int nullCount = Math.toIntExact(header.nodes(columns.size()).nullCount());
-      columns.add(new EncodedColumn(nullCount, body.slice(start, offset - start), lengths));
+      int nullCount = Math.toIntExact(header.nodes(nodeIndex++).nullCount());
+      int[] childNodes =
+          field.children().isEmpty()
+              ? EncodedColumn.NO_CHILD_NODES
+              : new int[2 * ArrowArray.countNodes(field.children())];
+      for (int index = 0; index < childNodes.length; index += 2) {
+        FieldNode node = header.nodes(nodeIndex++);
+        childNodes[index] = Math.toIntExact(node.length());
+        childNodes[index + 1] = Math.toIntExact(node.nullCount());
+      }
+      columns.add(
+          new EncodedColumn(nullCount, body.slice(start, offset - start), lengths, childNodes));
     }
     return new EncodedBatch(
         Math.toIntExact(header.length()), columns, header.compression() != null);
@@ -51,8 +63,8 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
     return bodyBytes;
   }
 
-  /** Returns the decompressed buffers of one column, which has the given type. */
-  public ArrowArray readArray(int columnIndex, ArrowType type) {
+  /** Returns the decompressed buffers of one column, which is of the given field. */
+  public ArrowArray readArray(int columnIndex, ArrowField field) {
     EncodedColumn column = columns.get(columnIndex);
     List<ByteRange> buffers = new ArrayList<>();
     for (int index = 0; index < column.bufferLengths().length; index++) {
@@ -62,15 +74,41 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
               ? BufferCompression.decompressBuffer(CompressionType.ZSTD, buffer, _ -> {})
               : buffer);
     }
-    return new ArrowArray(type, rowCount, column.nullCount() > 0, buffers);
+    return assembleArray(
+        field,
+        rowCount,
+        column.nullCount(),
+        buffers.iterator(),
+        IntBuffer.wrap(column.childNodes()));
+  }
+
+  private static ArrowArray assembleArray(
+      ArrowField field, int length, int nullCount, Iterator<ByteRange> buffers, IntBuffer nodes) {
+    List<ByteRange> ownBuffers = new ArrayList<>();
+    for (int count = ArrowArray.getFixedBufferCount(field.type()); count > 0; count--) {
+      ownBuffers.add(buffers.next());
+    }
+    List<ArrowArray> children = new ArrayList<>();
+    for (ArrowField child : field.children()) {
+      children.add(assembleArray(child, nodes.get(), nodes.get(), buffers, nodes));
+    }
+    return new ArrowArray(field.type(), length, nullCount > 0, ownBuffers, children);
   }
 
   /** Returns the IPC {@code Message} flatbuffer that describes the body. */
   public ByteBuffer encodeHeader() {
     FlatBufferBuilder builder = new FlatBufferBuilder(192 + 64 * columns.size());
     int bufferCount = 0;
-    RecordBatch.startNodesVector(builder, columns.size());
+    int nodeCount = 0;
+    for (EncodedColumn column : columns) {
+      nodeCount += 1 + column.childNodes().length / 2;
+    }
+    RecordBatch.startNodesVector(builder, nodeCount);
     for (EncodedColumn column : columns.reversed()) {
+      int[] childNodes = column.childNodes();
+      for (int index = childNodes.length - 2; index >= 0; index -= 2) {
+        FieldNode.createFieldNode(builder, childNodes[index], childNodes[index + 1]);
+      }
       FieldNode.createFieldNode(builder, rowCount, column.nullCount());
       bufferCount += column.bufferLengths().length;
     }

@@ -7,8 +7,17 @@ import java.nio.ByteBuffer;
  * padded to 8 bytes, so that a body is any concatenation of columns.
  *
  * @param bytes has position 0, which no reader changes
+ * @param childNodes the length and the null count of each descendant, in depth-first order
  */
-public record EncodedColumn(int nullCount, ByteBuffer bytes, int[] bufferLengths) {
+public record EncodedColumn(
+    int nullCount, ByteBuffer bytes, int[] bufferLengths, int[] childNodes) {
+  static final int[] NO_CHILD_NODES = {};
+
+  /** Creates a column that is not nested. */
+  public EncodedColumn(int nullCount, ByteBuffer bytes, int[] bufferLengths) {
+    this(nullCount, bytes, bufferLengths, NO_CHILD_NODES);
+  }
+
   /** Returns {@code length} rounded up to the IPC alignment. */
   public static int padLength(int length) {
     return (length + 7) & ~7;

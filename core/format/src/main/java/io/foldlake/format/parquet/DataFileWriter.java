@@ -5,6 +5,7 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnValues;
+import io.foldlake.format.Columns;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
@@ -51,13 +52,21 @@ public final class DataFileWriter {
     writeKeyIndex(schema, rows, rowCount, footer, output);
     footer.writePageIndex();
     List<ColumnLayout> layouts = chunks.stream().map(ColumnChunk::layout).toList();
+    int[] blockOffsets = output.copyBlockOffsets();
+    for (int index = 0; index < schema.columns().size(); index++) {
+      if (schema.columns().get(index).type().isNested()) {
+        footer.writeNestedColumn(
+            schema.columns().get(index),
+            (BytesColumn) Columns.concatenateColumns(RowBatch.getColumns(rows, index)));
+      }
+    }
     new FileDirectory(
             rowCount,
             decodedSizeBytes,
             layouts,
             schema.keyIndexes(),
             BloomFilter.getSizeBytes(rowCount),
-            output.copyBlockOffsets())
+            blockOffsets)
         .writeDirectory(output.bytes);
     footer.writeFooter();
     return output.finishFile(rowCount);

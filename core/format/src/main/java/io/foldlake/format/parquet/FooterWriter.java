@@ -1,8 +1,13 @@
 package io.foldlake.format.parquet;
 
+import static java.util.Objects.requireNonNull;
+
+import io.foldlake.format.BytesColumn;
+import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.parquet.ColumnChunk.PageStatistics;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -20,6 +25,12 @@ final class FooterWriter {
   private final List<Integer> keyIndexes;
   private final int rowCount;
   private final int[] offsetIndexOffsets;
+
+  /** The schema elements of the groups that follow the chunks. */
+  private final List<NestedColumnWriter.Element> nestedElements = new ArrayList<>();
+
+  private final List<NestedColumnWriter.LeafChunk> nestedChunks = new ArrayList<>();
+  private int nestedColumnCount;
   private int bloomOffset;
   private int bloomLength;
   private int firstColumnIndexBlock;
@@ -95,6 +106,22 @@ final class FooterWriter {
     thrift.endStruct();
   }
 
+  void writeNestedColumn(ColumnDefinition column, BytesColumn rows) {
+    nestedColumnCount++;
+    for (NestedColumnWriter.Element element :
+        new NestedColumnWriter(output).writeColumn(column, rows)) {
+      nestedElements.add(element);
+      if (element.chunk() != null) {
+        nestedChunks.add(element.chunk());
+      }
+    }
+  }
+
+  /** The group of a nested column has its name, so its encoded values get a reserved one. */
+  private static String getStoredName(ColumnDefinition column) {
+    return column.type().isNested() ? "_foldlake_encoded_" + column.fieldId() : column.name();
+  }
+
   void writeFooter() {
     int start = output.getOffset();
     thrift.beginStruct(); // FileMetaData
@@ -109,8 +136,8 @@ final class FooterWriter {
     thrift.writeString(2, Integer.toString(FileDirectory.VERSION));
     thrift.endStruct();
     thrift.writeString(6, "foldlake version " + FileDirectory.VERSION + " (build 0)"); // created_by
-    thrift.beginList(7, ThriftWriter.STRUCT, chunks.size());
-    for (int index = 0; index < chunks.size(); index++) {
+    thrift.beginList(7, ThriftWriter.STRUCT, chunks.size() + nestedChunks.size());
+    for (int index = 0; index < chunks.size() + nestedChunks.size(); index++) {
       thrift.beginStruct(); // ColumnOrder
       thrift.beginStruct(1); // TypeDefinedOrder
       thrift.endStruct();
@@ -122,23 +149,58 @@ final class FooterWriter {
   }
 
   private void writeSchema() {
-    thrift.beginList(2, ThriftWriter.STRUCT, chunks.size() + 1);
+    thrift.beginList(2, ThriftWriter.STRUCT, chunks.size() + 1 + nestedElements.size());
     thrift.beginStruct(); // The root SchemaElement
     thrift.writeString(4, "table");
-    thrift.writeInt32(5, chunks.size());
+    thrift.writeInt32(5, chunks.size() + nestedColumnCount);
     thrift.endStruct();
     for (ColumnChunk chunk : chunks) {
-      ColumnLayout layout = chunk.layout();
-      thrift.beginStruct(); // SchemaElement
-      thrift.writeInt32(1, layout.physicalType().parquetId);
-      if (layout.fixedLength() > 0) {
-        thrift.writeInt32(2, layout.fixedLength());
-      }
-      thrift.writeInt32(3, layout.isOptional() ? 1 : 0);
-      thrift.writeString(4, chunk.definition().name());
-      writeAnnotations(chunk.definition().type(), layout);
-      thrift.endStruct();
+      ColumnDefinition column = chunk.definition();
+      writeLeafElement(
+          getStoredName(column),
+          chunk.layout().isOptional() ? 1 : 0,
+          column.type(),
+          chunk.layout());
     }
+    for (NestedColumnWriter.Element element : nestedElements) {
+      if (element.chunk() == null) {
+        writeGroupElement(element);
+      } else {
+        writeLeafElement(
+            element.name(),
+            element.repetition(),
+            requireNonNull(element.type()),
+            element.chunk().layout());
+      }
+    }
+  }
+
+  private void writeLeafElement(String name, int repetition, ColumnType type, ColumnLayout layout) {
+    thrift.beginStruct(); // SchemaElement
+    thrift.writeInt32(1, layout.physicalType().parquetId);
+    if (layout.fixedLength() > 0) {
+      thrift.writeInt32(2, layout.fixedLength());
+    }
+    thrift.writeInt32(3, repetition);
+    thrift.writeString(4, name);
+    writeAnnotations(type, layout);
+    thrift.endStruct();
+  }
+
+  private void writeGroupElement(NestedColumnWriter.Element group) {
+    thrift.beginStruct(); // SchemaElement
+    thrift.writeInt32(3, group.repetition());
+    thrift.writeString(4, group.name());
+    thrift.writeInt32(5, group.childCount());
+    if (group.type() != null && group.type().kind() == ColumnType.Kind.STRUCT) {
+      thrift.writeInt32(9, group.fieldId());
+    } else if (group.type() != null) {
+      boolean isMap = group.type().kind() == ColumnType.Kind.MAP;
+      thrift.writeInt32(6, isMap ? 1 : 3); // converted_type: MAP or LIST
+      thrift.writeInt32(9, group.fieldId());
+      thrift.writeEmptyUnion(10, isMap ? 2 : 3);
+    }
+    thrift.endStruct();
   }
 
   /** Writes converted_type (6), scale (7), precision (8), field_id (9) and logicalType (10). */
@@ -168,7 +230,9 @@ final class FooterWriter {
       thrift.writeInt32(7, type.scale());
       thrift.writeInt32(8, type.precision());
     }
-    thrift.writeInt32(9, layout.fieldId());
+    thrift.writeInt32(
+        9,
+        type.isNested() ? ColumnType.computeNestedFieldId(layout.fieldId(), 0) : layout.fieldId());
     if (kind == ColumnType.Kind.STRING || kind == ColumnType.Kind.DATE) {
       thrift.writeEmptyUnion(10, kind == ColumnType.Kind.STRING ? 1 : 6);
     } else if (kind == ColumnType.Kind.UUID) {
@@ -201,7 +265,7 @@ final class FooterWriter {
     int firstOffset = output.getBlockOffset(1);
     long uncompressedBytes = (long) bloomOffset - firstOffset;
     thrift.beginStruct();
-    thrift.beginList(1, ThriftWriter.STRUCT, chunks.size());
+    thrift.beginList(1, ThriftWriter.STRUCT, chunks.size() + nestedChunks.size());
     for (int index = 0; index < chunks.size(); index++) {
       thrift.beginStruct(); // ColumnChunk
       thrift.writeInt64(2, 0); // file_offset, deprecated
@@ -215,10 +279,35 @@ final class FooterWriter {
       thrift.endStruct();
       uncompressedBytes += chunks.get(index).compressionSavedBytes();
     }
+    long compressedBytes = (long) bloomOffset - firstOffset;
+    for (NestedColumnWriter.LeafChunk chunk : nestedChunks) {
+      writeNestedChunk(chunk);
+      compressedBytes += chunk.length();
+      uncompressedBytes += chunk.length() + chunk.compressionSavedBytes();
+    }
     thrift.writeInt64(2, uncompressedBytes);
     thrift.writeInt64(3, rowCount);
     thrift.writeInt64(5, firstOffset);
-    thrift.writeInt64(6, (long) bloomOffset - firstOffset);
+    thrift.writeInt64(6, compressedBytes);
+    thrift.endStruct();
+  }
+
+  private void writeNestedChunk(NestedColumnWriter.LeafChunk chunk) {
+    thrift.beginStruct(); // ColumnChunk
+    thrift.writeInt64(2, 0); // file_offset, deprecated
+    thrift.beginStruct(3);
+    thrift.writeInt32(1, chunk.layout().physicalType().parquetId);
+    thrift.beginList(2, ThriftWriter.INT32, 2);
+    thrift.writeIntegerElement(Encoding.RLE_ID);
+    thrift.writeIntegerElement(Encoding.PLAIN.parquetId);
+    thrift.beginList(3, ThriftWriter.BINARY, chunk.path().size());
+    chunk.path().forEach(name -> thrift.writeBinaryElement(name.getBytes(StandardCharsets.UTF_8)));
+    thrift.writeInt32(4, ZSTD);
+    thrift.writeInt64(5, chunk.levelCount());
+    thrift.writeInt64(6, chunk.length() + chunk.compressionSavedBytes());
+    thrift.writeInt64(7, chunk.length());
+    thrift.writeInt64(9, chunk.offset());
+    thrift.endStruct();
     thrift.endStruct();
   }
 
@@ -237,7 +326,7 @@ final class FooterWriter {
     thrift.writeIntegerElement(Encoding.RLE_ID);
     thrift.writeIntegerElement(layout.encoding().parquetId);
     thrift.beginList(3, ThriftWriter.BINARY, 1); // path_in_schema
-    thrift.writeBinaryElement(chunk.definition().name().getBytes(StandardCharsets.UTF_8));
+    thrift.writeBinaryElement(getStoredName(chunk.definition()).getBytes(StandardCharsets.UTF_8));
     thrift.writeInt32(4, layout.isCompressed() ? ZSTD : UNCOMPRESSED);
     thrift.writeInt64(5, rowCount);
     thrift.writeInt64(6, length + chunk.compressionSavedBytes());

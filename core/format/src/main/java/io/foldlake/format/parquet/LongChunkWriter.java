@@ -105,7 +105,7 @@ final class LongChunkWriter {
    * Iceberg has no timestamps coarser than microseconds, so those are scaled unless one would
    * overflow.
    */
-  private static int chooseMultiplier(ColumnType type, ValueRange range) {
+  static int chooseMultiplier(ColumnType type, ValueRange range) {
     if (type.kind() != ColumnType.Kind.TIMESTAMP || type.scale() >= 6) {
       return 1;
     }
@@ -115,7 +115,7 @@ final class LongChunkWriter {
         : 1;
   }
 
-  private static PhysicalType choosePhysicalType(ColumnDefinition definition, ValueRange range) {
+  static PhysicalType choosePhysicalType(ColumnDefinition definition, ValueRange range) {
     boolean fitsInt32 = range.isWithin(Integer.MIN_VALUE, Integer.MAX_VALUE);
     PhysicalType type =
         switch (definition.type().kind()) {

@@ -203,4 +203,9 @@ final class PageWriter {
     body.clearContent();
     return length - storedLength;
   }
+
+  /** Writes the body as a compressed page, and returns the bytes that compression saved. */
+  int writePlainPage(int levelCount) {
+    return writePage(DATA_PAGE, levelCount, Encoding.PLAIN, true);
+  }
 }

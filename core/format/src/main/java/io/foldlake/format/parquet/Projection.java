@@ -138,7 +138,9 @@ final class Projection {
       return stored;
     }
     if (layout.physicalType() == PhysicalType.BYTE_ARRAY
-        && (type.kind() == ColumnType.Kind.STRING || type.kind() == ColumnType.Kind.BINARY)) {
+        && (type.kind() == ColumnType.Kind.STRING
+            || type.kind() == ColumnType.Kind.BINARY
+            || type.isNested())) {
       return stored;
     }
     throw new CorruptFileException(

@@ -139,6 +139,11 @@ public record MergeOptions(
         throw FoldlakeException.invalidArgument(
             "option %s needs a numeric column, but type=%s", option, formatValue(kind));
       }
+      if ((aggregate == Aggregate.MIN || aggregate == Aggregate.MAX)
+          && schema.columns().get(schema.getColumnIndex(column)).type().isNested()) {
+        throw FoldlakeException.invalidArgument(
+            "option %s needs an ordered column, but type=%s", option, formatValue(kind));
+      }
     });
   }
 

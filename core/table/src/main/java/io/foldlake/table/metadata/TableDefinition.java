@@ -107,6 +107,7 @@ public record TableDefinition(
 
   private static void validateColumns(List<ColumnDefinition> columns) {
     checkColumnCount(columns.size());
+    NestedTypes.checkPartCount(columns);
     Set<String> names = new HashSet<>();
     Set<Integer> fieldIds = new HashSet<>();
     for (ColumnDefinition column : columns) {
@@ -120,6 +121,7 @@ public record TableDefinition(
         throw createInvalidArgument(
             "column=%s is reserved, since it starts with _".formatted(name));
       }
+      NestedTypes.validateType(name, column.type());
       if (!names.add(name)) {
         throw createInvalidArgument("column=%s is defined twice".formatted(name));
       }
@@ -141,6 +143,10 @@ public record TableDefinition(
       if (kind == ColumnType.Kind.FLOAT || kind == ColumnType.Kind.DOUBLE) {
         throw createInvalidArgument(
             "primary_key column=%s has the floating-point type=%s".formatted(column.name(), kind));
+      }
+      if (column.type().isNested()) {
+        throw createInvalidArgument(
+            "primary_key column=%s has the nested type=%s".formatted(column.name(), kind));
       }
       if (!names.add(column.name())) {
         throw createInvalidArgument("primary_key names column=%s twice".formatted(column.name()));
