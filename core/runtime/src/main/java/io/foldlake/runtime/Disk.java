@@ -51,6 +51,9 @@ public interface Disk {
   /** Renames a file atomically, replacing {@code targetPath} if it exists. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
+  /** Syncs what any writer, also of an earlier process, has written to an existing file. */
+  void syncFile(String path) throws IOException;
+
   void syncDirectory(String directory) throws IOException;
 
   /** Deletes a file or an empty directory, and returns whether it existed. */
@@ -72,6 +75,7 @@ public interface Disk {
 
   long getFreeBytes() throws IOException;
 
+  /** Returns the used and the free bytes together. */
   long getCapacityBytes() throws IOException;
 
   /** Returns a value that is equal for disks that share their free space. */

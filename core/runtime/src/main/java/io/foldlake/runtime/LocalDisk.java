@@ -26,6 +26,7 @@ public final class LocalDisk implements Disk {
 
   private final Path root;
   private final FileStore fileStore;
+  private final long capacityBytes;
   private final WorkClassCounter writtenBytes;
 
   /** Opens {@code root}, creating it if it is missing. */
@@ -42,6 +43,7 @@ public final class LocalDisk implements Disk {
     try {
       createDirectoriesDurably(this.root);
       fileStore = Files.getFileStore(this.root);
+      capacityBytes = computeCapacityBytes(fileStore);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open data directory " + root, e);
     }
@@ -123,6 +125,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void syncFile(String path) throws IOException {
+    syncPath(root.resolve(path));
+  }
+
+  @Override
   public void syncDirectory(String directory) throws IOException {
     syncPath(root.resolve(directory));
   }
@@ -161,8 +168,8 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public long getCapacityBytes() throws IOException {
-    return fileStore.getTotalSpace();
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 
   @Override
@@ -175,6 +182,12 @@ public final class LocalDisk implements Disk {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot identify the file system of " + root, e);
     }
+  }
+
+  /** Excludes the free blocks that the file system withholds from this process, as df does. */
+  static long computeCapacityBytes(FileStore store) throws IOException {
+    long withheldBytes = store.getUnallocatedSpace() - store.getUsableSpace();
+    return store.getTotalSpace() - Math.max(0, withheldBytes);
   }
 
   private static void createDirectoriesDurably(Path directory) throws IOException {
@@ -190,8 +203,8 @@ public final class LocalDisk implements Disk {
     syncPath(parent);
   }
 
-  private static void syncPath(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
   }

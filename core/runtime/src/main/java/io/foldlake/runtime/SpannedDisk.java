@@ -194,6 +194,13 @@ public final class SpannedDisk implements Disk {
   }
 
   @Override
+  public void syncFile(String path) throws IOException {
+    requireFile(path, findFirst(root -> root.findSizeBytes(path) == null ? null : root))
+        .disk
+        .syncFile(path);
+  }
+
+  @Override
   public void syncDirectory(String directory) throws IOException {
     for (SpannedRoot root : roots) {
       root.syncDirectory(directory);

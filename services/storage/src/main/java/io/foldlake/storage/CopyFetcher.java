@@ -149,7 +149,7 @@ final class CopyFetcher {
   }
 
   private boolean hasUndamagedCopy(String name) throws IOException {
-    return objects.hasFile(name) && !objects.getDamagedNames().contains(name);
+    return objects.hasCopy(name) && !objects.getDamagedNames().contains(name);
   }
 
   private void drainQueue() {
@@ -190,7 +190,7 @@ final class CopyFetcher {
         fetchRange(name, 0, ObjectFormat.CHUNK_BYTES - format.getHeaderBytes(), sourceNodeId);
     int sizeBytes = first.objectSizeBytes();
     space.checkSpace(sizeBytes);
-    try (ObjectFileWriter writer = objects.createWriter(name, sizeBytes)) {
+    try (ObjectWriter writer = objects.createWriter(name, sizeBytes)) {
       List<ByteBuffer> payload = List.of(format.encodeHeader(sizeBytes), first.content());
       while (!isClosed) {
         int firstBlockIndex = ObjectFormat.countBlocks(writer.getWrittenPayloadBytes());

@@ -74,6 +74,12 @@ final class DiskSpace {
     return totals.freeBytes < totals.reserveBytes;
   }
 
+  /** Returns the space that deleted objects may keep in segments; none at the reserve. */
+  long getMaxDeadBytes() {
+    Totals totals = readTotals();
+    return Math.max(0, totals.freeBytes - totals.reserveBytes) / 4;
+  }
+
   /** Returns the space that the files of deleted objects may keep; none near any reserve. */
   long getMaxRecycledBytes() {
     long maxBytes = 0;

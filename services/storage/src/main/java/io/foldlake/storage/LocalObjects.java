@@ -3,129 +3,123 @@ package io.foldlake.storage;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.segment.PackedStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The copies on one node's disk. The directories are the only index. Thread-safe.
- *
- * <p>Invariant: a file under an object's name was complete and synced before it got that name.
+ * The copies on one node's disk: small ones packed into segments, and large ones in a file each.
+ * Small files of an earlier format are valid copies until they are packed. Thread-safe.
  */
 final class LocalObjects {
   private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
-  static final String ROOT = "objects";
-  private static final String TEMPORARY_PREFIX = "tmp-";
+
+  /** Above this, a recycled file costs no more than an append. See journal/segments.md. */
+  static final int MAX_PACKED_BYTES = 512 << 10;
+
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int MIGRATION_BATCH_BYTES = 1 << 20;
   private static final int MAX_TOMBSTONE_COUNT = 1 << 16;
+  private static final long NO_RECYCLING = -1;
+
+  /**
+   * Events that need repair. The constructor can already report damage.
+   *
+   * @param onUnreportedCopy gets the name of a copy that exists without a successful publication
+   */
+  record Listeners(Runnable onDamage, Runnable onRebuild, Consumer<String> onUnreportedCopy) {}
 
   private final Disk disk;
-  private final Runnable damageListener;
-  private final Consumer<String> unsyncedCopyListener;
+  private final Listeners listeners;
   private final TransferBuffers buffers = new TransferBuffers();
-  private final RecycledFiles recycledFiles = new RecycledFiles();
   private final OpenFileCache openFiles = new OpenFileCache();
-  private final Set<String> durableNamespaces = ConcurrentHashMap.newKeySet();
   private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
-  private final AtomicLong temporaryFileNumber;
-  private final AtomicLong objectCount = new AtomicLong();
-  private final AtomicLong usedBytes = new AtomicLong();
 
   /** The most recently deleted names, oldest first. Guarded by itself. */
   private final LinkedHashSet<String> tombstones = new LinkedHashSet<>();
 
-  /**
-   * Opens the directory tree and deletes temporary files and empty namespaces.
-   *
-   * @param randomBits keeps temporary names distinct from those of earlier processes. After a power
-   *     loss during a rename, such a name can be a second link to an object's file, so a write to
-   *     one whose deletion failed would overwrite that object
-   * @param unsyncedCopyListener gets the name of a copy that exists although its publication failed
-   */
-  LocalObjects(
-      Disk disk, long randomBits, Runnable damageListener, Consumer<String> unsyncedCopyListener) {
+  private final ObjectFiles files;
+  private final PackedStore packedStore;
+  private final ObjectListings listings;
+
+  /** Recovers the copies on {@code disk}. */
+  LocalObjects(Scheduler scheduler, Disk disk, Listeners listeners) {
     this.disk = disk;
-    this.unsyncedCopyListener = unsyncedCopyListener;
-    temporaryFileNumber = new AtomicLong(randomBits >>> 2);
-    this.damageListener = damageListener;
+    this.listeners = listeners;
+    files = new ObjectFiles(disk, buffers, scheduler.generateRandomLong());
     try {
-      for (String namespace : listNamespaces()) {
-        String directory = getDirectory(namespace);
-        List<String> entries = disk.list(directory);
-        for (String entry : entries) {
-          if (entry.startsWith(TEMPORARY_PREFIX)) {
-            disk.delete(directory + "/" + entry);
-          }
-        }
-        if (entries.isEmpty()) {
-          disk.delete(directory);
-        }
-      }
+      packedStore = new PackedStore(scheduler, disk, new PackedObjects(), SEGMENT_BYTES);
     } catch (IOException e) {
-      LOG.warn("Cannot delete the temporary files of the previous run: {}", e.toString());
+      throw new UncheckedIOException("cannot open storage/segments: " + e, e);
     }
+    listings = new ObjectListings(disk, packedStore);
   }
 
-  ObjectFileWriter createWriter(String name, int sizeBytes) throws IOException {
-    String namespace = ObjectName.parseName(name).namespace();
-    String directory = getDirectory(namespace);
-    String recycledPath = recycledFiles.takePath(namespace, sizeBytes);
-    String path = recycledPath != null ? recycledPath : createTemporaryPath(namespace);
-    if (durableNamespaces.contains(namespace)) {
-      try {
-        return new ObjectFileWriter(disk, buffers, path, name, sizeBytes);
-      } catch (NoSuchFileException e) {
-        durableNamespaces.remove(namespace);
-      }
-    }
-    disk.createDirectories(ROOT);
-    disk.createDirectories(directory);
-    durableNamespaces.add(namespace);
-    return new ObjectFileWriter(disk, buffers, path, name, sizeBytes);
+  ObjectWriter createWriter(String name, int sizeBytes) throws IOException {
+    var _ = ObjectName.parseName(name);
+    int payloadBytes = new ObjectFormat(name).getHeaderBytes() + sizeBytes;
+    return ObjectFormat.computeFileBytes(payloadBytes) <= MAX_PACKED_BYTES
+        ? new PackedObjectWriter(name, sizeBytes)
+        : files.createWriter(name, sizeBytes);
   }
 
-  /** Gives a complete file its name durably, replacing any earlier copy. */
-  void publishObject(ObjectFileWriter writer) throws IOException {
+  /** Stores a complete object durably, replacing any earlier copy. */
+  void publishObject(ObjectWriter writer) throws IOException {
     String name = writer.getName();
-    ObjectName parsedName = ObjectName.parseName(name);
-    String path = getPath(parsedName);
-    long replacedBytes = disk.findFileSizeBytes(path);
-    usedBytes.addAndGet(writer.renameFile(path) - Math.max(0, replacedBytes));
-    if (replacedBytes < 0) {
-      objectCount.incrementAndGet();
+    switch (writer) {
+      case PackedObjectWriter packed -> packBodies(Map.of(name, packed.getBody()));
+      case ObjectFileWriter file -> files.renameFile(file);
     }
-    openFiles.invalidateReader(name);
-    damagedNames.remove(name);
-    // A deletion adds its tombstone first, so either it or this check removes the file.
+    forgetCopyState(name);
+    // A deletion adds its tombstone first, so either it or this check removes the copy.
     if (isDeleted(name)) {
-      trimCopy(name);
+      trimCopies(List.of(name));
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "Object " + name + " was deleted, and its name cannot be reused");
     }
-    try {
-      syncNamespace(parsedName.namespace());
-    } catch (IOException e) {
-      unsyncedCopyListener.accept(name);
-      throw e;
+    if (writer instanceof ObjectFileWriter) {
+      try {
+        files.syncNamespace(ObjectName.parseName(name).namespace());
+      } catch (IOException e) {
+        listeners.onUnreportedCopy.accept(name);
+        throw e;
+      }
     }
   }
 
+  /** Stores whole object files, by name, in segments. */
+  void packBodies(Map<String, List<ByteBuffer>> bodies) throws IOException {
+    packedStore.putBodies(bodies);
+    try {
+      files.removeFiles(bodies.keySet(), NO_RECYCLING);
+    } catch (IOException e) {
+      LOG.debug("Cannot delete the files of packed objects; the packed copies hide them", e);
+    }
+  }
+
+  /** Makes the visible copies of a namespace durable. Packed ones are not visible before that. */
   void syncNamespace(String namespace) throws IOException {
-    disk.syncDirectory(getDirectory(namespace));
+    try {
+      files.syncNamespace(namespace);
+    } catch (NoSuchFileException _) {
+      // All its copies are packed.
+    }
   }
 
   /**
@@ -135,7 +129,7 @@ final class LocalObjects {
     try (ObjectFileReader reader = openFiles.acquireReader(name)) {
       return reader == null ? null : reader.readRange(offset, maxLength);
     } catch (IOException e) {
-      markDamaged(name, e);
+      markDamaged(name, e.toString());
       return null;
     }
   }
@@ -148,34 +142,52 @@ final class LocalObjects {
     if (range != null) {
       return range;
     }
-    try (ObjectFileReader reader =
-        openFiles.openReader(disk, buffers, getPath(ObjectName.parseName(name)), name)) {
+    try (ObjectFileReader reader = openFiles.openReader(name, this::openCopy)) {
       return reader.readRange(offset, maxLength);
-    } catch (NoSuchFileException e) {
+    } catch (MissingCopyException e) {
       throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no copy");
     } catch (IOException e) {
-      markDamaged(name, e);
+      markDamaged(name, e.toString());
       throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "damaged copy: " + e.getMessage(), e);
     }
   }
 
   /** Reads a whole copy, updates its damage mark, and returns whether it exists and is intact. */
   boolean verifyCopy(String name, RateLimiter rateLimiter) {
-    try (ObjectFileReader reader =
-        new ObjectFileReader(disk, buffers, getPath(ObjectName.parseName(name)), name)) {
+    try (ObjectFileReader reader = openCopy(name)) {
       reader.verifyContent(rateLimiter);
       damagedNames.remove(name);
       return true;
-    } catch (NoSuchFileException e) {
+    } catch (MissingCopyException e) {
       damagedNames.remove(name);
     } catch (IOException e) {
-      markDamaged(name, e);
+      markDamaged(name, e.toString());
     }
     return false;
   }
 
-  boolean hasFile(String name) throws IOException {
-    return disk.findFileSizeBytes(getPath(ObjectName.parseName(name))) >= 0;
+  private ObjectFileReader openCopy(String name) throws IOException {
+    String path = ObjectFiles.getPath(name);
+    Disk.InputFile file = packedStore.openBody(name);
+    if (file == null) {
+      try {
+        // Read-ahead, up to 8 MiB on some systems, would load the columns that a scan skips.
+        file = disk.openRandomAccessFile(path);
+      } catch (NoSuchFileException _) {
+        // It can have been packed since the first attempt.
+        file = packedStore.openBody(name);
+      }
+    }
+    if (file == null) {
+      throw new MissingCopyException();
+    }
+    return new ObjectFileReader(file, buffers, name);
+  }
+
+  boolean hasCopy(String name) throws IOException {
+    return packedStore.findLocation(name) != null
+        || files.findFileBytes(name) >= 0
+        || packedStore.findLocation(name) != null;
   }
 
   /** Returns a live view of the names whose copies failed a read. */
@@ -190,61 +202,15 @@ final class LocalObjects {
    * @param maxRecycledBytes the disk space that the files which wait for reuse may keep
    */
   void deleteObjects(List<String> names, long maxRecycledBytes) throws IOException {
-    Map<String, List<String>> namesByNamespace = new TreeMap<>();
+    names.forEach(ObjectName::parseName);
     for (String name : names) {
-      namesByNamespace
-          .computeIfAbsent(ObjectName.parseName(name).namespace(), _ -> new ArrayList<>())
-          .add(name);
       synchronized (tombstones) {
         if (tombstones.add(name) && tombstones.size() > MAX_TOMBSTONE_COUNT) {
           tombstones.removeFirst();
         }
       }
     }
-    for (Map.Entry<String, List<String>> entry : namesByNamespace.entrySet()) {
-      recycleFiles(entry.getKey(), entry.getValue(), maxRecycledBytes);
-    }
-  }
-
-  private void recycleFiles(String namespace, List<String> names, long maxRecycledBytes)
-      throws IOException {
-    List<String> renamedPaths = new ArrayList<>();
-    try {
-      for (String name : names) {
-        String targetPath = recycledFiles.hasCapacity() ? createTemporaryPath(namespace) : null;
-        if (removeFile(name, targetPath) && targetPath != null) {
-          renamedPaths.add(targetPath);
-        }
-      }
-      if (!renamedPaths.isEmpty()) {
-        // Otherwise a power loss could leave a reused file under an object's name.
-        syncNamespace(namespace);
-      }
-      while (!renamedPaths.isEmpty()) {
-        long sizeBytes = disk.getFileSizeBytes(renamedPaths.getLast());
-        if (recycledFiles.getTotalBytes() + sizeBytes > maxRecycledBytes) {
-          disk.createFile(renamedPaths.getLast()).close();
-          sizeBytes = 0;
-        }
-        recycledFiles.addPath(namespace, renamedPaths.removeLast(), sizeBytes);
-      }
-    } catch (IOException e) {
-      // A full disk can refuse a rename or a sync, and must still be able to free space.
-      LOG.debug("Cannot recycle files of namespace {}", namespace, e);
-      for (String path : renamedPaths) {
-        disk.delete(path);
-      }
-      for (String name : names) {
-        trimCopy(name);
-      }
-    }
-  }
-
-  /** Deletes the recycled files that have waited since before the previous call. */
-  void deleteIdleFiles() throws IOException {
-    for (String path : recycledFiles.takeIdlePaths()) {
-      disk.delete(path);
-    }
+    removeCopies(names, maxRecycledBytes);
   }
 
   boolean isDeleted(String name) {
@@ -253,105 +219,139 @@ final class LocalObjects {
     }
   }
 
-  /** Deletes the copy of an object that continues to exist elsewhere. */
-  void trimCopy(String name) throws IOException {
-    removeFile(name, null);
+  /** Deletes the copies of objects that continue to exist elsewhere. */
+  void trimCopies(Collection<String> names) throws IOException {
+    removeCopies(names, NO_RECYCLING);
   }
 
-  /** Deletes an object's file, or renames it to {@code targetPath}. Returns whether it existed. */
-  private boolean removeFile(String name, @Nullable String targetPath) throws IOException {
-    String path = getPath(ObjectName.parseName(name));
-    long fileBytes = disk.findFileSizeBytes(path);
-    if (fileBytes >= 0) {
-      if (targetPath == null) {
-        disk.delete(path);
-      } else {
-        disk.rename(path, targetPath);
+  private void removeCopies(Collection<String> names, long maxRecycledBytes) throws IOException {
+    if (names.isEmpty()) {
+      return;
+    }
+    try {
+      files.removeFiles(names, maxRecycledBytes);
+      packedStore.deleteBodies(names);
+    } finally {
+      names.forEach(this::forgetCopyState);
+    }
+  }
+
+  ObjectListings getListings() {
+    return listings;
+  }
+
+  /** Frees the space of deleted objects, and saves or rebuilds the index. Called periodically. */
+  void runMaintenance(long maxDeadBytes, RateLimiter rateLimiter) throws IOException {
+    listings.releaseOldListings();
+    try {
+      files.deleteIdleFiles();
+    } finally {
+      packedStore.runMaintenance(maxDeadBytes, rateLimiter::acquireBytes);
+    }
+  }
+
+  /** Recounts the files, and moves the small ones into segments. */
+  void packSmallFiles(RateLimiter rateLimiter) throws IOException {
+    Map<String, List<ByteBuffer>> bodies = new LinkedHashMap<>();
+    int batchBytes = 0;
+    for (String name : files.recountFiles(MAX_PACKED_BYTES)) {
+      ByteBuffer body = readSmallFile(name);
+      if (body != null) {
+        bodies.put(name, List.of(body));
+        batchBytes += Math.max(ObjectFormat.BLOCK_BYTES, body.remaining());
       }
-      objectCount.decrementAndGet();
-      usedBytes.addAndGet(-fileBytes);
-    }
-    openFiles.invalidateReader(name);
-    damagedNames.remove(name);
-    return fileBytes >= 0;
-  }
-
-  /** Returns the names in {@code namespace}. Files that are not objects are ignored. */
-  List<String> listNames(String namespace) throws IOException {
-    List<String> names = new ArrayList<>();
-    for (String entry : disk.list(getDirectory(namespace))) {
-      int separatorIndex = entry.indexOf('.');
-      if (separatorIndex > 0) {
-        String name =
-            namespace
-                + "/"
-                + entry.substring(0, separatorIndex)
-                + "/"
-                + entry.substring(separatorIndex + 1);
-        if (ObjectName.isValidName(name)) {
-          names.add(name);
-        }
+      if (batchBytes >= MIGRATION_BATCH_BYTES) {
+        rateLimiter.acquireBytes(batchBytes);
+        migrateBodies(bodies);
+        bodies.clear();
+        batchBytes = 0;
       }
     }
-    return names;
+    migrateBodies(bodies);
   }
 
-  List<String> listAllNames() throws IOException {
-    List<String> names = new ArrayList<>();
-    for (String namespace : listNamespaces()) {
-      names.addAll(listNames(namespace));
+  /** Returns null if the file is gone or damaged. The scrubber reports the latter. */
+  private @Nullable ByteBuffer readSmallFile(String name) {
+    try (Disk.InputFile file = disk.openFile(ObjectFiles.getPath(name))) {
+      var body = ByteBuffer.allocate(Math.clamp(files.findFileBytes(name), 0, MAX_PACKED_BYTES));
+      file.read(body, 0);
+      return ObjectFormat.isIntactFile(name, body.flip()) ? body : null;
+    } catch (IOException e) {
+      LOG.debug("Cannot read the file of object {}", name, e);
+      return null;
     }
-    return names;
   }
 
-  /**
-   * Recomputes the usage counters, which concurrent changes can leave inexact until the next call.
-   */
-  void recountUsage() throws IOException {
-    long countError = objectCount.get();
-    long bytesError = usedBytes.get();
-    for (String name : listAllNames()) {
-      countError--;
-      bytesError -= Math.max(0, disk.findFileSizeBytes(getPath(ObjectName.parseName(name))));
-    }
-    objectCount.addAndGet(-countError);
-    usedBytes.addAndGet(-bytesError);
+  private void migrateBodies(Map<String, List<ByteBuffer>> bodies) throws IOException {
+    packBodies(bodies);
+    bodies.keySet().forEach(this::forgetCopyState);
+    // A file can have been deleted or trimmed after it was read.
+    trimCopies(bodies.keySet().stream().filter(this::isDeleted).toList());
+    bodies.keySet().forEach(listeners.onUnreportedCopy);
   }
 
   long getObjectCount() {
-    return Math.max(0, objectCount.get());
+    return files.getFileCount() + packedStore.getUsage().liveCount();
   }
 
   long getUsedBytes() {
-    return Math.max(0, usedBytes.get());
+    return files.getUsedBytes() + packedStore.getUsage().liveBytes();
+  }
+
+  /** Returns the space in segments that deleted objects still take. */
+  long getDeadBytes() {
+    return packedStore.getUsage().deadBytes();
   }
 
   void closeFiles() {
+    packedStore.close();
     openFiles.invalidateAllReaders();
   }
 
-  private void markDamaged(String name, IOException failure) {
+  private void forgetCopyState(String name) {
+    openFiles.invalidateReader(name);
+    damagedNames.remove(name);
+  }
+
+  private void markDamaged(String name, String cause) {
     openFiles.invalidateReader(name);
     // A read that overlaps a deletion can find the file emptied or recycled.
     if (!isDeleted(name) && damagedNames.add(name)) {
-      LOG.warn("The local copy of object {} is damaged: {}", name, failure.toString());
-      damageListener.run();
+      LOG.warn("The local copy of object {} is damaged: {}", name, cause);
+      listeners.onDamage.run();
     }
   }
 
-  private List<String> listNamespaces() throws IOException {
-    return disk.list(ROOT);
+  /** Unlike a {@link NoSuchFileException}, it cannot come from a file of the index. */
+  private static final class MissingCopyException extends IOException {
+    private static final long serialVersionUID = 1;
   }
 
-  private String createTemporaryPath(String namespace) {
-    return getDirectory(namespace) + "/" + TEMPORARY_PREFIX + temporaryFileNumber.incrementAndGet();
-  }
+  private final class PackedObjects implements PackedStore.Owner {
+    @Override
+    public boolean isIntact(String name, ByteBuffer body) {
+      return ObjectFormat.isIntactFile(name, body);
+    }
 
-  private static String getDirectory(String namespace) {
-    return ROOT + "/" + namespace;
-  }
+    @Override
+    public boolean isLongLived(String name) {
+      return name.endsWith(ObjectStore.LONG_LIVED_EXTENSION);
+    }
 
-  private static String getPath(ObjectName name) {
-    return getDirectory(name.namespace()) + "/" + name.placementKey() + "." + name.suffix();
+    @Override
+    public void handleDamagedBody(String name) {
+      markDamaged(name, "its record is truncated or has a wrong checksum");
+    }
+
+    @Override
+    public void handleMovedBody(String name) {
+      openFiles.invalidateReader(name);
+    }
+
+    @Override
+    public void handleRebuild() {
+      openFiles.invalidateAllReaders();
+      listeners.onRebuild.run();
+    }
   }
 }

@@ -25,12 +25,6 @@ final class ObjectFileReader implements AutoCloseable {
   private final int sizeBytes;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ObjectFileReader(Disk disk, TransferBuffers buffers, String path, String name)
-      throws IOException {
-    // Read-ahead, up to 8 MiB on some systems, would load the columns that a scan skips.
-    this(disk.openRandomAccessFile(path), buffers, name);
-  }
-
   /** Takes over {@code file}, and closes it if its header is invalid. */
   ObjectFileReader(Disk.InputFile file, TransferBuffers buffers, String name) throws IOException {
     this.file = file;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Writes one object to a temporary file, which closing deletes unless it was renamed. Not
  * thread-safe.
  */
-final class ObjectFileWriter implements AutoCloseable {
+final class ObjectFileWriter implements ObjectWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectFileWriter.class);
 
   /** Bounds the dirty bytes that the sync of a concurrent small object can wait behind. */
@@ -53,38 +53,31 @@ final class ObjectFileWriter implements AutoCloseable {
    * Makes the syncs small, and each take one of {@code syncPermits}. That bounds the bytes of all
    * background objects in the disk's queue. See journal/background-writes.md.
    */
-  void moveToBackground(Semaphore syncPermits) {
+  @Override
+  public void moveToBackground(Semaphore syncPermits) {
     backgroundSyncPermits = syncPermits;
   }
 
-  String getName() {
+  @Override
+  public String getName() {
     return name;
   }
 
-  int getWrittenPayloadBytes() {
+  @Override
+  public int getWrittenPayloadBytes() {
     return writtenBytes;
   }
 
-  boolean isComplete() {
+  @Override
+  public boolean isComplete() {
     return writtenBytes == totalPayloadBytes;
   }
 
-  /**
-   * Appends whole blocks, or the rest of the payload, after verifying them against {@code
-   * checksums}.
-   */
-  void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
+  @Override
+  public void appendPayload(List<ByteBuffer> payload, ByteBuffer checksums) throws IOException {
     BufferCursor cursor = new BufferCursor(payload);
     int length = cursor.getRemainingBytes();
-    int pendingBytes = totalPayloadBytes - writtenBytes;
-    if (length > pendingBytes
-        || (length < pendingBytes && length % BLOCK_PAYLOAD_BYTES != 0)
-        || checksums.remaining()
-            != ObjectFormat.countBlocks(length) * ObjectFormat.CHECKSUM_BYTES) {
-      throw new IOException(
-          "a chunk of length=%d with checksumBytes=%d does not fit pendingBytes=%d"
-              .formatted(length, checksums.remaining(), pendingBytes));
-    }
+    ObjectFormat.checkChunk(length, checksums, totalPayloadBytes - writtenBytes);
     ByteBuffer remainingChecksums = checksums.duplicate();
     CRC32C crc = new CRC32C();
     ByteBuffer blocks = buffers.acquireBuffer();

@@ -48,6 +48,34 @@ final class ObjectFormat {
     return payloadBytes + countBlocks(payloadBytes) * CHECKSUM_BYTES;
   }
 
+  /** Checks that a chunk has whole blocks or all {@code pendingBytes}, and a checksum per block. */
+  static void checkChunk(int length, ByteBuffer checksums, int pendingBytes) throws IOException {
+    if (length > pendingBytes
+        || (length < pendingBytes && length % BLOCK_PAYLOAD_BYTES != 0)
+        || checksums.remaining() != countBlocks(length) * CHECKSUM_BYTES) {
+      throw new IOException(
+          "a chunk of length=%d with checksumBytes=%d does not fit pendingBytes=%d"
+              .formatted(length, checksums.remaining(), pendingBytes));
+    }
+  }
+
+  /** Returns whether the remaining bytes of {@code file} are a whole, valid object file. */
+  static boolean isIntactFile(String name, ByteBuffer file) {
+    ObjectFormat format = new ObjectFormat(name);
+    ByteBuffer blocks = file.slice();
+    CRC32C crc = new CRC32C();
+    try {
+      int payloadBytes = format.getHeaderBytes() + format.decodeHeader(blocks);
+      for (int index = 1; index < countBlocks(payloadBytes); index++) {
+        int length = Math.min(BLOCK_PAYLOAD_BYTES, payloadBytes - index * BLOCK_PAYLOAD_BYTES);
+        format.verifyBlock(blocks, index * BLOCK_BYTES, length, index, crc);
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   int getHeaderBytes() {
     return FIXED_HEADER_BYTES + nameBytes.length;
   }

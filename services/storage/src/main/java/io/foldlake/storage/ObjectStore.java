@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ObjectStore {
   int MAX_OBJECT_BYTES = 512 << 20;
+
+  /** Ends the names of objects that usually outlive the others, and are stored apart from them. */
+  String LONG_LIVED_EXTENSION = ".changelog";
 
   /**
    * Stores the concatenation of {@code content} durably. The buffers' positions are unchanged, and
@@ -73,6 +78,23 @@ public interface ObjectStore {
   /** As {@link #list}, for a caller that must know whether the result is complete. */
   default Listing listWithNodes(String namespace) {
     return new Listing(list(namespace), null, Map.of());
+  }
+
+  /**
+   * As {@link #list}, in memory that need not depend on the number of names. {@code visitor} gets
+   * one page at a time and may block. A name can be in several pages, once for each copy.
+   */
+  default void visitPages(String namespace, Consumer<Page> visitor) {
+    visitor.accept(new Page(list(namespace), Set.of()));
+  }
+
+  /**
+   * {@code damagedNames} are those of {@code names} whose listed copies are known to be damaged.
+   */
+  record Page(List<String> names, Set<String> damagedNames) {
+    public Stream<String> streamIntactNames() {
+      return names.stream().filter(name -> !damagedNames.contains(name));
+    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.foldlake.storage;
 
-import io.foldlake.runtime.Disk;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenFileCache {
   private static final int MAX_FILE_COUNT = 1024;
+
+  interface ReaderFactory {
+    ObjectFileReader openReader(String name) throws IOException;
+  }
 
   private final LinkedHashMap<String, ObjectFileReader> readers =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -27,13 +30,12 @@ final class OpenFileCache {
   }
 
   /** Opens a file and returns a reference to it, which the caller closes. */
-  ObjectFileReader openReader(Disk disk, TransferBuffers buffers, String path, String name)
-      throws IOException {
+  ObjectFileReader openReader(String name, ReaderFactory factory) throws IOException {
     long initialInvalidationCount;
     synchronized (this) {
       initialInvalidationCount = invalidationCount;
     }
-    ObjectFileReader reader = new ObjectFileReader(disk, buffers, path, name);
+    ObjectFileReader reader = factory.openReader(name);
     ObjectFileReader evicted = null;
     synchronized (this) {
       // After a concurrent invalidation, the file that was opened may be deleted or replaced.

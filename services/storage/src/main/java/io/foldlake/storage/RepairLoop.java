@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,12 @@ final class RepairLoop {
   private static final long MAX_RETRY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MIN_FULL_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MAX_FULL_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
+
+  /** The longest interval is at least this for each copy, which bounds the cost of many copies. */
+  private static final long FULL_INTERVAL_NANOS_PER_COPY = Duration.ofMillis(2).toNanos();
+
+  /** A pass takes no further page of a listing once this many names are pending. */
+  static final int MAX_PENDING_COUNT = 1 << 14;
 
   /** A long drain trims in several passes, so that it does not postpone other repairs. */
   private static final long MAX_TRIM_NANOS = Duration.ofSeconds(10).toNanos();
@@ -62,6 +69,10 @@ final class RepairLoop {
   /** The pending names that were on disk when the generation was first fenced. */
   private Set<String> inheritedNames = new HashSet<>();
 
+  /** The rest of the latest listing, for which {@code pendingNames} had no space. */
+  private ObjectListings.@Nullable Position backlog;
+
+  private long backlogUnderReplicatedCount;
   private long listedVersion;
   private List<String> livePeerIds = List.of();
   private Set<String> peerIds = new TreeSet<>();
@@ -210,10 +221,18 @@ final class RepairLoop {
 
     long startNanos = scheduler.getNanoTime();
     long requestCount = getRecountRequestCount();
+    boolean hadBacklog = backlog != null;
     boolean isFullPass = collectPendingNames(version, startNanos, requestCount);
     RepairPass pass = new RepairPass(cluster, objects, placement);
     pass.offerCopies(pendingNames);
-    underReplicatedCount = pass.getUnderReplicatedCount();
+    offerBacklog(pass, isFullPass);
+    // With a backlog, any pending name can be one that was on disk at the fence.
+    if (version != listedVersion
+        || (repairedVersion != version && (hadBacklog || backlog != null))) {
+      inheritedNames = new HashSet<>(pendingNames);
+      listedVersion = version;
+    }
+    underReplicatedCount = pass.getUnderReplicatedCount() + backlogUnderReplicatedCount;
     offerDurationNanos = scheduler.getNanoTime() - startNanos;
     if (isFullPass) {
       countedVersion = version;
@@ -221,24 +240,57 @@ final class RepairLoop {
       nextFullPassNanos =
           startNanos
               + Math.clamp(
-                  200 * offerDurationNanos, MIN_FULL_INTERVAL_NANOS, MAX_FULL_INTERVAL_NANOS);
+                  200 * offerDurationNanos,
+                  MIN_FULL_INTERVAL_NANOS,
+                  Math.max(
+                      MAX_FULL_INTERVAL_NANOS,
+                      FULL_INTERVAL_NANOS_PER_COPY * objects.getObjectCount()));
     }
     passListener.run();
     long trimStartNanos = scheduler.getNanoTime();
     pass.trimCopies(pendingNames, () -> scheduler.getNanoTime() - trimStartNanos < MAX_TRIM_NANOS);
 
     inheritedNames.retainAll(pendingNames);
-    if (inheritedNames.isEmpty()) {
+    if (inheritedNames.isEmpty() && backlog == null) {
       inheritedNames = new HashSet<>();
       repairedVersion = version;
     }
     if (pendingNames.isEmpty()) {
       pendingNames = new LinkedHashSet<>();
     }
-    return !pendingNames.isEmpty() || !objects.getDamagedNames().isEmpty() || isCountOutdated();
+    return !pendingNames.isEmpty()
+        || backlog != null
+        || !objects.getDamagedNames().isEmpty()
+        || isCountOutdated();
   }
 
-  /** Adds the requested names, or all names, to the pending ones. Returns whether it added all. */
+  /** Offers pages while the pending names have space. A full pass also counts the other pages. */
+  private void offerBacklog(RepairPass pass, boolean isFullPass) throws IOException {
+    long initialCount = pass.getUnderReplicatedCount();
+    while (backlog != null && pendingNames.size() < MAX_PENDING_COUNT) {
+      ObjectListings.Page page = objects.getListings().readPage(backlog);
+      if (page != null) {
+        Set<String> names = new LinkedHashSet<>(page.names());
+        names.removeIf(pendingNames::contains);
+        pass.offerCopies(names);
+        pendingNames.addAll(names);
+      }
+      backlog = page == null ? null : page.nextPosition();
+    }
+    if (backlog == null) {
+      backlogUnderReplicatedCount = 0;
+    } else if (isFullPass) {
+      backlogUnderReplicatedCount = 0;
+      objects
+          .getListings()
+          .visitPages(backlog, names -> backlogUnderReplicatedCount += pass.countCopies(names));
+    } else {
+      long movedCount = pass.getUnderReplicatedCount() - initialCount;
+      backlogUnderReplicatedCount = Math.max(0, backlogUnderReplicatedCount - movedCount);
+    }
+  }
+
+  /** Adds the requested names to the pending ones, or starts a listing and returns true. */
   private boolean collectPendingNames(long version, long nowNanos, long requestCount)
       throws IOException {
     List<String> currentLivePeerIds = peerIds.stream().filter(cluster::isAlive).toList();
@@ -258,12 +310,9 @@ final class RepairLoop {
       pendingNames.addAll(names);
       return false;
     }
-    pendingNames = new LinkedHashSet<>(objects.listAllNames());
+    backlog = objects.getListings().startListing();
+    pendingNames = new LinkedHashSet<>();
     livePeerIds = currentLivePeerIds;
-    if (version != listedVersion) {
-      inheritedNames = new HashSet<>(pendingNames);
-      listedVersion = version;
-    }
     return true;
   }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -64,7 +65,7 @@ final class RepairPass {
       List<String> batch = new ArrayList<>();
       for (String name :
           offeredNames.subList(index, Math.min(index + BATCH_NAME_COUNT, offeredNames.size()))) {
-        if (objects.hasFile(name)) {
+        if (objects.hasCopy(name)) {
           batch.add(name);
         } else {
           names.remove(name);
@@ -83,6 +84,20 @@ final class RepairPass {
   }
 
   /**
+   * Offers {@code names} without trimming or counting them in this pass, and returns how many are
+   * under-replicated.
+   */
+  long countCopies(List<String> names) throws IOException {
+    long initialCount = underReplicatedCount;
+    int trimmableCount = trimmableNames.size();
+    offerCopies(new LinkedHashSet<>(names));
+    trimmableNames.subList(trimmableCount, trimmableNames.size()).clear();
+    long count = underReplicatedCount - initialCount;
+    underReplicatedCount = initialCount;
+    return count;
+  }
+
+  /**
    * Trims the copies that {@link #offerCopies} found on all replicas, and removes them from {@code
    * names}.
    */
@@ -93,12 +108,13 @@ final class RepairPass {
       List<String> batch =
           trimmableNames.subList(
               index, Math.min(index + VERIFY_BATCH_NAME_COUNT, trimmableNames.size()));
-      for (Copy copy : collectStates(batch, true)) {
-        if (isPresentOnOtherReplicas(copy)) {
-          objects.trimCopy(copy.name());
-          names.remove(copy.name());
-        }
-      }
+      List<String> confirmedNames =
+          collectStates(batch, true).stream()
+              .filter(this::isPresentOnOtherReplicas)
+              .map(Copy::name)
+              .toList();
+      objects.trimCopies(confirmedNames);
+      confirmedNames.forEach(names::remove);
     }
   }
 

@@ -26,6 +26,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The client of the replicated file service, on any node. Thread-safe. */
@@ -167,9 +169,31 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public Listing listWithNodes(String namespace) {
-    ObjectName.checkNamespace(namespace);
     SortedMap<String, Boolean> isIntactByName = new TreeMap<>();
     SortedMap<String, Integer> damagedCopyCounts = new TreeMap<>();
+    Set<String> listedNodeIds =
+        visitNodes(
+            namespace,
+            page -> {
+              for (String name : page.names()) {
+                isIntactByName.merge(name, !page.damagedNames().contains(name), Boolean::logicalOr);
+              }
+              page.damagedNames().forEach(name -> damagedCopyCounts.merge(name, 1, Integer::sum));
+            });
+    List<String> names = List.copyOf(isIntactByName.keySet());
+    damagedCopyCounts.keySet().removeIf(name -> isIntactByName.getOrDefault(name, true));
+    return new Listing(names, listedNodeIds, damagedCopyCounts);
+  }
+
+  @Override
+  public void visitPages(String namespace, Consumer<Page> visitor) {
+    var _ = visitNodes(namespace, visitor);
+  }
+
+  /** Returns the ids of the nodes that sent all their pages. */
+  private Set<String> visitNodes(String namespace, Consumer<Page> visitor) {
+    ObjectName.checkNamespace(namespace);
+    ReentrantLock visitorLock = new ReentrantLock();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
     Placement placement = cluster.getPlacement();
     Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
@@ -178,24 +202,24 @@ public final class ReplicatedObjectStore implements ObjectStore {
         nodeIds,
         MAX_CONCURRENT_LIST_COUNT,
         nodeId -> {
-          List<String> page = List.of();
+          long listingId = scheduler.generateRandomLong();
+          List<String> names = List.of();
           do {
-            ListRequest request = new ListRequest(namespace, page.isEmpty() ? "" : page.getLast());
+            ListRequest request =
+                new ListRequest(listingId, namespace, names.isEmpty() ? "" : names.getLast());
             ListResponse response =
                 cluster.awaitResponse(nodeId, StorageProtocol.LIST, request, CALL_TIMEOUT);
-            page = response.names();
-            Set<String> damagedNames = new HashSet<>(response.damagedNames());
-            synchronized (isIntactByName) {
-              page.forEach(name ->
-                  isIntactByName.merge(name, !damagedNames.contains(name), Boolean::logicalOr));
-              damagedNames.forEach(name -> damagedCopyCounts.merge(name, 1, Integer::sum));
+            names = response.names();
+            visitorLock.lock();
+            try {
+              visitor.accept(new Page(names, new HashSet<>(response.damagedNames())));
+            } finally {
+              visitorLock.unlock();
             }
-          } while (page.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
+          } while (names.size() == StorageProtocol.MAX_PAGE_NAME_COUNT);
           listedNodeIds.add(nodeId);
         });
-    List<String> names = List.copyOf(isIntactByName.keySet());
-    damagedCopyCounts.keySet().removeIf(name -> isIntactByName.getOrDefault(name, true));
-    return new Listing(names, listedNodeIds, damagedCopyCounts);
+    return listedNodeIds;
   }
 
   /**

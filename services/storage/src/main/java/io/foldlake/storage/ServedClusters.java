@@ -57,7 +57,7 @@ public final class ServedClusters {
       for (int index = 0; index < roots.size(); index++) {
         Disk root = roots.get(index);
         if (!hasObjectDirectory(root)) {
-          root.createDirectories(LocalObjects.ROOT);
+          root.createDirectories(ObjectFiles.ROOT);
         }
         if (!isRootRecorded(disk, index)) {
           disk.createDirectories(ROOT_DIRECTORY + "/" + index);
@@ -85,7 +85,7 @@ public final class ServedClusters {
   }
 
   private static boolean hasObjectDirectory(Disk root) throws IOException {
-    return root.list("").contains(LocalObjects.ROOT);
+    return root.list("").contains(ObjectFiles.ROOT);
   }
 
   private static boolean isRootRecorded(Disk firstRoot, int index) throws IOException {

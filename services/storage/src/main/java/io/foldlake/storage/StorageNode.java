@@ -21,7 +21,6 @@ import io.foldlake.storage.StorageProtocol.ReadResponse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +36,7 @@ public final class StorageNode implements AutoCloseable {
   /** As long as the longest interval between two expiries of a table. */
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
 
+  private static final long COPY_BYTES_PER_SECOND = 64L << 20;
   private static final long SCRUB_BYTES_PER_SECOND = 4L << 20;
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
@@ -76,7 +76,10 @@ public final class StorageNode implements AutoCloseable {
     cluster = new StorageCluster(scheduler, transport, membership);
     objects =
         new LocalObjects(
-            disk, scheduler.generateRandomLong(), this::handleDamage, this::handleStoredCopy);
+            scheduler,
+            disk,
+            new LocalObjects.Listeners(
+                this::handleDamage, this::handleRebuild, this::handleStoredCopy));
     space = new DiskSpace(disk);
     PlacementFence fence = new PlacementFence(disk);
     repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);
@@ -107,7 +110,7 @@ public final class StorageNode implements AutoCloseable {
     membership.addNodeListener(repairLoop::wakeTask);
     startTask(WorkClass.COMMIT, () -> repairLoop.runPasses(this::reportStatus));
     startTask(WorkClass.BACKGROUND, this::scrubCopies);
-    startTask(WorkClass.BACKGROUND, this::sweepRecycledFiles);
+    startTask(WorkClass.BACKGROUND, this::runMaintenance);
     startTask(
         WorkClass.COMMIT,
         () -> {
@@ -226,11 +229,9 @@ public final class StorageNode implements AutoCloseable {
   private ListResponse handleList(ListRequest request) throws IOException {
     ObjectName.checkNamespace(request.namespace());
     List<String> names =
-        objects.listNames(request.namespace()).stream()
-            .filter(name -> name.compareTo(request.previousName()) > 0)
-            .sorted()
-            .limit(StorageProtocol.MAX_PAGE_NAME_COUNT)
-            .toList();
+        objects
+            .getListings()
+            .listPage(request.listingId(), request.namespace(), request.previousName());
     return new ListResponse(
         names, names.stream().filter(objects.getDamagedNames()::contains).toList());
   }
@@ -272,7 +273,14 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void handleDamage() {
-    repairLoop.wakeTask();
+    // Null during recovery, whose findings the first pass covers.
+    if (repairLoop != null) {
+      repairLoop.wakeTask();
+    }
+  }
+
+  private void handleRebuild() {
+    repairLoop.requestFullPass();
   }
 
   private void restoreDamagedCopy(String name) {
@@ -284,12 +292,20 @@ public final class StorageNode implements AutoCloseable {
     membership.setStorageStatus(getStatus());
   }
 
-  private void sweepRecycledFiles() {
-    while (!scheduler.await(closed, SWEEP_INTERVAL)) {
+  private void runMaintenance() {
+    RateLimiter rateLimiter = new RateLimiter(scheduler, COPY_BYTES_PER_SECOND);
+    long latestNanos = scheduler.getNanoTime();
+    while (!scheduler.await(closed, STATUS_INTERVAL)) {
+      long maxDeadBytes = space.getMaxDeadBytes();
+      if (scheduler.getNanoTime() - latestNanos < SWEEP_INTERVAL.toNanos()
+          && objects.getDeadBytes() <= maxDeadBytes) {
+        continue;
+      }
+      latestNanos = scheduler.getNanoTime();
       try {
-        objects.deleteIdleFiles();
+        objects.runMaintenance(maxDeadBytes, rateLimiter);
       } catch (IOException e) {
-        LOG.warn("Cannot delete idle recycled files: {}", e.toString());
+        LOG.warn("Cannot reclaim space or save the index of the segments: {}", e.toString());
       }
     }
   }
@@ -300,18 +316,22 @@ public final class StorageNode implements AutoCloseable {
     Duration pause = FIRST_SCRUB_DELAY;
     while (true) {
       try {
-        objects.recountUsage();
+        objects.packSmallFiles(new RateLimiter(scheduler, COPY_BYTES_PER_SECOND));
       } catch (IOException e) {
-        LOG.warn("Cannot compute the disk usage: {}", e.toString());
+        LOG.warn("Cannot count the object files, or pack the small ones: {}", e.toString());
       }
       if (scheduler.await(closed, pause)) {
         return;
       }
       long startNanos = scheduler.getNanoTime();
       try {
-        for (Iterator<String> names = objects.listAllNames().iterator();
-            names.hasNext() && !closed.isDone(); ) {
-          objects.verifyCopy(names.next(), rateLimiter);
+        ObjectListings listings = objects.getListings();
+        for (var page = listings.readPage(listings.startListing());
+            page != null && !closed.isDone();
+            page = listings.readPage(page.nextPosition())) {
+          page.names().stream()
+              .takeWhile(_ -> !closed.isDone())
+              .forEach(name -> objects.verifyCopy(name, rateLimiter));
         }
       } catch (IOException e) {
         LOG.warn("Cannot list the objects to scrub: {}", e.toString());

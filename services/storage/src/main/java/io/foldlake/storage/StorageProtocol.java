@@ -16,7 +16,7 @@ final class StorageProtocol {
   static final int MAX_BATCH_NAME_COUNT = 4096;
 
   /** The most names in one page of a listing. */
-  static final int MAX_PAGE_NAME_COUNT = 1 << 16;
+  static final int MAX_PAGE_NAME_COUNT = 4096;
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("storage.write", WriteRequest.class, WriteResponse.class);
@@ -91,8 +91,8 @@ final class StorageProtocol {
 
   record Names(List<String> names) {}
 
-  /** Requests the sorted names after {@code previousName}. */
-  record ListRequest(String namespace, String previousName) {}
+  /** Requests the sorted names after {@code previousName}. The pages of a listing share an id. */
+  record ListRequest(long listingId, String namespace, String previousName) {}
 
   /** {@code damagedNames} are those of {@code names} whose copies have failed a read. */
   record ListResponse(List<String> names, List<String> damagedNames) {}

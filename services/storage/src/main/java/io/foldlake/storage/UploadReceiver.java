@@ -45,7 +45,7 @@ final class UploadReceiver {
     final ReentrantLock lock = new ReentrantLock();
     final String name;
     volatile long lastActiveNanos;
-    @Nullable ObjectFileWriter writer;
+    @Nullable ObjectWriter writer;
     boolean isClosed;
     boolean isPublished;
 
@@ -79,7 +79,8 @@ final class UploadReceiver {
     if (!isFenced(request) && writeChunk(request)) {
       storedCopyListener.accept(request.name());
     }
-    // Checked again after the rename: the listing that follows a later fence includes the object.
+    // Checked again after the publication: the listing that follows a later fence includes the
+    // object.
     return new WriteResponse(isFenced(request), space.isBelowReserve());
   }
 
@@ -171,7 +172,7 @@ final class UploadReceiver {
           upload.writer.moveToBackground(backgroundSyncPermits);
         }
       }
-      ObjectFileWriter writer = upload.writer;
+      ObjectWriter writer = upload.writer;
       if (request.payloadOffset() > writer.getWrittenPayloadBytes()) {
         throw createRefusal(
             "payloadOffset=%d, expected %d"

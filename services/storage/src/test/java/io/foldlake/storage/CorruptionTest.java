@@ -19,13 +19,17 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CorruptionTest {
   private static final String NAME = "t/1/a";
   private static final String OTHER_NAME = "t/1/b";
   private static final int SIZE_BYTES = 13_000;
+  private static final int UNPACKED_BYTES = LocalObjects.MAX_PACKED_BYTES;
   private static final int BLOCK_BYTES = ObjectFormat.BLOCK_BYTES;
   private static final TransferBuffers BUFFERS = new TransferBuffers();
 
@@ -33,7 +37,7 @@ class CorruptionTest {
 
   @Test
   void writesDocumentedLayout() throws IOException {
-    ByteBuffer file = ByteBuffer.wrap(encodeFile(NAME));
+    ByteBuffer file = ByteBuffer.wrap(encodeFile(NAME, SIZE_BYTES));
     ByteBuffer payload = ByteBuffer.allocate(file.limit());
     for (int blockIndex = 0; file.hasRemaining(); blockIndex++) {
       ByteBuffer block = file.slice(file.position(), Math.min(4096, file.remaining()) - 4);
@@ -51,7 +55,7 @@ class CorruptionTest {
 
   @Test
   void detectsBitFlipInEveryByteAndTruncationAtEveryLength() throws IOException {
-    byte[] intact = encodeFile(NAME);
+    byte[] intact = encodeFile(NAME, SIZE_BYTES);
     Disk disk = new LocalDisk(directory);
     try (FileChannel file =
         FileChannel.open(
@@ -72,10 +76,11 @@ class CorruptionTest {
     }
   }
 
-  @Test
-  void readsPastEachKindOfDamageAndRepairsIt() throws IOException {
-    byte[] intact = encodeFile(NAME);
-    byte[] other = encodeFile(OTHER_NAME);
+  @ParameterizedTest
+  @ValueSource(ints = {SIZE_BYTES, UNPACKED_BYTES})
+  void readsPastEachKindOfDamageAndRepairsIt(int sizeBytes) throws IOException {
+    byte[] intact = encodeFile(NAME, sizeBytes);
+    byte[] other = encodeFile(OTHER_NAME, sizeBytes);
     List<byte[]> damagedFiles =
         List.of(
             replaceBlock(intact, new byte[intact.length], 1),
@@ -85,35 +90,37 @@ class CorruptionTest {
             other);
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
       TestNode node = cluster.getNode("n0");
-      node.store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
+      node.store.put(NAME, List.of(createContent(NAME, sizeBytes)));
       cluster.waitForReplication(List.of(NAME));
       for (byte[] damaged : damagedFiles) {
-        Files.write(node.getFile(NAME), damaged);
-        assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, SIZE_BYTES));
+        node.overwriteCopy(NAME, damaged);
+        assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, sizeBytes));
         cluster.waitForReplication(List.of(NAME));
-        assertThat(node.getFile(NAME)).hasBinaryContent(intact);
+        assertThat(node.readCopy(NAME)).isEqualTo(intact);
       }
 
-      node.storage.getObjects().trimCopy(NAME);
-      assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, SIZE_BYTES));
+      node.storage.getObjects().trimCopies(List.of(NAME));
+      assertThat(node.store.readObject(NAME)).isEqualTo(createContent(NAME, sizeBytes));
       cluster.waitForReplication(List.of(NAME));
     }
   }
 
-  @Test
-  void failsExplicitlyWithoutIntactCopy() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {SIZE_BYTES, UNPACKED_BYTES})
+  void failsExplicitlyWithoutIntactCopy(int sizeBytes) throws IOException {
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
       ObjectStore store = cluster.getNode("n0").store;
-      store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
+      store.put(NAME, List.of(createContent(NAME, sizeBytes)));
       cluster.waitForReplication(List.of(NAME));
-      byte[] damaged = replaceBlock(encodeFile(NAME), encodeFile(OTHER_NAME), 1);
+      byte[] damaged =
+          replaceBlock(encodeFile(NAME, sizeBytes), encodeFile(OTHER_NAME, sizeBytes), 1);
       for (TestNode node : cluster.nodes.values()) {
-        Files.write(node.getFile(NAME), damaged);
+        node.overwriteCopy(NAME, damaged);
       }
 
       assertFailure(() -> store.readObject(NAME), ErrorCode.DATA_UNAVAILABLE, "blockIndex=1");
       assertThat(store.readRange(NAME, 9000, 100))
-          .isEqualTo(createContent(NAME, SIZE_BYTES).slice(9000, 100));
+          .isEqualTo(createContent(NAME, sizeBytes).slice(9000, 100));
       assertThat(cluster.sumUnderReplicatedCounts()).isPositive();
       store.delete(List.of(NAME));
       waitUntil("underReplicatedCount is 0", () -> cluster.sumUnderReplicatedCounts() == 0);
@@ -121,26 +128,40 @@ class CorruptionTest {
   }
 
   @Test
-  void scrubsCopyThatNobodyReads() throws IOException {
+  void scrubsCopiesThatNobodyReads() throws IOException {
+    Map<String, Integer> sizes = Map.of(NAME, SIZE_BYTES, OTHER_NAME, UNPACKED_BYTES);
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
-      cluster.getNode("n0").store.put(NAME, List.of(createContent(NAME, SIZE_BYTES)));
-      cluster.waitForReplication(List.of(NAME));
-      byte[] intact = encodeFile(NAME);
-      Path file =
-          Files.write(cluster.getNode("n1").getFile(NAME), Arrays.copyOf(intact, 3 * BLOCK_BYTES));
+      TestNode node = cluster.getNode("n1");
+      sizes.forEach((name, size) -> node.store.put(name, List.of(createContent(name, size))));
+      cluster.waitForReplication(sizes.keySet());
+      for (String name : sizes.keySet()) {
+        node.overwriteCopy(name, Arrays.copyOf(node.readCopy(name), 3 * BLOCK_BYTES));
+      }
 
-      waitUntil("the copy is replaced", () -> file.toFile().length() == intact.length);
-      assertThat(file).hasBinaryContent(intact);
+      for (var entry : sizes.entrySet()) {
+        String name = entry.getKey();
+        byte[] intact = encodeFile(name, entry.getValue());
+        waitUntil("the copy is replaced", () -> hasStoredBytes(node, name, intact));
+      }
     }
   }
 
-  private byte[] encodeFile(String name) throws IOException {
+  private static boolean hasStoredBytes(TestNode node, String name, byte[] expected) {
+    try {
+      return Arrays.equals(node.readCopy(name), expected);
+    } catch (IOException _) {
+      // The node has replaced a file during the inspection.
+      return false;
+    }
+  }
+
+  private byte[] encodeFile(String name, int sizeBytes) throws IOException {
     var request =
-        new EncodedObject(name, List.of(createContent(name, SIZE_BYTES)))
+        new EncodedObject(name, List.of(createContent(name, sizeBytes)))
             .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
             .getFirst();
     try (var writer =
-        new ObjectFileWriter(new LocalDisk(directory), BUFFERS, "encoded", name, SIZE_BYTES)) {
+        new ObjectFileWriter(new LocalDisk(directory), BUFFERS, "encoded", name, sizeBytes)) {
       writer.appendPayload(request.payload(), request.checksums());
       return Files.readAllBytes(directory.resolve("encoded"));
     }
@@ -154,7 +175,7 @@ class CorruptionTest {
   }
 
   private static void readFile(Disk disk) throws IOException {
-    try (var reader = new ObjectFileReader(disk, BUFFERS, "file", NAME)) {
+    try (var reader = new ObjectFileReader(disk.openFile("file"), BUFFERS, NAME)) {
       reader.readRange(0, SIZE_BYTES);
     }
   }

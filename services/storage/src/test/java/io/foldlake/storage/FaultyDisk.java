@@ -4,16 +4,22 @@ import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A real disk with injectable faults. It tracks what a power loss would drop. */
 final class FaultyDisk implements Disk {
   static final long CAPACITY_BYTES = 8L << 30;
 
+  final AtomicInteger syncCount = new AtomicInteger();
+  final AtomicInteger listCount = new AtomicInteger();
   volatile long freeBytes = CAPACITY_BYTES;
   volatile boolean tracksUnsyncedWrites = true;
   volatile boolean failsWrites;
@@ -31,20 +37,24 @@ final class FaultyDisk implements Disk {
   volatile CompletableFuture<Void> openGate = CompletableFuture.completedFuture(null);
 
   private final Disk disk;
-  private final Set<String> unsyncedFiles = ConcurrentHashMap.newKeySet();
+  private final Path root;
+
+  /** The synced size of each file that has unsynced content. */
+  private final Map<String, Long> unsyncedFiles = new ConcurrentHashMap<>();
+
   private final Set<String> unsyncedEntries = ConcurrentHashMap.newKeySet();
 
   FaultyDisk(Path root) {
+    this.root = root;
     disk = new LocalDisk(root);
   }
 
-  /**
-   * Deletes the files whose directory entries are not synced, and empties those whose content is
-   * not.
-   */
+  /** Deletes the files whose directory entries are not synced, and truncates unsynced content. */
   void dropUnsyncedWrites() throws IOException {
-    for (String path : unsyncedFiles) {
-      disk.createFile(path).close();
+    for (var entry : unsyncedFiles.entrySet()) {
+      try (var file = FileChannel.open(root.resolve(entry.getKey()), StandardOpenOption.WRITE)) {
+        file.truncate(entry.getValue());
+      }
     }
     for (String path : unsyncedEntries) {
       disk.delete(path);
@@ -66,10 +76,13 @@ final class FaultyDisk implements Disk {
   private OutputFile trackWrites(String path, OutputFile file) {
     unsyncedEntries.add(path);
     return new OutputFile() {
+      private long writtenBytes;
+
       @Override
       public void write(ByteBuffer source) throws IOException {
         injectFailure(failsWrites);
-        unsyncedFiles.add(path);
+        unsyncedFiles.putIfAbsent(path, writtenBytes);
+        writtenBytes += source.remaining();
         file.write(source);
       }
 
@@ -77,6 +90,7 @@ final class FaultyDisk implements Disk {
       public void sync() throws IOException {
         syncGate.join();
         injectFailure(failsSyncs);
+        syncCount.incrementAndGet();
         file.sync();
         unsyncedFiles.remove(path);
       }
@@ -112,14 +126,22 @@ final class FaultyDisk implements Disk {
     disk.rename(sourcePath, targetPath);
     unsyncedEntries.remove(sourcePath);
     unsyncedEntries.add(targetPath);
-    if (unsyncedFiles.remove(sourcePath)) {
-      unsyncedFiles.add(targetPath);
+    Long syncedBytes = unsyncedFiles.remove(sourcePath);
+    if (syncedBytes != null) {
+      unsyncedFiles.put(targetPath, syncedBytes);
     }
+  }
+
+  @Override
+  public void syncFile(String path) throws IOException {
+    disk.syncFile(path);
+    unsyncedFiles.remove(path);
   }
 
   @Override
   public void syncDirectory(String directory) throws IOException {
     injectFailure(failsSyncs || failsDirectorySyncs);
+    syncCount.incrementAndGet();
     List<String> entries = tracksUnsyncedWrites ? disk.list(directory) : List.of();
     disk.syncDirectory(directory);
     entries.forEach(
@@ -139,6 +161,7 @@ final class FaultyDisk implements Disk {
 
   @Override
   public List<String> list(String directory) throws IOException {
+    listCount.incrementAndGet();
     return disk.list(directory);
   }
 

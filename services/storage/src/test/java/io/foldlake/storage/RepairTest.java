@@ -47,7 +47,7 @@ class RepairTest {
       cluster.assertCopiesAreIntact(smallNames, SIZE_BYTES);
       cluster.assertCopiesAreIntact(largeNames, 3_000_000);
       assertThat(emptied.storage.getStatus().objectCount())
-          .isEqualTo(emptied.storage.getObjects().listAllNames().size());
+          .isEqualTo(TestNode.listAllNames(emptied.storage.getObjects()).size());
     }
   }
 
@@ -140,6 +140,25 @@ class RepairTest {
   }
 
   @Test
+  void drainsMoreCopiesThanOnePassHoldsInMemory() throws IOException {
+    int count = RepairLoop.MAX_PENDING_COUNT + 100;
+    PackingBenchmark.fillDirectory(directory.resolve("n0"), count, 0);
+    PackingBenchmark.fillDirectory(directory.resolve("n1"), count, 0);
+    try (var cluster = new StorageTestCluster(directory, 2, 2)) {
+      cluster.killNode("n1");
+      waitUntil("each object is counted", () -> cluster.sumUnderReplicatedCounts() == count);
+    }
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      cluster.startNode("n1");
+      cluster.getNode("n0").isDraining = true;
+      cluster.waitForMembers("n1");
+
+      assertThat(cluster.getNode("n0").storage.getStatus().objectCount()).isZero();
+      assertThat(cluster.getNode("n1").storage.getStatus().objectCount()).isEqualTo(count);
+    }
+  }
+
+  @Test
   void retriesPutAndReadOfClientWithStaleMap() {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       List<String> names = cluster.putObjects("n0", "old", 5, SIZE_BYTES);
@@ -166,7 +185,7 @@ class RepairTest {
       String name = cluster.putObjects("n0", "a", 1, SIZE_BYTES).getFirst();
       Path file = cluster.startNode("n1").getFile(name);
       Files.createDirectories(file.getParent());
-      byte[] damaged = Files.readAllBytes(cluster.getNode("n0").getFile(name));
+      byte[] damaged = cluster.getNode("n0").readCopy(name);
       damaged[5000] ^= 1;
       Files.write(file, damaged);
 

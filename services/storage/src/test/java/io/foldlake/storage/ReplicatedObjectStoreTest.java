@@ -10,7 +10,6 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicatedObjectStoreTest {
   private static final String NAME = "t/7/object.bin";
@@ -40,6 +41,8 @@ class ReplicatedObjectStoreTest {
       firstBlockBytes,
       firstBlockBytes + 1,
       300_000,
+      LocalObjects.MAX_PACKED_BYTES - 540,
+      LocalObjects.MAX_PACKED_BYTES - 520,
       firstChunkBytes,
       firstChunkBytes + 1,
       20 << 20
@@ -102,20 +105,20 @@ class ReplicatedObjectStoreTest {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       TestNode node = cluster.getNode("n0");
       var namespaceDirectory = directory.resolve("n0/objects/t").toFile();
-      node.store.delete(cluster.putObjects("n0", "large", 5, 100_000));
+      node.store.delete(cluster.putObjects("n0", "large", 5, 700_000));
       assertThat(namespaceDirectory.listFiles())
           .hasSize(5)
-          .allMatch(file -> file.length() > 100_000);
+          .allMatch(file -> file.length() > 700_000);
 
-      List<String> largerNames = cluster.putObjects("n0", "larger", 1, 150_000);
-      List<String> names = cluster.putObjects("n0", "small", 3, 100);
+      List<String> largerNames = cluster.putObjects("n0", "larger", 1, 750_000);
+      List<String> names = cluster.putObjects("n0", "smaller", 3, 600_000);
       assertThat(namespaceDirectory.list()).hasSize(5);
-      cluster.assertCopiesAreIntact(largerNames, 150_000);
-      cluster.assertCopiesAreIntact(names, 100);
-      assertThat(namespaceDirectory.listFiles(file -> file.length() < 1000)).hasSize(3);
+      cluster.assertCopiesAreIntact(largerNames, 750_000);
+      cluster.assertCopiesAreIntact(names, 600_000);
+      assertThat(namespaceDirectory.listFiles(file -> file.length() < 610_000)).hasSize(3);
       node.store.delete(largerNames);
-      node.storage.getObjects().deleteIdleFiles();
-      node.storage.getObjects().deleteIdleFiles();
+      node.runMaintenance();
+      node.runMaintenance();
       assertThat(namespaceDirectory.list()).hasSize(3);
 
       node.disk.failsSyncs = true;
@@ -146,7 +149,7 @@ class ReplicatedObjectStoreTest {
   void emptiesFilesOfDeletedObjectsNearTheReserve() {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       TestNode node = cluster.getNode("n0");
-      List<String> names = cluster.putObjects("n0", "large", 5, 100_000);
+      List<String> names = cluster.putObjects("n0", "large", 5, 700_000);
       node.disk.freeBytes = FaultyDisk.CAPACITY_BYTES / 5;
 
       node.store.delete(names);
@@ -202,10 +205,11 @@ class ReplicatedObjectStoreTest {
     }
   }
 
-  @Test
-  void keepsAcknowledgedObjectsThroughPowerLossOfAllNodes() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {SIZE_BYTES, 1_500_000})
+  void keepsAcknowledgedObjectsThroughPowerLossOfAllNodes(int sizeBytes) throws IOException {
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
-      List<String> names = cluster.putObjects("n0", "a", 10, 1_500_000);
+      List<String> names = cluster.putObjects("n0", "a", 10, sizeBytes);
       cluster.nodes.keySet().forEach(cluster::killNode);
       for (TestNode node : cluster.nodes.values()) {
         node.disk.dropUnsyncedWrites();
@@ -213,7 +217,7 @@ class ReplicatedObjectStoreTest {
       }
       for (String name : names) {
         assertThat(cluster.getNode("n1").store.readObject(name))
-            .isEqualTo(createContent(name, 1_500_000));
+            .isEqualTo(createContent(name, sizeBytes));
       }
     }
   }
@@ -224,8 +228,8 @@ class ReplicatedObjectStoreTest {
       List<TestNode> replicas = cluster.getReplicas(NAME);
       replicas.getFirst().store.put(NAME, CONTENT);
       cluster.waitForReplication(List.of(NAME));
-      Files.write(replicas.get(0).getFile(NAME), new byte[SIZE_BYTES]);
-      Files.write(replicas.get(1).getFile(NAME), new byte[SIZE_BYTES]);
+      replicas.get(0).overwriteCopy(NAME, new byte[SIZE_BYTES]);
+      replicas.get(1).overwriteCopy(NAME, new byte[SIZE_BYTES]);
 
       for (TestNode node : cluster.nodes.values()) {
         assertThat(node.store.readProjection(NAME, TestNode.PROJECTOR, new byte[] {5, 100}, 1))
@@ -288,7 +292,7 @@ class ReplicatedObjectStoreTest {
           () -> cluster.getNode("n0").store.put(NAME, CONTENT),
           ErrorCode.TEMPORARILY_REFUSED,
           "copyCount=1");
-      assertThat(cluster.getNode("n1").getFile(NAME)).doesNotExist();
+      assertThat(cluster.getNode("n1").hasCopy(NAME)).isFalse();
 
       cluster.getNode("n1").disk.failsSyncs = false;
       cluster.startNode("n2");
@@ -349,7 +353,7 @@ class ReplicatedObjectStoreTest {
       cluster.getReplicas(NAME).getFirst().disk.failsWrites = true;
       TestNode spare = cluster.getNonReplica(NAME);
       spare.store.put(NAME, CONTENT);
-      waitUntil("the spare has a copy", () -> Files.exists(spare.getFile(NAME)));
+      waitUntil("the spare has a copy", () -> spare.hasCopy(NAME));
 
       assertThat(spare.store.readObject(NAME)).isEqualTo(CONTENT.getFirst());
     }

@@ -22,11 +22,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends one node the duplicated, reordered and damaged requests that a network can deliver. */
 class StorageProtocolTest {
   private static final String NAME = "t/0/a";
-  private static final ByteBuffer CONTENT = createContent(NAME, 10_000);
+  private static final int PACKED_BYTES = 10_000;
+  private static final int UNPACKED_BYTES = 600_000;
+  private static final ByteBuffer CONTENT = createContent(NAME, UNPACKED_BYTES);
 
   @TempDir Path directory;
   private StorageTestCluster cluster;
@@ -45,13 +49,15 @@ class StorageProtocolTest {
     cluster.close();
   }
 
-  @Test
-  void ignoresDuplicateChunks() {
-    List<WriteRequest> chunks = createChunks("n0", CONTENT);
+  @ParameterizedTest
+  @ValueSource(ints = {PACKED_BYTES, UNPACKED_BYTES})
+  void ignoresDuplicateChunks(int sizeBytes) {
+    ByteBuffer content = createContent(NAME, sizeBytes);
+    List<WriteRequest> chunks = createChunks("n0", content);
     for (int index : new int[] {0, 0, 1, 0, 1, 2, 0}) {
       sendRequest(StorageProtocol.WRITE, chunks.get(index));
     }
-    assertThat(node.store.readObject(NAME)).isEqualTo(CONTENT);
+    assertThat(node.store.readObject(NAME)).isEqualTo(content);
     assertThat(node.storage.getStatus().objectCount()).isEqualTo(1);
   }
 
@@ -66,14 +72,16 @@ class StorageProtocolTest {
     assertThat(directory.resolve("n0/objects/t")).isEmptyDirectory();
   }
 
-  @Test
-  void refusesContentThatChangedAfterWriterComputedChecksums() {
-    ByteBuffer content = createContent(NAME, 1000);
+  @ParameterizedTest
+  @ValueSource(ints = {1000, UNPACKED_BYTES})
+  void refusesContentThatChangedAfterWriterComputedChecksums(int sizeBytes) throws IOException {
+    ByteBuffer content = createContent(NAME, sizeBytes);
     WriteRequest chunk = createChunks("n0", content).getFirst();
     content.put(500, (byte) ~content.get(500));
     assertFailure(
         () -> sendRequest(StorageProtocol.WRITE, chunk), ErrorCode.TEMPORARILY_REFUSED, "checksum");
-    assertThat(directory.resolve("n0/objects/t")).isEmptyDirectory();
+    assertThat(node.disk.list("objects/t")).isEmpty();
+    assertThat(node.hasCopy(NAME)).isFalse();
   }
 
   @Test
@@ -113,7 +121,7 @@ class StorageProtocolTest {
     // The state after a power loss during the rename, if the deletion at start-up fails.
     Files.createLink(temporaryFile, node.getFile(NAME));
 
-    cluster.putObjects("n0", "later", 1, 100);
+    cluster.putObjects("n0", "later", 1, UNPACKED_BYTES + 1);
 
     cluster.assertCopiesAreIntact(List.of(NAME), CONTENT.remaining());
   }
@@ -122,21 +130,26 @@ class StorageProtocolTest {
   void reportsCopyWhoseDirectorySyncFailed() throws IOException {
     FaultyDisk disk = new FaultyDisk(directory.resolve("standalone"));
     List<String> reportedNames = new ArrayList<>();
-    LocalObjects objects = new LocalObjects(disk, 0, () -> {}, reportedNames::add);
-    try (ObjectFileWriter writer = objects.createWriter(NAME, CONTENT.remaining())) {
+    LocalObjects objects =
+        new LocalObjects(
+            node.scheduler,
+            disk,
+            new LocalObjects.Listeners(() -> {}, () -> {}, reportedNames::add));
+    try (ObjectWriter writer = objects.createWriter(NAME, CONTENT.remaining())) {
       for (WriteRequest chunk : createChunks("n0", CONTENT)) {
         writer.appendPayload(chunk.payload(), chunk.checksums());
       }
       disk.failsDirectorySyncs = true;
       assertThatIOException().isThrownBy(() -> objects.publishObject(writer));
     }
-    assertThat(objects.listAllNames()).containsExactly(NAME);
+    assertThat(TestNode.listAllNames(objects)).containsExactly(NAME);
     assertThat(reportedNames).containsExactly(NAME);
   }
 
   private static List<WriteRequest> createChunks(String nodeId, ByteBuffer content) {
+    int blockCount = Math.ceilDiv(ObjectFormat.countBlocks(content.remaining()), 3);
     return new EncodedObject(NAME, List.of(content))
-        .createRequests(nodeId, 1, 42, ObjectFormat.BLOCK_PAYLOAD_BYTES);
+        .createRequests(nodeId, 1, 42, blockCount * ObjectFormat.BLOCK_PAYLOAD_BYTES);
   }
 
   private <Q> void sendRequest(RpcMethod<Q, ?> method, Q request) {

@@ -10,7 +10,6 @@ import io.foldlake.cluster.PlacementPlanner;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.runtime.ClockSteps;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -93,11 +92,9 @@ final class StorageTestCluster implements AutoCloseable {
         .orElseThrow();
   }
 
-  /** Returns the running nodes that have a file for {@code name}. */
+  /** Returns the running nodes that have a copy of {@code name}. */
   List<TestNode> listHolders(String name) {
-    return nodes.values().stream()
-        .filter(node -> !node.isStopped && Files.exists(node.getFile(name)))
-        .toList();
+    return nodes.values().stream().filter(node -> !node.isStopped && node.hasCopy(name)).toList();
   }
 
   /** Stores {@code count} objects of {@code sizeBytes} through a node, and returns their names. */

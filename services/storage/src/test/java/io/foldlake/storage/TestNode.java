@@ -6,8 +6,18 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.rpc.NettyTransport;
+import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.storage.StoredCopies.CopyRange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,10 +57,53 @@ final class TestNode implements Membership, AutoCloseable {
     store = new ReplicatedObjectStore(scheduler, transport, this, storage);
   }
 
+  static List<String> listAllNames(LocalObjects objects) throws IOException {
+    List<String> names = new ArrayList<>();
+    objects.getListings().visitPages(objects.getListings().startListing(), names::addAll);
+    return names;
+  }
+
   Path getFile(String name) {
-    ObjectName parsed = ObjectName.parseName(name);
-    return directory.resolve(
-        "objects/%s/%d.%s".formatted(parsed.namespace(), parsed.placementKey(), parsed.suffix()));
+    return directory.resolve(ObjectFiles.getPath(name));
+  }
+
+  boolean hasCopy(String name) {
+    try {
+      return storage.getObjects().hasCopy(name);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the stored bytes of a copy. */
+  byte[] readCopy(String name) throws IOException {
+    CopyRange range = locateCopy(name);
+    byte[] file = Files.readAllBytes(directory.resolve(range.path()));
+    return Arrays.copyOfRange(file, range.offset(), range.offset() + range.sizeBytes());
+  }
+
+  /** Replaces the stored bytes of a copy. In a segment, zeros stand for missing ones. */
+  void overwriteCopy(String name, byte[] bytes) throws IOException {
+    CopyRange range = locateCopy(name);
+    if (range.offset() == 0) {
+      Files.write(getFile(name), bytes);
+      return;
+    }
+    try (var file = FileChannel.open(directory.resolve(range.path()), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.wrap(Arrays.copyOf(bytes, range.sizeBytes())), range.offset());
+    }
+  }
+
+  private CopyRange locateCopy(String name) throws IOException {
+    CopyRange range = StoredCopies.locateCopies(new LocalDisk(directory)).get(name);
+    if (range == null) {
+      throw new IOException("no copy of " + name);
+    }
+    return range;
+  }
+
+  void runMaintenance() throws IOException {
+    storage.getObjects().runMaintenance(Long.MAX_VALUE, new RateLimiter(scheduler, 1L << 40));
   }
 
   void notifyListeners() {

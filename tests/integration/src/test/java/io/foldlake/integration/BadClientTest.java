@@ -384,12 +384,10 @@ class BadClientTest {
   /** Returns the S3 path of a data file in the first snapshot of the wide table. */
   private String findDataFilePath() {
     String tableId = wideTable.getTableId();
-    for (String name :
-        Path.of(cluster.processes.getDataDirectory(), "n0", "storage", "objects", tableId)
-            .toFile()
-            .list()) {
+    for (StoredCopy copy : StoredCopy.listDataFiles(cluster.processes, 0, tableId)) {
+      String name = copy.name().substring(tableId.length());
       String path = "/foldlake/" + tableId + "/1/" + name.substring(name.indexOf('-') + 1);
-      if (name.endsWith(".parquet") && canFetchPath(path)) {
+      if (canFetchPath(path)) {
         return path;
       }
     }

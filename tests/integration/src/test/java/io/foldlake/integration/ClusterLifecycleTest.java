@@ -17,14 +17,12 @@ import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,26 +174,25 @@ class ClusterLifecycleTest {
   @Test
   void verifyFailsWhenOnlyReplicaIsCorrupt() throws IOException {
     cluster.startNodes(1);
+    String tableId;
     try (FoldlakeClient client = cluster.connectClient();
         TableWriter writer = CounterTable.createTable(client, "damaged", Map.of()).openWriter();
         VectorSchemaRoot rows =
             CounterTable.generateChanges(
                 new Random(5), 5000, new HashMap<>(), client.getAllocator())) {
       writer.commitRows(rows);
+      tableId = client.openTable("damaged").getTableId();
     }
     assertThat(cluster.runJsonCommand("verify", "damaged").get("change_count").asLong())
         .isPositive();
 
-    try (Stream<Path> files = Files.walk(Path.of(cluster.getDataDirectory(), "n0", "storage"))) {
-      Path largestFile =
-          files
-              .filter(file -> file.toString().endsWith(".parquet"))
-              .max(Comparator.comparingLong(file -> file.toFile().length()))
-              .orElseThrow();
-      byte[] content = Files.readAllBytes(largestFile);
-      content[content.length / 2] ^= 1;
-      Files.write(largestFile, content);
-    }
+    StoredCopy largestCopy =
+        StoredCopy.listDataFiles(cluster, 0, tableId).stream()
+            .max(Comparator.comparingInt(StoredCopy::sizeBytes))
+            .orElseThrow();
+    byte[] content = largestCopy.readBytes();
+    content[content.length / 2] ^= 1;
+    largestCopy.writeBytes(content);
     ProcessCluster.CommandResult result =
         cluster.tryCommand("verify", "damaged", "--retry-timeout", "1");
     assertThat(result.exitCode()).as("%s", result).isEqualTo(1);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -16,12 +15,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -169,16 +167,26 @@ class MonitoringTest extends RunningClusterTest {
   @ValueSource(booleans = {false, true})
   void statusReportsAFileThatEveryReplicaHasLost(boolean isDamaged) throws Exception {
     Table table = CounterTable.createTable(client, "damaged", Map.of());
-    commitRows(table, List.of(1, 10));
+    // Only a large object has a file of its own to delete.
+    List<List<Object>> changes =
+        new Random(1)
+            .longs(isDamaged ? 1 : 50_000)
+            .mapToObj(id -> List.<Object>of(id, id, "U"))
+            .toList();
+    try (var writer = table.openWriter();
+        var rows = CounterTable.createChanges(changes, client)) {
+      writer.commitRows(rows);
+    }
     assertThat(client.diagnoseCluster().hasProblem("files_missing")).isFalse();
     waitUntil(() -> findDataFiles(table).size() == 3);
-    List<Path> copies = findDataFiles(table);
-    byte[] content = Files.readAllBytes(copies.getFirst());
-    for (Path copy : copies) {
+    List<StoredCopy> copies = findDataFiles(table);
+    byte[] content = copies.getFirst().readBytes();
+    for (StoredCopy copy : copies) {
       if (isDamaged) {
-        Files.write(copy, new byte[content.length]);
+        copy.writeBytes(new byte[content.length]);
       } else {
-        Files.delete(copy);
+        assertThat(copy.offset()).isZero();
+        Files.delete(copy.file());
       }
     }
     // The read finds the damage before the scrubber does.
@@ -192,18 +200,15 @@ class MonitoringTest extends RunningClusterTest {
         sendRequest(1, "GET", "/metrics/cluster")
             .body()
             .contains("{code=\"files_missing\",severity=\"critical\"} 1"));
-    Files.write(copies.getFirst(), content);
+    copies.getFirst().writeBytes(content);
     waitUntil(() -> !client.diagnoseCluster().hasProblem("files_missing"));
     table.dropTable();
   }
 
-  private List<Path> findDataFiles(Table table) {
+  private List<StoredCopy> findDataFiles(Table table) {
     return IntStream.range(0, 3)
-        .mapToObj(index ->
-            Path.of(cluster.getDataDirectory(), "n" + index, "storage/objects", table.getTableId()))
-        .flatMap(directory -> Stream.ofNullable(directory.toFile().listFiles()).flatMap(Stream::of))
-        .map(File::toPath)
-        .filter(path -> path.getFileName().toString().endsWith(".parquet"))
+        .boxed()
+        .flatMap(index -> StoredCopy.listDataFiles(cluster, index, table.getTableId()).stream())
         .toList();
   }
 

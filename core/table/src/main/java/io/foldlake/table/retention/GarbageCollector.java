@@ -1,13 +1,16 @@
 package io.foldlake.table.retention;
 
+import io.foldlake.common.KeyHash;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableOptions;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * Deletes the objects of one table that no reader can be given. The caller raises floors first, and
@@ -24,6 +29,9 @@ import java.util.function.Consumer;
  */
 public final class GarbageCollector {
   private static final int DELETE_BATCH_SIZE = 4096;
+
+  /** Further unreferenced objects are left to the next collection. */
+  private static final int MAX_ORPHAN_COUNT = 1 << 18;
 
   private final String tableId;
   private final SnapshotLog snapshotLog;
@@ -220,19 +228,42 @@ public final class GarbageCollector {
 
   /** Lists the store, after {@code retention} was read, and so after its objects were written. */
   public Inventory compareWithStore(Retention retention) {
-    ObjectStore.Listing listing = store.listWithNodes(tableId);
-    Set<String> storedNames = new LinkedHashSet<>(listing.names());
-    var inventory = new Inventory(new LinkedHashSet<>(storedNames), new TreeSet<>());
-    visitLiveObjects(
-        retention,
-        object -> {
-          String name = object.getName(tableId);
-          inventory.unreferencedNames().remove(name);
-          if (!storedNames.contains(name) || listing.damagedNames().contains(name)) {
-            inventory.missingNames().add(name);
+    LongStream.Builder hashes = LongStream.builder();
+    visitLiveObjects(retention, object -> hashes.add(hashName(object.getName(tableId))));
+    // Hashes take a twentieth of the memory of names. A collision can only keep an orphan, or hide
+    // a missing object.
+    long[] liveHashes = hashes.build().toArray();
+    Arrays.sort(liveHashes);
+    BitSet storedIndexes = new BitSet();
+    var inventory = new Inventory(new TreeSet<>(), new TreeSet<>());
+    store.visitPages(
+        tableId,
+        page -> {
+          for (String name : page.names()) {
+            int index = Arrays.binarySearch(liveHashes, hashName(name));
+            if (index >= 0 && !page.damagedNames().contains(name)) {
+              storedIndexes.set(index);
+            } else if (index < 0 && inventory.unreferencedNames().size() < MAX_ORPHAN_COUNT) {
+              inventory.unreferencedNames().add(name);
+            }
           }
         });
+    LongPredicate isMissing = hash -> !storedIndexes.get(Arrays.binarySearch(liveHashes, hash));
+    if (Arrays.stream(liveHashes).anyMatch(isMissing)) {
+      visitLiveObjects(
+          retention,
+          object -> {
+            if (isMissing.test(hashName(object.getName(tableId)))) {
+              inventory.missingNames().add(object.getName(tableId));
+            }
+          });
+    }
     return inventory;
+  }
+
+  private static long hashName(String name) {
+    byte[] bytes = name.getBytes(StandardCharsets.US_ASCII);
+    return KeyHash.hashBytes(bytes, 0, bytes.length);
   }
 
   /** The second step of {@link #collectOrphans}. */

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Deletes the objects of dropped tables. Only the first live worker does so. */
 final class DroppedTableCleaner {
@@ -31,10 +32,19 @@ final class DroppedTableCleaner {
       return;
     }
     for (String tableId : context.coordinator().listDroppedTableIds()) {
-      List<String> names = context.store().list(tableId);
-      context.store().delete(names);
+      var hasObjects = new AtomicBoolean();
+      context
+          .store()
+          .visitPages(
+              tableId,
+              page -> {
+                if (!page.names().isEmpty()) {
+                  hasObjects.set(true);
+                  context.store().delete(page.names());
+                }
+              });
       long nowNanos = context.scheduler().getNanoTime();
-      if (!names.isEmpty() || !view.suspectedNodeIds().isEmpty()) {
+      if (hasObjects.get() || !view.suspectedNodeIds().isEmpty()) {
         emptySinceNanos.remove(tableId);
       } else if (nowNanos - emptySinceNanos.computeIfAbsent(tableId, _ -> nowNanos)
           >= QUIET_NANOS) {

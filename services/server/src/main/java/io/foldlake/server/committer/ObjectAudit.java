@@ -44,10 +44,7 @@ final class ObjectAudit {
   void recordComparison(Set<String> unlistedNames) {
     Set<String> names = new TreeSet<>(unlistedNames);
     if (!names.isEmpty()) {
-      ObjectStore.Listing listing = store.listWithNodes(tableId);
-      listing.names().stream()
-          .filter(name -> !listing.damagedNames().contains(name))
-          .forEach(names::remove);
+      store.visitPages(tableId, page -> page.streamIntactNames().forEach(names::remove));
     }
     result =
         new MissingObjects(names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList());

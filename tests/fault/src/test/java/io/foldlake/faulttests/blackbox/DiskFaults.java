@@ -2,6 +2,10 @@ package io.foldlake.faulttests.blackbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SpannedDisk;
+import io.foldlake.storage.StoredCopies;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -45,20 +50,40 @@ final class DiskFaults {
     }
   }
 
-  /** Returns the stored objects of a node, which can be running. */
-  static List<Path> listObjects(Path dataDirectory) throws IOException {
-    List<Path> objects = new ArrayList<>();
-    try (Stream<Path> namespaces = Files.list(dataDirectory.resolve("storage/objects"))) {
-      for (Path namespace : namespaces.toList()) {
-        try (Stream<Path> files = Files.list(namespace)) {
-          files
-              .filter(file -> !file.getFileName().toString().startsWith("tmp-"))
-              .sorted()
-              .forEach(objects::add);
-        }
+  /** Returns the names of the objects of a node, which can be running. */
+  static Set<String> listObjects(Path dataDirectory) throws IOException {
+    return listObjects(List.of(dataDirectory));
+  }
+
+  static Set<String> listObjects(List<Path> dataDirectories) throws IOException {
+    Disk disk =
+        SpannedDisk.spanRoots(
+            dataDirectories.stream()
+                .map(directory -> directory.resolve("storage"))
+                .filter(Files::isDirectory)
+                .<Disk>map(LocalDisk::new)
+                .toList());
+    while (true) {
+      try {
+        return StoredCopies.locateCopies(disk).keySet();
+      } catch (NoSuchFileException _) {
+        // The node has deleted a file during the inspection.
       }
     }
-    return objects;
+  }
+
+  /** Returns the object files, segments and index files of a node, which can be running. */
+  static List<Path> listStorageFiles(Path dataDirectory) throws IOException {
+    var disk = new LocalDisk(dataDirectory.resolve("storage"));
+    List<String> directories = new ArrayList<>(List.of("segments"));
+    disk.list("objects").forEach(namespace -> directories.add("objects/" + namespace));
+    List<Path> files = new ArrayList<>();
+    for (String directory : directories) {
+      disk.list(directory).stream()
+          .filter(entry -> !entry.startsWith("tmp-"))
+          .forEach(entry -> files.add(dataDirectory.resolve("storage", directory, entry)));
+    }
+    return files;
   }
 
   /** Returns a directory and everything below it, parents first. */

@@ -24,7 +24,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -76,7 +75,7 @@ class ProcessFaultTest {
       restartAfterCommits(nodes, workload, leader);
 
       recordFault("corrupt-all-files+kill-all");
-      DiskFaults.corruptFiles(DiskFaults.listObjects(nodes.getDataDirectory(1)), random);
+      DiskFaults.corruptFiles(DiskFaults.listStorageFiles(nodes.getDataDirectory(1)), random);
       awaitCommits(workload);
       IntStream.range(0, INITIAL_NODE_COUNT).forEach(nodes::killNode);
       DiskFaults.corruptFiles(
@@ -113,7 +112,9 @@ class ProcessFaultTest {
 
       workload.finishWorkload();
       awaitThreeCopies(
-          IntStream.rangeClosed(0, INITIAL_NODE_COUNT).mapToObj(nodes::getDataDirectory).toList());
+          IntStream.rangeClosed(0, INITIAL_NODE_COUNT)
+              .mapToObj(index -> List.of(nodes.getDataDirectory(index)))
+              .toList());
     }
     assertThat(checkHistory())
         .containsKeys("Scanned", "LookedUp", "Unanswered", "Changes lagging", "Changes split");
@@ -134,7 +135,7 @@ class ProcessFaultTest {
       awaitRecovery(nodes, workload);
 
       for (Path emptied : List.of(nodes.getSecondDirectory(1), nodes.getDataDirectory(1))) {
-        waitUntil("an object in " + emptied, () -> !DiskFaults.listObjects(emptied).isEmpty());
+        waitUntil("an object in " + emptied, () -> !DiskFaults.listStorageFiles(emptied).isEmpty());
         recordFault("kill+empty-" + emptied.getFileName());
         nodes.killNode(1);
         DiskFaults.deleteTree(emptied);
@@ -143,11 +144,10 @@ class ProcessFaultTest {
       }
 
       workload.finishWorkload();
-      List<Path> directories =
+      List<List<Path>> directories =
           IntStream.range(0, INITIAL_NODE_COUNT)
-              .boxed()
-              .flatMap(index ->
-                  Stream.of(nodes.getDataDirectory(index), nodes.getSecondDirectory(index)))
+              .mapToObj(
+                  index -> List.of(nodes.getDataDirectory(index), nodes.getSecondDirectory(index)))
               .toList();
       awaitThreeCopies(directories);
     }
@@ -310,17 +310,17 @@ class ProcessFaultTest {
         "snapshot_id=" + snapshotId, () -> workload.getAcknowledgedSnapshotId() >= snapshotId);
   }
 
-  private static void awaitThreeCopies(List<Path> dataDirectories) throws Exception {
+  private static void awaitThreeCopies(List<List<Path>> dataDirectories) throws Exception {
     waitUntil(
         "3 copies of each object",
         () -> countCopies(dataDirectories).values().stream().allMatch(count -> count == 3));
   }
 
-  private static Map<Path, Integer> countCopies(List<Path> dataDirectories) throws IOException {
-    Map<Path, Integer> counts = new HashMap<>();
-    for (Path dataDirectory : dataDirectories) {
-      DiskFaults.listObjects(dataDirectory)
-          .forEach(file -> counts.merge(file.getFileName(), 1, Integer::sum));
+  private static Map<String, Integer> countCopies(List<List<Path>> dataDirectories)
+      throws IOException {
+    Map<String, Integer> counts = new HashMap<>();
+    for (List<Path> nodeDirectories : dataDirectories) {
+      DiskFaults.listObjects(nodeDirectories).forEach(name -> counts.merge(name, 1, Integer::sum));
     }
     assertThat(counts).isNotEmpty();
     return counts;

@@ -108,7 +108,7 @@ class IdleTableScenarioTest {
 
   @Test
   void acceptsACommitDuringTheLastPassAndDuringTheSuspension() {
-    for (String methodName : List.of("listWithNodes", "suspendTable")) {
+    for (String methodName : List.of("visitPages", "suspendTable")) {
       runScenario(
           Map.of(),
           scenario -> {

@@ -293,19 +293,18 @@ class RecoveryScenarioTest {
         Map.of(),
         scenario -> {
           scenario.commitRows(put(0, "first"));
-          String fileName = storeDamagedManifest(scenario, 2);
+          String name = storeDamagedManifest(scenario, 2);
           scenario.cluster.replaceCoordinators();
           assertFailure(ErrorCode.TEMPORARILY_REFUSED, () -> recoverTables(scenario, false));
 
-          scenario.cluster.getNodes().forEach(node -> node.getDisk().deleteFile(fileName));
+          scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
           assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
         });
   }
 
-  /** Leaves a manifest with only {@code copyCount} damaged copies, and returns their file name. */
+  /** Leaves a manifest with only {@code copyCount} damaged copies, and returns its name. */
   private static String storeDamagedManifest(Scenario scenario, int copyCount) {
-    String fileName = "0-00000000000000ab.manifest";
-    String name = scenario.readState().tableId() + "/7/" + fileName;
+    String name = scenario.readState().tableId() + "/7/0-00000000000000ab.manifest";
     SimulatedNode writer = scenario.cluster.chooseNode();
     scenario.cluster.callGateway(
         writer,
@@ -315,11 +314,10 @@ class RecoveryScenarioTest {
         });
     scenario.sleepSeconds(1);
     scenario.cluster.getNodes().stream()
-        .map(SimulatedNode::getDisk)
-        .filter(disk -> disk.truncateFile(fileName))
+        .filter(node -> node.damageCopy(name))
         .skip(copyCount)
-        .forEach(disk -> disk.deleteFile(fileName));
-    return fileName;
+        .forEach(node -> node.removeCopy(name));
+    return name;
   }
 
   @Test

@@ -87,6 +87,11 @@ final class SimulatedDisk {
             Arrays.copyOf(
                 Arrays.copyOf(file.bytes, intactLength),
                 loop.drawChance(0.5) ? intactLength : file.bytes.length);
+        if (file.syncedLength < intactLength && loop.drawChance(0.3)) {
+          // The device can write later blocks before earlier ones.
+          int holeOffset = loop.getRandom().nextInt(file.syncedLength, intactLength);
+          Arrays.fill(file.bytes, holeOffset, Math.min(intactLength, holeOffset + 512), (byte) 0);
+        }
         file.syncedLength = file.bytes.length;
       }
     }
@@ -126,37 +131,19 @@ final class SimulatedDisk {
     }
   }
 
-  /** Truncates the file whose path ends with {@code suffix}, and returns whether there is one. */
-  boolean truncateFile(String suffix) {
-    for (var entry : files.entrySet()) {
-      if (entry.getKey().endsWith(suffix)) {
-        FileContent file = entry.getValue();
-        file.bytes = Arrays.copyOf(file.bytes, file.bytes.length / 2);
-        file.syncedLength = Math.min(file.syncedLength, file.bytes.length);
-        return true;
+  void flipBit(String path, int offset) {
+    files.get(path).bytes[offset] ^= 1;
+  }
+
+  /** Returns what a power loss would leave of each existing file, by path. */
+  NavigableMap<String, ByteBuffer> getDurableFiles() {
+    NavigableMap<String, ByteBuffer> contents = new TreeMap<>();
+    durableFiles.forEach((path, file) -> {
+      if (files.containsKey(path)) {
+        contents.put(path, ByteBuffer.wrap(file.bytes, 0, file.syncedLength));
       }
-    }
-    return false;
-  }
-
-  void deleteFile(String suffix) {
-    files.keySet().removeIf(path -> path.endsWith(suffix));
-    durableFiles.keySet().removeIf(path -> path.endsWith(suffix));
-  }
-
-  /** Returns a checksum of what a power loss would leave of each stored object, by object name. */
-  NavigableMap<String, Integer> hashDurableObjects(String tableId) {
-    NavigableMap<String, Integer> hashes = new TreeMap<>();
-    selectSubtree(durableFiles, "objects/" + tableId)
-        .forEach((path, file) -> {
-          String fileName = path.substring(path.lastIndexOf('/') + 1);
-          if (files.containsKey(path) && !fileName.startsWith("tmp-")) {
-            hashes.put(
-                tableId + "/" + fileName.replaceFirst("\\.", "/"),
-                Arrays.hashCode(Arrays.copyOf(file.bytes, file.syncedLength)));
-          }
-        });
-    return hashes;
+    });
+    return contents;
   }
 
   Disk mountDisk(SimulatedProcess process) {
@@ -290,6 +277,13 @@ final class SimulatedDisk {
       files.remove(sourcePath);
       changedPaths.add(sourcePath);
       changedPaths.add(targetPath);
+    }
+
+    @Override
+    public void syncFile(String path) throws IOException {
+      FileContent file = getFile(path);
+      awaitDevice(file.bytes.length - file.syncedLength);
+      file.syncedLength = file.bytes.length;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
@@ -15,10 +16,12 @@ import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
+import io.foldlake.storage.CopyRemover;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
 import io.foldlake.storage.ServedClusters;
 import io.foldlake.storage.StorageNode;
+import io.foldlake.storage.StoredCopies;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -39,6 +42,7 @@ final class SimulatedNode {
   private final SimulatedDisk spillDisk;
   private SimulatedProcess process;
   private boolean isCoordinatorRunning;
+  private StorageNode storage;
   private TableServer server;
   private ObjectStore store;
   private boolean isDestroyed;
@@ -93,13 +97,29 @@ final class SimulatedNode {
     disks.add(new SimulatedDisk(cluster.getLoop()));
   }
 
-  /**
-   * As {@link SimulatedDisk#hashDurableObjects}, where an earlier disk's file hides a later one.
-   */
+  /** Returns a checksum of what a power loss would leave of each stored object, by object name. */
   NavigableMap<String, Integer> hashDurableObjects(String tableId) {
+    var files = new DurableFiles(disks);
     NavigableMap<String, Integer> hashes = new TreeMap<>();
-    disks.reversed().forEach(disk -> hashes.putAll(disk.hashDurableObjects(tableId)));
+    files
+        .locateCopies()
+        .subMap(tableId + "/", tableId + "0")
+        .forEach((name, range) -> hashes.put(name, files.sliceRange(range).hashCode()));
     return hashes;
+  }
+
+  /** Damages the copy of an object on the first disk, and returns whether there is one. */
+  boolean damageCopy(String name) {
+    StoredCopies.CopyRange range = new DurableFiles(disks).locateCopies().get(name);
+    if (range != null) {
+      getDisk().flipBit(range.path(), range.offset() + range.sizeBytes() / 2);
+    }
+    return range != null;
+  }
+
+  /** Removes this node's copy of an object, without a tombstone. */
+  void removeCopy(String name) {
+    Futures.join(process.submit(() -> CopyRemover.removeCopy(storage, name)));
   }
 
   void replaceDisk(SimulatedDisk replacement) {
@@ -180,7 +200,7 @@ final class SimulatedNode {
             new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, nodeId, false));
     List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
     ServedClusters.startRecording(started, transport, roots, coordinator::getClusterId);
-    StorageNode storage =
+    storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
     storage.start();

@@ -1,0 +1,286 @@
+package io.foldlake.storage;
+
+import static io.foldlake.storage.StorageTestCluster.createContent;
+import static io.foldlake.storage.StorageTestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.SpannedDisk;
+import io.foldlake.runtime.SystemScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node's small objects on a real disk. {@code PackedStoreCrashTest} covers crashes. */
+class PackedObjectsTest {
+  private static final int SIZE_BYTES = 5000;
+
+  @TempDir Path directory;
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final RateLimiter rateLimiter = new RateLimiter(scheduler, 1L << 40);
+  private FaultyDisk disk;
+  private LocalObjects objects;
+
+  @BeforeEach
+  void openDisk() {
+    disk = new FaultyDisk(directory);
+    reopenObjects(disk);
+  }
+
+  @AfterEach
+  void closeDisk() {
+    objects.closeFiles();
+    scheduler.close();
+  }
+
+  @Test
+  void sharesOneFileAndOneSyncAmongConcurrentPuts() throws IOException {
+    List<String> names = createNames(20, "a");
+    disk.syncGate = new CompletableFuture<>();
+    List<Thread> threads =
+        names.stream().map(name -> Thread.ofPlatform().start(() -> putObject(name))).toList();
+    waitUntil(
+        "all puts wait",
+        () ->
+            threads.stream()
+                .allMatch(thread ->
+                    Arrays.stream(thread.getStackTrace())
+                        .anyMatch(frame -> frame.getMethodName().equals("park"))));
+    disk.syncGate.complete(null);
+    waitUntil("all puts have returned", () -> threads.stream().noneMatch(Thread::isAlive));
+
+    // Two batches, and the directory of the new segment.
+    assertThat(disk.syncCount).hasValueLessThanOrEqualTo(3);
+    assertThat(listFiles(".segment")).hasSize(1);
+    assertObjects(names);
+  }
+
+  @Test
+  void deletesExpiredSegmentsWithoutCopyingTheChangelog() throws IOException {
+    List<String> dataNames = createNames(20, "a.parquet");
+    List<String> changelogNames = createNames(20, "a.changelog");
+    for (int index = 0; index < dataNames.size(); index++) {
+      putObject(dataNames.get(index));
+      putObject(changelogNames.get(index));
+    }
+    var changelogRanges = StoredCopies.locateCopies(disk);
+    changelogRanges.keySet().retainAll(changelogNames);
+
+    objects.deleteObjects(dataNames, 0);
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+
+    assertThat(StoredCopies.locateCopies(disk)).isEqualTo(changelogRanges);
+    assertThat(listFiles(".segment")).hasSize(1);
+  }
+
+  @Test
+  void copiesTheSurvivorsOfASparseSegmentAndKeepsADamagedOne() throws IOException {
+    List<String> names = putObjects(200, "a");
+    List<String> survivors = names.subList(0, 2);
+    Path sparseSegment = listFiles(".segment").getFirst();
+    assertObjects(names);
+    objects.deleteObjects(names.subList(2, 200), 0);
+    flipBit(sparseSegment, StoredCopies.locateCopies(disk).get(survivors.getLast()).offset() + 99);
+
+    objects.runMaintenance(0, rateLimiter);
+
+    assertThat(objects.getDamagedNames()).containsExactly(survivors.getLast());
+    assertThat(sparseSegment).exists();
+    putObject(survivors.getLast());
+    objects.runMaintenance(0, rateLimiter);
+
+    assertThat(sparseSegment).doesNotExist();
+    assertObjects(survivors);
+  }
+
+  @Test
+  void freesSpaceOnADiskThatRefusesWrites() throws IOException {
+    List<String> names = putObjects(10, "a");
+    disk.failsWrites = true;
+
+    objects.deleteObjects(names, 0);
+    assertThatIOException().isThrownBy(() -> objects.runMaintenance(0, rateLimiter));
+
+    assertThat(listFiles(".segment")).isEmpty();
+    assertObjects(List.of());
+  }
+
+  @Test
+  void packsTheFilesOfAnEarlierReleaseAndReplacesADamagedOne() throws IOException {
+    List<String> names = createNames(300, "a");
+    var files = new ObjectFiles(disk, new TransferBuffers(), 0);
+    for (String name : names) {
+      writeObjectFile(files, name);
+    }
+    reopenObjects(disk);
+    assertThat(TestNode.listAllNames(objects)).isEqualTo(names);
+    Path damagedFile = directory.resolve(ObjectFiles.getPath(names.getFirst()));
+    flipBit(damagedFile, SIZE_BYTES);
+
+    objects.packSmallFiles(rateLimiter);
+
+    assertThat(directory.resolve("objects/t").toFile().listFiles())
+        .containsExactly(damagedFile.toFile());
+    putObject(names.getFirst());
+    assertThat(damagedFile).doesNotExist();
+    disk.dropUnsyncedWrites();
+    reopenObjects(disk);
+    assertObjects(names);
+  }
+
+  @Test
+  void readsTheDirectoryOnceForAllPagesOfAListing() throws IOException {
+    List<String> expectedNames = createNames(2 * ObjectListings.PAGE_NAME_COUNT + 9, "a");
+    Files.createDirectories(directory.resolve("objects/t"));
+    for (int index = 0; index < expectedNames.size(); index++) {
+      if (index % 100 == 0) {
+        putObject(expectedNames.get(index));
+      }
+      if (index % 200 != 0) {
+        Files.createFile(directory.resolve(ObjectFiles.getPath(expectedNames.get(index))));
+      }
+    }
+    putObject("t-other/0/a");
+    putObject("t0/0/a");
+    disk.listCount.set(0);
+
+    List<String> names = new ArrayList<>();
+    for (int pageIndex = 0; pageIndex < 3; pageIndex++) {
+      names.addAll(objects.getListings().listPage(1, "t", pageIndex == 0 ? "" : names.getLast()));
+    }
+
+    assertThat(names).isEqualTo(expectedNames);
+    assertThat(disk.listCount).hasValue(1);
+  }
+
+  @Test
+  void rebuildsADamagedIndexAndSkipsADamagedHeader() throws IOException {
+    List<String> names = putObjects(300, "a");
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    flipBit(listFiles(".segment").getFirst(), 10);
+    flipBit(listFiles(".run").getFirst(), 5000);
+    reopenObjects(disk);
+
+    assertThat(names).anyMatch(name -> !objects.verifyCopy(name, rateLimiter));
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+
+    assertObjects(names.subList(1, names.size()));
+  }
+
+  @Test
+  void reportsTruncatedCopiesAndForgetsThoseOfALostSegment() throws IOException {
+    List<String> names = putObjects(10, "a");
+    Path segment = listFiles(".segment").getFirst();
+    putObjects(10, "a.changelog");
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    for (Path path : listFiles(".segment")) {
+      if (!path.equals(segment)) {
+        Files.delete(path);
+      }
+    }
+    byte[] content = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOf(content, content.length - SIZE_BYTES * 3 / 2));
+
+    reopenObjects(disk);
+
+    assertThat(TestNode.listAllNames(objects)).isEqualTo(names);
+    assertThat(objects.getDamagedNames()).containsExactlyElementsOf(names.subList(8, 10));
+  }
+
+  @Test
+  void findsTheObjectsOfADirectoryThatWasMissingForOneRun() throws IOException {
+    List<String> names = putObjects(10, "a");
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    Path segment = listFiles(".segment").getFirst();
+    Path otherRoot = directory.resolve("other");
+    Files.move(
+        segment,
+        Files.createDirectories(otherRoot.resolve("segments")).resolve(segment.getFileName()));
+    reopenObjects(disk);
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    assertObjects(List.of());
+
+    reopenObjects(SpannedDisk.spanRoots(List.of(disk, new FaultyDisk(otherRoot))));
+
+    assertObjects(names);
+  }
+
+  private static List<String> createNames(int count, String suffix) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "t/" + index + "/" + suffix)
+        .sorted()
+        .toList();
+  }
+
+  private void reopenObjects(Disk root) {
+    if (objects != null) {
+      objects.closeFiles();
+    }
+    objects =
+        new LocalObjects(scheduler, root, new LocalObjects.Listeners(() -> {}, () -> {}, _ -> {}));
+  }
+
+  private List<String> putObjects(int count, String suffix) {
+    List<String> names = createNames(count, suffix);
+    names.forEach(this::putObject);
+    return names;
+  }
+
+  private void putObject(String name) {
+    try (ObjectWriter writer = objects.createWriter(name, SIZE_BYTES)) {
+      appendContent(writer);
+      objects.publishObject(writer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeObjectFile(ObjectFiles files, String name) throws IOException {
+    try (ObjectFileWriter writer = files.createWriter(name, SIZE_BYTES)) {
+      appendContent(writer);
+      files.renameFile(writer);
+    }
+  }
+
+  private static void appendContent(ObjectWriter writer) throws IOException {
+    var request =
+        new EncodedObject(writer.getName(), List.of(createContent(writer.getName(), SIZE_BYTES)))
+            .createRequests("", 1, 1, ObjectFormat.CHUNK_BYTES)
+            .getFirst();
+    writer.appendPayload(request.payload(), request.checksums());
+  }
+
+  private void assertObjects(List<String> names) throws IOException {
+    assertThat(TestNode.listAllNames(objects)).isEqualTo(names);
+    assertThat(objects.getObjectCount()).isEqualTo(names.size());
+    for (String name : names) {
+      assertThat(objects.readRange(name, 0, 2 * SIZE_BYTES).content())
+          .isEqualTo(createContent(name, SIZE_BYTES));
+    }
+  }
+
+  private List<Path> listFiles(String extension) throws IOException {
+    return disk.list("segments").stream()
+        .filter(entry -> entry.endsWith(extension))
+        .map(entry -> directory.resolve("segments", entry))
+        .toList();
+  }
+
+  private static void flipBit(Path path, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(path);
+    content[offset] ^= 1;
+    Files.write(path, content);
+  }
+}
