@@ -7,6 +7,9 @@ import java.time.Duration;
  * lost. Large prepares saturate small machines, whose answers then come late. Not thread-safe.
  */
 public final class GracePeriod {
+  /** For the gateway of a large commit, as long as no other commit waits for it. */
+  public static final Duration LARGE_COMMIT_GRACE = Duration.ofSeconds(5);
+
   private static final long NANOS_PER_BYTE = 150;
 
   /** A prepare of up to this size is repeated at once. */

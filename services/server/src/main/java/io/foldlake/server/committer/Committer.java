@@ -357,8 +357,17 @@ final class Committer {
   private void runGroupAttempt(Snapshot head) {
     long closeNanos = scheduler.getNanoTime();
     pendingCommits.addAll(queue.takeArrivals(closeNanos));
+    long largeCommitBytes =
+        head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
+            ? settings.largeCommitBytes()
+            : Long.MAX_VALUE;
     refuseCommits(
-        commit -> context.isSuspected(commit.getGatewayNodeId()),
+        commit -> {
+          boolean isSuspected = context.isSuspected(commit.getGatewayNodeId());
+          return commit.getDescriptor().sizeBytes() < largeCommitBytes
+              ? isSuspected
+              : commit.hasGatewayFailed(isSuspected, closeNanos);
+        },
         "its gateway is suspected to have failed");
     assignment.addOwnersForBacklog(
         head,
@@ -368,9 +377,7 @@ final class Committer {
             admission.findDelayedBuckets(head, closeNanos),
             context.store().hasSpaceForCommits(),
             getMaxGroupBytes(),
-            head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
-                ? settings.largeCommitBytes()
-                : Long.MAX_VALUE,
+            largeCommitBytes,
             restoreGate,
             closeNanos);
     restoreGate.updateHold(pendingCommits, closeNanos);

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -284,6 +285,18 @@ final class OwnerAssignment {
           bucketsByOwner.size(),
           excludedUntilNanos.keySet());
     }
+  }
+
+  /** Returns an available worker other than {@code owner}, if possible a replica of the bucket. */
+  @Nullable String findSubstitute(String owner, int bucket) {
+    List<String> replicas = context.store().getReplicaNodeIds(table.tableId(), bucket);
+    return OwnerPlacement.rankWorkers(context.membership().getView(), table.tableId()).stream()
+        .filter(worker ->
+            !worker.equals(owner)
+                && !excludedUntilNanos.containsKey(worker)
+                && !context.isSuspected(worker))
+        .min(Comparator.comparing(worker -> !replicas.contains(worker)))
+        .orElse(null);
   }
 
   void excludeWorker(String nodeId) {

@@ -1,6 +1,7 @@
 package io.foldlake.server.committer;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.server.GracePeriod;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.util.BitSet;
@@ -12,6 +13,7 @@ final class PendingCommit {
   private final CommitterProtocol.CommitDescriptor descriptor;
   private final BitSet buckets;
   private @Nullable Long delayedSinceNanos;
+  private @Nullable GracePeriod gatewayGrace;
   private boolean isResolved;
   private boolean isIsolated;
   private boolean canHaveManifest;
@@ -53,6 +55,14 @@ final class PendingCommit {
    */
   void recordManifestAttempt() {
     canHaveManifest = true;
+  }
+
+  /** Records the suspicion of a large commit's gateway, and returns whether to give it up. */
+  boolean hasGatewayFailed(boolean isSuspected, long nowNanos) {
+    if (gatewayGrace == null) {
+      gatewayGrace = new GracePeriod(0, GracePeriod.LARGE_COMMIT_GRACE);
+    }
+    return gatewayGrace.hasExpired(isSuspected, nowNanos);
   }
 
   /** Records that backpressure delays the commit, and returns for how long it has. */

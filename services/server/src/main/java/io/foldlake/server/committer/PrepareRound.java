@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The prepare step of one attempt. The buckets of an owner that fails, is suspected or does not
- * answer a probe go to other workers. A silent owner can still answer first. Exactly one whole
+ * answer a probe go to other workers. A silent owner can still answer first. An owner that answers
+ * with an error is charged with it only if another worker succeeds in its place. Exactly one whole
  * result is taken for each bucket; the others become orphans.
  */
 final class PrepareRound {
@@ -87,6 +88,9 @@ final class PrepareRound {
     long lastProbeNanos;
     int probeFailureCount;
     @Nullable CompletableFuture<OwnerProtocol.ProbeResponse> probe;
+
+    /** The failed call that this one repeats, to find out whether its owner is the cause. */
+    @Nullable OwnerCall failedCall;
 
     OwnerCall(
         String nodeId,
@@ -151,8 +155,8 @@ final class PrepareRound {
         if (call.response.isDone() && !call.response.isCompletedExceptionally()) {
           calls.remove(call);
           OwnerProtocol.PrepareResponse response = Futures.join(call.response);
-          if (response.isGatewayUnreachable()) {
-            assignment.recordFetchFailure(call.nodeId);
+          if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
+            continue;
           }
           assignment.recordOwnerTime(
               call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
@@ -175,6 +179,7 @@ final class PrepareRound {
         }
       }
     }
+    chargeFailedOwners();
     List<BucketDelta> deltas = new ArrayList<>();
     List<ChangelogFile> changelogFiles = new ArrayList<>();
     for (OwnerCall call : finishedCalls) {
@@ -189,6 +194,36 @@ final class PrepareRound {
         changelogFiles,
         List.of(),
         last == null ? null : new OwnerTimes(last.nodeId, last.response.resultNow().times()));
+  }
+
+  /** Returns whether a worker was asked. The assignment is unchanged. */
+  private boolean repeatOnAnotherWorker(OwnerCall call) {
+    String nodeId = assignment.findSubstitute(call.nodeId, call.buckets.nextSetBit(0));
+    if (nodeId == null || call.failedCall != null || call.reassignmentCount == REASSIGNMENT_LIMIT) {
+      return false;
+    }
+    callOwner(nodeId, call.buckets, call.reassignmentCount + 1);
+    calls.getLast().failedCall = call;
+    return true;
+  }
+
+  /** A gateway that most owners could not reach at first is the cause itself. */
+  private void chargeFailedOwners() {
+    List<String> unconnectedIds = new ArrayList<>();
+    for (OwnerCall call : finishedCalls) {
+      OwnerCall failed = call.failedCall;
+      if (failed != null && failed.response.isCompletedExceptionally()) {
+        assignment.excludeWorker(failed.nodeId);
+        assignment.updateAssignment(base);
+      } else if (failed != null) {
+        unconnectedIds.add(failed.nodeId);
+      }
+    }
+    if (!unconnectedIds.isEmpty()
+        && unconnectedIds.size() <= Math.max(1, finishedCalls.size() / 2)) {
+      unconnectedIds.forEach(assignment::recordFetchFailure);
+      assignment.updateAssignment(base);
+    }
   }
 
   /** Reinstates each replaced call that has its answer, and drops its replacements. */
@@ -254,9 +289,11 @@ final class PrepareRound {
         base.getSnapshotId() + 1,
         state.tableName(),
         failure.getMessage());
-    if (failure instanceof FoldlakeException refusal
-        && refusal.getCode() == ErrorCode.BACKPRESSURE) {
-      throw refusal;
+    if (failure instanceof FoldlakeException refusal) {
+      if (refusal.getCode() == ErrorCode.BACKPRESSURE || !repeatOnAnotherWorker(call)) {
+        throw refusal;
+      }
+      return;
     }
     if (call.response.isCompletedExceptionally()) {
       assignment.excludeWorker(call.nodeId);

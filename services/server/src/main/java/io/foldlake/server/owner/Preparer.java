@@ -308,12 +308,17 @@ final class Preparer {
       Chunk chunk,
       PrepareTimer timer) {
     long startNanos = context.scheduler().getNanoTime();
+    OwnerProtocol.LargeCommitRound round = request.largeCommit();
+    Duration minGrace =
+        round == null || round.isLast() ? Duration.ZERO : GracePeriod.LARGE_COMMIT_GRACE;
     Duration timeout =
-        FETCH_TIMEOUT.plusNanos(
-            Math.max(
-                    chunk.sizeBytes(),
-                    Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()))
-                * FETCH_NANOS_PER_BYTE);
+        FETCH_TIMEOUT
+            .plus(minGrace)
+            .plusNanos(
+                Math.max(
+                        chunk.sizeBytes(),
+                        Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()))
+                    * FETCH_NANOS_PER_BYTE);
     List<CompletableFuture<StagingProtocol.FetchResponse>> responses =
         request.stageGroups().stream()
             .map(group ->
@@ -332,7 +337,8 @@ final class Preparer {
     for (int index = 0; index < responses.size(); index++) {
       OwnerProtocol.StageGroup group = request.stageGroups().get(index);
       StagingProtocol.FetchResponse response =
-          awaitResponse(group, responses.get(index), new GracePeriod(request.computeSizeBytes()));
+          awaitResponse(
+              group, responses.get(index), new GracePeriod(request.computeSizeBytes(), minGrace));
       if (response.rows() != null) {
         int[] commitIndexes = new int[response.rows().rowCount()];
         for (int commit = 0, row = 0;
@@ -367,12 +373,14 @@ final class Preparer {
       GracePeriod gracePeriod) {
     CompletableFuture<Empty> ping = null;
     boolean isLinkBroken = false;
+    boolean isReachable = false;
     boolean isDone;
     int checkCount = 0;
     do {
       isDone = context.scheduler().await(future, SUSPICION_CHECK_INTERVAL);
       if (ping != null && ping.isDone()) {
         isLinkBroken = ping.isCompletedExceptionally();
+        isReachable = !isLinkBroken;
         ping = null;
       }
       if (!isDone && ping == null && ++checkCount % CHECKS_PER_PING == 0) {
@@ -385,7 +393,10 @@ final class Preparer {
             isLinkBroken || context.isSuspected(group.gatewayNodeId()),
             context.scheduler().getNanoTime()));
     if (!isDone || future.isCompletedExceptionally()) {
-      throw new StageLostException(Arrays.stream(group.stageIds()).boxed().toList(), true);
+      // A gateway that answers pings is slow, and a suspected one has failed for all owners.
+      throw new StageLostException(
+          Arrays.stream(group.stageIds()).boxed().toList(),
+          !isReachable && !context.isSuspected(group.gatewayNodeId()));
     }
     StagingProtocol.FetchResponse response = Futures.join(future);
     if (!response.lostStageIds().isEmpty()) {

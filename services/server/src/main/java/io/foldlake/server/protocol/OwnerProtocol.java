@@ -77,7 +77,8 @@ public final class OwnerProtocol {
   /**
    * The owner's result, which is empty if any commit could not be fetched or was refused.
    *
-   * @param isGatewayUnreachable whether a commit was lost because its gateway did not answer
+   * @param isGatewayUnreachable whether a commit was lost because this owner could not reach its
+   *     gateway, which is not suspected
    */
   public record PrepareResponse(
       List<BucketDelta> buckets,
