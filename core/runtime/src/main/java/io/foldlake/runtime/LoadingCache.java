@@ -1,8 +1,8 @@
 package io.foldlake.runtime;
 
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * load. Loads block outside the monitor, and eviction is deterministic, as the simulation requires.
  */
 public final class LoadingCache<K, V> {
-  private final Map<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<K, CompletableFuture<V>> runningLoads = new HashMap<>();
   private final long maxWeight;
   private final ToLongFunction<V> weigher;
@@ -33,11 +33,26 @@ public final class LoadingCache<K, V> {
     if (values.putIfAbsent(key, value) == null) {
       weight += weigher.applyAsLong(value);
     }
-    for (Iterator<V> oldest = values.values().iterator();
-        weight > maxWeight && values.size() > 1; ) {
-      weight -= weigher.applyAsLong(oldest.next());
-      oldest.remove();
+    while (weight > maxWeight && values.size() > 1) {
+      removeOldestValue();
     }
+  }
+
+  public synchronized long getWeight() {
+    return weight;
+  }
+
+  public synchronized List<V> listValues() {
+    return List.copyOf(values.values());
+  }
+
+  /** Removes the least recently used value, unless it is the only one. Returns whether it did. */
+  public synchronized boolean removeOldestValue() {
+    if (values.size() <= 1) {
+      return false;
+    }
+    weight -= weigher.applyAsLong(values.pollFirstEntry().getValue());
+    return true;
   }
 
   public V getValue(K key, Supplier<V> loader) {

@@ -338,6 +338,16 @@ public final class TableEngine {
         bucket);
   }
 
+  /** Returns whether replaced runs stay in memory until the next {@link #planCompactions}. */
+  public boolean hasDeferredReleases() {
+    return compactionManager.hasDeferredReleases();
+  }
+
+  /** Cancels the planned, running and finished compactions. */
+  public void forgetCompactions() {
+    compactionManager.forgetCompactions();
+  }
+
   /** Releases cached content and forgets compactions. */
   public void releaseMemory() {
     compactionManager.forgetCompactions();

@@ -2,14 +2,12 @@ package io.foldlake.server;
 
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.protocol.BucketVersions;
+import io.foldlake.table.manifest.MetadataCache;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -21,20 +19,19 @@ import org.jspecify.annotations.Nullable;
  * harmless.
  */
 public final class BucketStateCache {
-  private static final int STATES_PER_BUCKET = 6;
-  private static final int CACHED_DEFINITION_COUNT = 4;
 
-  private static final int OWNED_SNAPSHOT_COUNT = 16;
+  private static final int CACHED_DEFINITION_COUNT = 4;
 
   /** The buckets that this node owned in one published snapshot. */
   public record OwnedBuckets(TableDefinition definition, SortedMap<Integer, BucketState> states) {}
 
-  private final TreeMap<Long, OwnedBuckets> ownedBySnapshotId = new TreeMap<>();
+  private final MetadataCache.Slot<RecentBucketStates> slot;
   private final SnapshotLog snapshotLog;
-  private final Map<Integer, ArrayDeque<BucketState>> statesByBucket = new HashMap<>();
+
   private volatile List<TableDefinition> definitions;
 
-  BucketStateCache(SnapshotLog snapshotLog) {
+  BucketStateCache(SnapshotLog snapshotLog, MetadataCache cache) {
+    slot = cache.createSlot(RecentBucketStates::new);
     this.snapshotLog = snapshotLog;
     definitions = List.of(snapshotLog.loadSnapshot(null).getDefinition());
   }
@@ -43,9 +40,10 @@ public final class BucketStateCache {
   public SortedMap<Integer, BucketState> resolveStates(BucketVersions versions) {
     SortedMap<Integer, BucketState> states = new TreeMap<>();
     Snapshot snapshot = null;
+    RecentBucketStates recent = slot.getValue();
     for (int index = 0; index < versions.buckets().length; index++) {
       int bucket = versions.buckets()[index];
-      BucketState state = findState(bucket, versions.versions()[index]);
+      BucketState state = recent.findState(bucket, versions.versions()[index]);
       if (state == null) {
         if (snapshot == null) {
           snapshot = loadSnapshot(versions);
@@ -57,9 +55,12 @@ public final class BucketStateCache {
                   .formatted(
                       bucket, state.version(), versions.snapshotId(), versions.versions()[index]));
         }
-        addState(state);
+        recent.addState(state);
       }
       states.put(bucket, state);
+    }
+    if (snapshot != null) {
+      slot.recordSize(recent, recent.getSizeBytes());
     }
     return states;
   }
@@ -87,37 +88,20 @@ public final class BucketStateCache {
   /** Resolves the buckets of a published snapshot, and keeps them for scans of that snapshot. */
   public OwnedBuckets resolveOwnedBuckets(BucketVersions versions) {
     OwnedBuckets buckets = new OwnedBuckets(resolveDefinition(versions), resolveStates(versions));
-    synchronized (this) {
-      ownedBySnapshotId.put(versions.snapshotId(), buckets);
-      if (ownedBySnapshotId.size() > OWNED_SNAPSHOT_COUNT) {
-        ownedBySnapshotId.pollFirstEntry();
-      }
-    }
+    RecentBucketStates recent = slot.getValue();
+    recent.addOwnedBuckets(versions.snapshotId(), buckets);
+    slot.recordSize(recent, recent.getSizeBytes());
     return buckets;
   }
 
-  public synchronized @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
-    return ownedBySnapshotId.get(snapshotId);
+  public @Nullable OwnedBuckets findOwnedBuckets(long snapshotId) {
+    RecentBucketStates recent = slot.findValue();
+    return recent == null ? null : recent.findOwnedBuckets(snapshotId);
   }
 
-  public synchronized void addState(BucketState state) {
-    ArrayDeque<BucketState> states =
-        statesByBucket.computeIfAbsent(state.bucket(), _ -> new ArrayDeque<>());
-    states.addFirst(state);
-    if (states.size() > STATES_PER_BUCKET) {
-      states.removeLast();
-    }
-  }
-
-  private synchronized @Nullable BucketState findState(int bucket, long version) {
-    ArrayDeque<BucketState> states = statesByBucket.get(bucket);
-    if (states != null) {
-      for (BucketState state : states) {
-        if (state.version() == version) {
-          return state;
-        }
-      }
-    }
-    return null;
+  public void addStates(List<BucketState> states) {
+    RecentBucketStates recent = slot.getValue();
+    states.forEach(recent::addState);
+    slot.recordSize(recent, recent.getSizeBytes());
   }
 }

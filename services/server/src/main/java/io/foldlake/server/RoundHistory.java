@@ -79,7 +79,7 @@ public final class RoundHistory {
     return new Summary(rounds.latest().size(), microsByStage, List.copyOf(rounds.slow()));
   }
 
-  synchronized void releaseTable(String tableId) {
+  public synchronized void releaseTable(String tableId) {
     roundsByTableId.remove(tableId);
   }
 }

@@ -56,6 +56,11 @@ public record ServerSettings(
     return prepareBytes / 8;
   }
 
+  /** Returns the heap for decoded manifests and bucket states. */
+  public long getMetadataBytes() {
+    return cacheBytes / 5;
+  }
+
   /** Returns these settings with the overrides of the system properties that fault tests set. */
   public ServerSettings applyTestProperties() {
     return new ServerSettings(

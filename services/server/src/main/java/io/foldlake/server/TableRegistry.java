@@ -9,6 +9,7 @@ import io.foldlake.runtime.NonBlocking;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.TableMemory;
 import io.foldlake.table.files.SizeLimits;
+import io.foldlake.table.manifest.MetadataCache;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
@@ -21,12 +22,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class TableRegistry {
   private final ServerContext context;
   private final TableMemory memory;
+  private final MetadataCache metadata;
   private final SizeLimits sizeLimits;
   private final Map<String, LocalTable> tables = new ConcurrentHashMap<>();
 
   TableRegistry(ServerContext context, Disk rowFileDisk, ServerSettings settings) {
     this.context = context;
     memory = new TableMemory(settings.cacheBytes(), rowFileDisk, context.scheduler());
+    metadata = new MetadataCache(settings.getMetadataBytes());
     sizeLimits = settings.sizeLimits();
   }
 
@@ -52,7 +55,8 @@ public final class TableRegistry {
             definition,
             state.createdAtMillis(),
             context.store(),
-            context.scheduler());
+            context.scheduler(),
+            metadata);
     TableEngine engine =
         new TableEngine(state.tableId(), context.store(), memory, context.scheduler(), sizeLimits);
     return tables.computeIfAbsent(
@@ -64,12 +68,16 @@ public final class TableRegistry {
                 definition,
                 log,
                 engine,
-                new BucketStateCache(log)));
+                new BucketStateCache(log, metadata)));
   }
 
   private String findTableName(String tableId, String defaultName) {
     TableAssignment assignment = context.membership().getView().tables().get(tableId);
     return assignment == null ? defaultName : assignment.tableName();
+  }
+
+  MetadataCache getMetadata() {
+    return metadata;
   }
 
   TableMemory getMemory() {

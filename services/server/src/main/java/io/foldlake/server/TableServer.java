@@ -9,6 +9,7 @@ import io.foldlake.server.owner.OwnerService;
 import io.foldlake.server.scan.ScanService;
 import io.foldlake.server.staging.StagingArea;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class TableServer implements AutoCloseable {
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(5);
 
+  /** Several times the interval at which a committer repeats its assignments. */
+  private static final Duration RELEASE_INTERVAL = Duration.ofSeconds(30);
+
   private final ServerCounters counters = new ServerCounters();
   private final TableRegistry registry;
   private final ClusterTableService tableService;
   private final ScanService scans;
-  private final PeriodicTask cleanupTask;
+  private final List<PeriodicTask> periodicTasks;
   private final @Nullable OwnerService owner;
   private final @Nullable CommitterService committers;
 
@@ -44,16 +48,22 @@ public final class TableServer implements AutoCloseable {
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
     committers = isWorker ? new CommitterService(context, registry, settings, counters) : null;
     context.transport().register(RoundHistory.SUMMARIZE, counters.getRounds()::summarizeRounds);
-    cleanupTask =
-        new PeriodicTask(
-            context.scheduler(),
-            "release dropped tables and idle cursors",
-            CLEANUP_INTERVAL,
-            () -> {
-              scans.releaseIdleCursors();
-              releaseDroppedTables();
-            });
-    cleanupTask.start();
+    periodicTasks =
+        List.of(
+            new PeriodicTask(
+                context.scheduler(),
+                "release dropped tables and idle cursors",
+                CLEANUP_INTERVAL,
+                () -> {
+                  scans.releaseIdleCursors();
+                  releaseDroppedTables();
+                }),
+            new PeriodicTask(
+                context.scheduler(),
+                "release idle tables",
+                RELEASE_INTERVAL,
+                this::releaseIdleTables));
+    periodicTasks.forEach(PeriodicTask::start);
   }
 
   public TableService getTableService() {
@@ -63,6 +73,7 @@ public final class TableServer implements AutoCloseable {
   public Map<String, Long> getCounters() {
     Map<String, Long> counts = counters.getCounts();
     counts.putAll(registry.getMemory().getCounters());
+    counts.putAll(registry.getMetadata().getCounters());
     if (committers != null) {
       counts.put("active_table_count", (long) committers.getActiveTableCount());
     }
@@ -76,6 +87,13 @@ public final class TableServer implements AutoCloseable {
   /** Limits the caches of rows and pages to {@code fraction} of their capacity. */
   public void resizeCaches(double fraction) {
     registry.getMemory().resizeCaches(fraction);
+  }
+
+  private void releaseIdleTables() {
+    registry.getMetadata().releaseUnusedSlots();
+    if (owner != null) {
+      owner.releaseIdleTables(RELEASE_INTERVAL);
+    }
   }
 
   private void releaseDroppedTables() {
@@ -93,7 +111,7 @@ public final class TableServer implements AutoCloseable {
 
   @Override
   public void close() {
-    cleanupTask.close();
+    periodicTasks.forEach(PeriodicTask::close);
     tableService.close();
     if (committers != null) {
       committers.close();

@@ -49,6 +49,9 @@ public final class CompactionManager {
 
   private volatile List<Compaction> pendingCompactions = List.of();
   private volatile boolean isFullMergeWaiting;
+
+  private volatile boolean hasDeferredReleases;
+
   private final LargeMergePacer pacer;
   private long planCount;
 
@@ -73,6 +76,7 @@ public final class CompactionManager {
       List<Compaction> planned =
           planBuckets(definition, List.copyOf(states.values()), epoch, needsFullMerge);
       pendingCompactions = Stream.concat(pendingCompactions.stream(), planned.stream()).toList();
+      hasDeferredReleases = !deferredReleases.isEmpty();
 
       return groupCompactions(definition, planned);
     } finally {
@@ -98,6 +102,10 @@ public final class CompactionManager {
         || pendingCompactions.stream().anyMatch(compaction -> !compaction.isCancelled());
   }
 
+  public boolean hasDeferredReleases() {
+    return hasDeferredReleases;
+  }
+
   public void forgetCompactions() {
     planningLock.lock();
     try {
@@ -107,6 +115,7 @@ public final class CompactionManager {
 
       pacer.startPlan(List.of());
       isFullMergeWaiting = false;
+      hasDeferredReleases = false;
     } finally {
       planningLock.unlock();
     }

@@ -4,12 +4,18 @@ import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a snapshot keeps in memory of each manifest after its checkpoint. Thread-safe. */
 final class ChainLink {
+  private static final int LINK_BYTES = 256;
+  private static final int OBJECT_BYTES = 64;
+  private static final int COMMIT_BYTES = 320;
+
   final IndexEntry entry;
+  final long heapBytes;
   final List<WriterCommit> writerCommits;
 
   /** Built at the first lookup, which only a committer makes. */
@@ -18,6 +24,16 @@ final class ChainLink {
   ChainLink(ObjectRef file, Manifest manifest) {
     entry = new IndexEntry(file, manifest.summary());
     writerCommits = manifest.writerCommits();
+    heapBytes =
+        LINK_BYTES
+            + (long) OBJECT_BYTES * manifest.summary().addedObjects().size()
+            + manifest.summary().changelogFiles().stream()
+                .mapToLong(changelog -> 2L * OBJECT_BYTES + changelog.buckets().size() / Byte.SIZE)
+                .sum()
+            + writerCommits.stream()
+                .mapToLong(
+                    commit -> COMMIT_BYTES + Objects.toString(commit.sourcePosition(), "").length())
+                .sum();
   }
 
   long getTimestampMillis() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LoggedSnapshot implements Snapshot {
   final Checkpoint checkpoint;
   final List<ChainLink> chain;
+  final SnapshotFootprint footprint;
   private final String tableId;
   private final WriterHistory writerHistory;
   private final Checkpoint.Content content;
@@ -33,7 +34,14 @@ final class LoggedSnapshot implements Snapshot {
       WriterHistory writerHistory,
       Checkpoint.Content content,
       long timestampMillis) {
-    this(tableId, writerHistory, content, timestampMillis, Checkpoint.INITIAL, List.of());
+    this(
+        tableId,
+        writerHistory,
+        content,
+        timestampMillis,
+        Checkpoint.INITIAL,
+        List.of(),
+        SnapshotFootprint.measureBuckets(content.buckets()));
   }
 
   private LoggedSnapshot(
@@ -42,7 +50,9 @@ final class LoggedSnapshot implements Snapshot {
       Checkpoint.Content content,
       long timestampMillis,
       Checkpoint checkpoint,
-      List<ChainLink> chain) {
+      List<ChainLink> chain,
+      SnapshotFootprint footprint) {
+    this.footprint = footprint;
     this.tableId = tableId;
     this.writerHistory = writerHistory;
     this.content = content;
@@ -85,7 +95,8 @@ final class LoggedSnapshot implements Snapshot {
         new Checkpoint.Content(definition, buckets),
         links.getLast().getTimestampMillis(),
         lastCheckpoint,
-        links);
+        links,
+        footprint.deriveFootprint(content.buckets(), buckets, links));
   }
 
   Checkpoint.Content getContent() {

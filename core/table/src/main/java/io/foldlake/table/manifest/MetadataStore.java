@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Names, writes and reads the metadata objects of one table. */
-record MetadataStore(String tableId, ObjectStore store, Scheduler scheduler) {
+record MetadataStore(String tableId, ObjectStore store, Scheduler scheduler, MetadataCache cache) {
   /** Returns a new name, with a size of 0. */
   ObjectRef createObject(ObjectRef.Kind kind, long epoch) {
     return new ObjectRef(

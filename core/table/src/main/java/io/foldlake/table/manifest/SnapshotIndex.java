@@ -1,6 +1,5 @@
 package io.foldlake.table.manifest;
 
-import io.foldlake.runtime.LoadingCache;
 import io.foldlake.table.metadata.ObjectRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +20,16 @@ final class SnapshotIndex {
 
   private final MetadataStore store;
   private final int fanOut;
-  private final LoadingCache<ObjectRef, PageContent> cache =
-      new LoadingCache<>(CACHE_BYTES, page -> (long) page.sizeBytes() * HEAP_BYTES_PER_STORED_BYTE);
+  private final BlockCache<ObjectRef, PageContent> cache;
 
   SnapshotIndex(MetadataStore store, int fanOut) {
     this.store = store;
     this.fanOut = fanOut;
+    cache =
+        new BlockCache<>(
+            store.cache(),
+            CACHE_BYTES,
+            page -> (long) page.sizeBytes() * HEAP_BYTES_PER_STORED_BYTE);
   }
 
   /**
@@ -75,7 +78,7 @@ final class SnapshotIndex {
   }
 
   private PageContent readPage(IndexPage page) {
-    return cache.getValue(
+    return cache.getBlock(
         page.file(),
         () -> {
           MetadataInput input = store.readObject(page.file());

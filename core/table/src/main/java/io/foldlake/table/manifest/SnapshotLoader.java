@@ -5,37 +5,67 @@ import io.foldlake.runtime.LoadingCache;
 import io.foldlake.table.metadata.ObjectRef;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds snapshots from their newest cached ancestor, or else their checkpoint. Thread-safe. */
 final class SnapshotLoader {
-  private static final int CACHED_SNAPSHOT_COUNT = 16;
+
   private static final int MAX_CONCURRENT_READS = 16;
+  private static final int HEAP_BYTES_PER_STORED_BYTE = 8;
 
   private final MetadataStore store;
   private final WriterHistory writerHistory;
   private final LoggedSnapshot initialSnapshot;
 
-  /** By the random id of the manifest. */
-  private final LoadingCache<Long, LoggedSnapshot> cache =
-      new LoadingCache<>(CACHED_SNAPSHOT_COUNT, _ -> 1);
+  private final MetadataCache.Slot<CachedSnapshots> slot;
 
   SnapshotLoader(MetadataStore store, WriterHistory writerHistory, LoggedSnapshot initialSnapshot) {
     this.store = store;
     this.writerHistory = writerHistory;
     this.initialSnapshot = initialSnapshot;
+    slot = store.cache().createSlot(CachedSnapshots::new);
   }
 
   void cacheSnapshot(ObjectRef manifestFile, LoggedSnapshot snapshot) {
-    cache.putValue(manifestFile.id(), snapshot);
+    CachedSnapshots cached = slot.getValue();
+    cached.byManifestId.putValue(manifestFile.id(), snapshot);
+    slot.recordSize(cached, cached.trimSnapshots(store.cache().getMaxSlotBytes()));
+  }
+
+  LoggedSnapshot loadHead(String manifestName) {
+    CachedSnapshots.Head head = slot.getValue().head;
+    if (head == null || !head.manifestName().equals(manifestName)) {
+      head =
+          new CachedSnapshots.Head(
+              manifestName, loadSnapshot(SnapshotLog.parseManifestName(manifestName)));
+      slot.getValue().head = head;
+    }
+    return head.snapshot();
+  }
+
+  /** Returns the result of the latest {@link #loadHead}, unless it was evicted. */
+  @Nullable LoggedSnapshot findHead() {
+    CachedSnapshots cached = slot.findValue();
+    CachedSnapshots.Head head = cached == null ? null : cached.head;
+    return head == null ? null : head.snapshot();
   }
 
   LoggedSnapshot loadSnapshot(ObjectRef manifestFile) {
-    return cache.getValue(manifestFile.id(), () -> rebuildSnapshot(manifestFile));
+    LoadingCache<Long, LoggedSnapshot> cache = slot.getValue().byManifestId;
+    LoggedSnapshot snapshot = cache.findValue(manifestFile.id());
+    if (snapshot == null) {
+      snapshot = cache.getValue(manifestFile.id(), () -> rebuildSnapshot(cache, manifestFile));
+      // A load can outlast the slot, and its result must then not be loaded again at once.
+      cacheSnapshot(manifestFile, snapshot);
+    }
+    return snapshot;
   }
 
-  private LoggedSnapshot rebuildSnapshot(ObjectRef manifestFile) {
+  private LoggedSnapshot rebuildSnapshot(
+      LoadingCache<Long, LoggedSnapshot> cache, ObjectRef manifestFile) {
     MetadataInput input = store.readObject(manifestFile);
     Manifest manifest = Manifest.readFrom(input);
     List<ObjectRef> ancestors = manifest.ancestors();
@@ -47,13 +77,32 @@ final class SnapshotLoader {
         && (cached = cache.findValue(ancestors.get(firstMissingIndex - 1).id())) == null) {
       firstMissingIndex--;
     }
-    CompletableFuture<LoggedSnapshot> start =
-        cached == null
-            ? startCheckpointRead(manifest.checkpointFile())
-            : CompletableFuture.completedFuture(cached);
-    List<ObjectRef> files = new ArrayList<>(ancestors.subList(firstMissingIndex, ancestors.size()));
+    List<ObjectRef> missingFiles = ancestors.subList(firstMissingIndex, ancestors.size());
+    ObjectRef checkpointFile = cached == null ? manifest.checkpointFile() : null;
+    long storedBytes =
+        Stream.concat(missingFiles.stream(), Stream.ofNullable(checkpointFile))
+            .mapToLong(ObjectRef::sizeBytes)
+            .sum();
+    LoggedSnapshot base = Objects.requireNonNullElse(cached, initialSnapshot);
+    ObjectRef file = manifestFile.withSizeBytes(input.getSizeBytes());
+    return store
+        .cache()
+        .loadLimit
+        .runWork(
+            HEAP_BYTES_PER_STORED_BYTE * storedBytes,
+            () ->
+                applyChain(
+                    startCheckpointRead(checkpointFile, base), missingFiles, file, manifest));
+  }
+
+  private LoggedSnapshot applyChain(
+      CompletableFuture<LoggedSnapshot> start,
+      List<ObjectRef> ancestors,
+      ObjectRef manifestFile,
+      Manifest manifest) {
+    List<ObjectRef> files = new ArrayList<>(ancestors);
     List<Manifest> manifests = readManifests(files);
-    files.add(manifestFile.withSizeBytes(input.getSizeBytes()));
+    files.add(manifestFile);
     manifests.add(manifest);
     LoggedSnapshot base = Futures.join(start);
     return base.applyManifests(
@@ -62,9 +111,10 @@ final class SnapshotLoader {
         base.applyDeltas(manifests.stream().flatMap(next -> next.buckets().stream()).toList()));
   }
 
-  private CompletableFuture<LoggedSnapshot> startCheckpointRead(@Nullable ObjectRef file) {
+  private CompletableFuture<LoggedSnapshot> startCheckpointRead(
+      @Nullable ObjectRef file, LoggedSnapshot defaultSnapshot) {
     return file == null
-        ? CompletableFuture.completedFuture(initialSnapshot)
+        ? CompletableFuture.completedFuture(defaultSnapshot)
         : store
             .scheduler()
             .submit(() ->

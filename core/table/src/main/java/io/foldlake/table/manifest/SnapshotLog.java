@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * snapshot passed as an argument is one that a {@code SnapshotLog} of the same table returned.
  */
 public final class SnapshotLog {
+  private static final long PRIVATE_CACHE_BYTES = 64 << 20;
+  private static final List<BucketState> EMPTY_BUCKETS =
+      IntStream.range(0, TableDefinition.MAX_BUCKET_COUNT)
+          .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
+          .toList();
+
   private final MetadataStore store;
   private final SnapshotIndex index;
   private final SnapshotLoader loader;
@@ -38,6 +45,7 @@ public final class SnapshotLog {
   private final LoggedSnapshot initialSnapshot;
   private final AtomicLong attemptCount = new AtomicLong();
 
+  /** Creates a log with a cache of its own, for a task that soon discards it. */
   public SnapshotLog(
       String tableId,
       TableDefinition initialDefinition,
@@ -45,7 +53,23 @@ public final class SnapshotLog {
       ObjectStore store,
       Scheduler scheduler) {
     this(
-        new MetadataStore(tableId, store, scheduler),
+        tableId,
+        initialDefinition,
+        createdAtMillis,
+        store,
+        scheduler,
+        new MetadataCache(PRIVATE_CACHE_BYTES));
+  }
+
+  public SnapshotLog(
+      String tableId,
+      TableDefinition initialDefinition,
+      long createdAtMillis,
+      ObjectStore store,
+      Scheduler scheduler,
+      MetadataCache cache) {
+    this(
+        new MetadataStore(tableId, store, scheduler, cache),
         initialDefinition,
         createdAtMillis,
         LogLayout.DEFAULT);
@@ -58,10 +82,7 @@ public final class SnapshotLog {
       LogLayout layout) {
     this.store = store;
     var writerHistory = new WriterHistory(store, layout.writerBlockBytes());
-    List<BucketState> emptyBuckets =
-        IntStream.range(0, initialDefinition.bucketCount())
-            .mapToObj(bucket -> new BucketState(bucket, 0, 0, List.of()))
-            .toList();
+    List<BucketState> emptyBuckets = EMPTY_BUCKETS.subList(0, initialDefinition.bucketCount());
     initialSnapshot =
         new LoggedSnapshot(
             store.tableId(),
@@ -87,6 +108,33 @@ public final class SnapshotLog {
     return loader.loadSnapshot(parseManifestName(manifestName));
   }
 
+  /** As {@link #loadSnapshot}, for a published head, which is then cheap to load again. */
+  public Snapshot loadHead(@Nullable String manifestName) {
+    return manifestName == null ? initialSnapshot : loader.loadHead(manifestName);
+  }
+
+  /**
+   * Returns a result of {@link #loadHead} that is cached and not before {@code snapshotId}, if any.
+   * Does not block.
+   */
+  public @Nullable Snapshot findHead(long snapshotId) {
+    Snapshot head = Objects.requireNonNullElse(loader.findHead(), initialSnapshot);
+    return head.getSnapshotId() >= snapshotId ? head : null;
+  }
+
+  /** Returns about the heap that {@code snapshot} holds. */
+  public static long estimateHeapBytes(Snapshot snapshot) {
+    return ((LoggedSnapshot) snapshot).footprint.totalBytes();
+  }
+
+  /**
+   * Runs a round that holds {@code sizeBytes} of metadata, once that fits the cache's capacity
+   * beside the rounds of other tables.
+   */
+  public <T> T runRound(long sizeBytes, Supplier<T> round) {
+    return store.cache().roundLimit.runWork(sizeBytes, round);
+  }
+
   /** Reads who wrote a manifest, whether or not it was published. */
   public WriteAttempt readAttempt(String manifestName) {
     Manifest manifest = Manifest.readFrom(store.readObject(parseManifestName(manifestName)));
@@ -99,7 +147,7 @@ public final class SnapshotLog {
     return Manifest.readFrom(store.readObject(parseManifestName(manifestName))).summary();
   }
 
-  private static ObjectRef parseManifestName(String manifestName) {
+  static ObjectRef parseManifestName(String manifestName) {
     return ObjectRef.parseName(manifestName)
         .orElseThrow(() -> new IllegalArgumentException("invalid manifestName=" + manifestName));
   }

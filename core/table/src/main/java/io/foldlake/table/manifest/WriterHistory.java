@@ -1,6 +1,5 @@
 package io.foldlake.table.manifest;
 
-import io.foldlake.runtime.LoadingCache;
 import io.foldlake.table.manifest.WriterSegment.Block;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Snapshot;
@@ -41,16 +40,18 @@ final class WriterHistory {
 
   private final MetadataStore store;
   private final int blockBytes;
-  private final LoadingCache<BlockKey, IndexedBlock> cache =
-      new LoadingCache<>(
-          CACHE_BYTES,
-          block ->
-              block.input().getSizeBytes()
-                  + (long) block.positionsByWriter().size() * HEAP_BYTES_PER_WRITER);
+  private final BlockCache<BlockKey, IndexedBlock> cache;
 
   WriterHistory(MetadataStore store, int blockBytes) {
     this.store = store;
     this.blockBytes = blockBytes;
+    cache =
+        new BlockCache<>(
+            store.cache(),
+            CACHE_BYTES,
+            block ->
+                block.input().getSizeBytes()
+                    + (long) block.positionsByWriter().size() * HEAP_BYTES_PER_WRITER);
   }
 
   /** Returns the last {@code maxCount} retained commits of the writer, oldest first. */
@@ -117,7 +118,7 @@ final class WriterHistory {
   }
 
   private IndexedBlock getBlock(WriterSegment segment, Block block) {
-    return cache.getValue(
+    return cache.getBlock(
         new BlockKey(segment.file(), block.offset()), () -> indexBlock(segment, block));
   }
 

@@ -12,6 +12,11 @@ import java.util.stream.Stream;
  * @param runs oldest first
  */
 public record BucketState(int bucket, long version, long liveRowCount, List<SortedRun> runs) {
+  private static final int STATE_BYTES = 80;
+  private static final int RUN_BYTES = 56;
+  private static final int SLICE_BYTES = 160;
+  private static final int POSITION_LIST_BYTES = 48;
+
   /** Returns whether the bucket has at most one run, and no row that a merge would remove. */
   public boolean isFullyMerged(TableDefinition definition) {
     boolean keepsTombstones = definition.options().merge().keepsTombstones();
@@ -27,6 +32,45 @@ public record BucketState(int bucket, long version, long liveRowCount, List<Sort
   public boolean hasOutdatedSlices(TableDefinition definition) {
     long layoutSnapshotId = definition.history().findLayoutSnapshotId();
     return streamSlices().anyMatch(slice -> slice.schemaSnapshotId() < layoutSnapshotId);
+  }
+
+  /** Returns about the heap that this state holds. */
+  public long estimateHeapBytes() {
+    return estimateHeapBytes(0);
+  }
+
+  /**
+   * Returns the difference of {@link #estimateHeapBytes} from that of {@code previous}. It skips
+   * the oldest runs while both states share them, which is usually all but one.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public long estimateGrowthBytes(BucketState previous) {
+    int maxSharedCount = Math.min(runs.size(), previous.runs.size());
+    int sharedCount = 0;
+    while (sharedCount < maxSharedCount
+        && runs.get(sharedCount) == previous.runs.get(sharedCount)) {
+      sharedCount++;
+    }
+    return estimateHeapBytes(sharedCount) - previous.estimateHeapBytes(sharedCount);
+  }
+
+  private long estimateHeapBytes(int firstRunIndex) {
+    long sizeBytes = estimateListBytes();
+    for (int index = firstRunIndex; index < runs.size(); index++) {
+      SortedRun run = runs.get(index);
+      sizeBytes += RUN_BYTES + (long) POSITION_LIST_BYTES * run.positionLists().size();
+      if (!run.slices().isEmpty()) {
+        Slice slice = run.slices().getFirst();
+        int keyBytes = slice.firstKey().length() + slice.lastKey().length();
+        sizeBytes += (long) run.slices().size() * (SLICE_BYTES + keyBytes);
+      }
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the part of {@link #estimateHeapBytes} that no other state of the bucket shares. */
+  public long estimateListBytes() {
+    return STATE_BYTES + (long) Integer.BYTES * runs.size();
   }
 
   private Stream<Slice> streamSlices() {

@@ -79,8 +79,15 @@ final class TableModel {
   }
 
   SnapshotLog openLog() {
+    return openLog(new MetadataCache(64 << 20));
+  }
+
+  SnapshotLog openLog(MetadataCache cache) {
     return new SnapshotLog(
-        new MetadataStore(TABLE_ID, store, scheduler), definition, CREATED_AT_MILLIS, layout);
+        new MetadataStore(TABLE_ID, store, scheduler, cache),
+        definition,
+        CREATED_AT_MILLIS,
+        layout);
   }
 
   /** Replaces the committer with one whose caches are empty. */

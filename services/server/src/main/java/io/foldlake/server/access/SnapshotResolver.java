@@ -19,7 +19,6 @@ final class SnapshotResolver {
   private final Coordinator coordinator;
   private final LocalTable table;
   private final HeadTracker headTracker;
-  private volatile @Nullable Snapshot loadedHead;
 
   SnapshotResolver(Coordinator coordinator, LocalTable table, HeadTracker headTracker) {
     this.coordinator = coordinator;
@@ -36,22 +35,17 @@ final class SnapshotResolver {
   TableHandle.TableHead readHead() {
     return retryLatest(() -> {
       TableState state = readState();
-      Snapshot loaded = loadedHead;
-      if (loaded != null && loaded.getSnapshotId() == state.headSnapshotId()) {
-        return new TableHandle.TableHead(state, loaded);
-      }
+
       Snapshot head =
           readSnapshotFiles(
-              state.headSnapshotId(), () -> table.snapshotLog().loadSnapshot(state.headManifest()));
-      loadedHead = head;
+              state.headSnapshotId(), () -> table.snapshotLog().loadHead(state.headManifest()));
       return new TableHandle.TableHead(state, head);
     });
   }
 
-  /** Returns the snapshot of an earlier {@link #readHead}, or null if a later one is known. */
+  /** Returns a cached head, or null if there is none or a later one is known. */
   @Nullable Snapshot findLoadedHead() {
-    Snapshot head = loadedHead;
-    return head != null && head.getSnapshotId() >= headTracker.getSnapshotId() ? head : null;
+    return table.snapshotLog().findHead(headTracker.getSnapshotId());
   }
 
   /**

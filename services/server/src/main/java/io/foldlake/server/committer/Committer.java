@@ -50,9 +50,13 @@ import org.slf4j.LoggerFactory;
 final class Committer {
   private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long EVICTED_REVIEW_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long INSTALL_DELAY_NANOS = CommitQueue.GROUP_INTERVAL_NANOS * 3 / 2;
   private static final int GROUP_CHUNKS_PER_OWNER = 8;
+
+  /** A round holds the head, its successor, and a local owner's bucket states. */
+  private static final int HEAD_COPY_COUNT = 3;
 
   private final ServerContext context;
   private final Scheduler scheduler;
@@ -91,7 +95,22 @@ final class Committer {
   private long pendingReviewNanos;
 
   /** What gateways are told. */
-  record PublishedHead(Snapshot snapshot, long assignmentVersion, List<String> bucketOwners) {}
+  record PublishedHead(
+      long snapshotId,
+      @Nullable String manifestName,
+      long heapBytes,
+      long assignmentVersion,
+      List<String> bucketOwners) {
+    /** It does not keep {@code head}, which the metadata cache can then evict. */
+    PublishedHead(Snapshot head, long assignmentVersion, List<String> bucketOwners) {
+      this(
+          head.getSnapshotId(),
+          head.getManifestName(),
+          SnapshotLog.estimateHeapBytes(head),
+          assignmentVersion,
+          bucketOwners);
+    }
+  }
 
   /**
    * {@code state} is the result of the term's raise, and {@code head} the snapshot that it names.
@@ -210,8 +229,8 @@ final class Committer {
 
   /** Runs until the committer is stopped, deposed, or cannot tell the outcome of a head update. */
   void runCommitter() {
-    maintenance.start(publishedHead.snapshot().getDefinition().options());
     try {
+      maintenance.start(loadHead().getDefinition().options());
       while (!isStopping) {
         runIteration();
       }
@@ -232,7 +251,39 @@ final class Committer {
   private void runIteration() {
     CompletableFuture<Void> currentWakeup = new CompletableFuture<>();
     wakeup = currentWakeup;
-    Snapshot head = publishedHead.snapshot();
+    long waitNanos =
+        table
+            .snapshotLog()
+            .runRound(HEAD_COPY_COUNT * publishedHead.heapBytes(), () -> reviewHead(loadHead()));
+    if (waitNanos > 0) {
+      awaitWork(currentWakeup, Math.min(waitNanos, MAX_WAIT_NANOS));
+    }
+  }
+
+  /** An evicted head is loaded again for an attempt, and rarely to ask about compactions. */
+  private void awaitWork(CompletableFuture<Void> currentWakeup, long firstWaitNanos) {
+    long startNanos = scheduler.getNanoTime();
+    long timeoutNanos = firstWaitNanos;
+    while (!scheduler.await(currentWakeup, Duration.ofNanos(timeoutNanos))
+        && table.snapshotLog().findHead(publishedHead.snapshotId()) == null
+        && getNanosUntilAttempt() == Long.MAX_VALUE
+        && (updateSettled(Long.MAX_VALUE)
+            || scheduler.getNanoTime() - startNanos < EVICTED_REVIEW_NANOS)) {
+      timeoutNanos = MAX_WAIT_NANOS;
+    }
+  }
+
+  private Snapshot loadHead() {
+    return table.snapshotLog().loadHead(publishedHead.manifestName());
+  }
+
+  private boolean updateSettled(long waitNanos) {
+    isSettled = waitNanos == Long.MAX_VALUE && fullCompactions.isEmpty() && compactions.isSettled();
+    return isSettled;
+  }
+
+  /** Makes an attempt if one is due, and otherwise returns the time until the next. */
+  private long reviewHead(Snapshot head) {
     if (!areOwnersChosen && !suggestedOwners.isEmpty()) {
       areOwnersChosen = true;
       assignment.adoptOwners(suggestedOwners);
@@ -254,15 +305,15 @@ final class Committer {
         assignment.getBucketsByOwner(),
         FullCompaction.collectRemainingBuckets(fullCompactions));
     long waitNanos = getNanosUntilAttempt();
-    isSettled = waitNanos == Long.MAX_VALUE && fullCompactions.isEmpty() && compactions.isSettled();
-    if (waitNanos > 0) {
-      scheduler.await(currentWakeup, Duration.ofNanos(Math.min(waitNanos, MAX_WAIT_NANOS)));
-    } else {
+
+    updateSettled(waitNanos);
+    if (waitNanos <= 0) {
       if (!runLargeAttempt(head)) {
         runGroupAttempt(head);
       }
       pendingCommits.removeIf(PendingCommit::isResolved);
     }
+    return waitNanos;
   }
 
   private long getNanosUntilAttempt() {
@@ -350,7 +401,7 @@ final class Committer {
               commit,
               assignment.copyForCommit(head, commit.getDescriptor().sizeBytes()),
               getLatestState(),
-              () -> publishedHead.snapshot());
+              this::loadHead);
     }
   }
 

@@ -187,6 +187,7 @@ final class CommitterSupervisor implements AutoCloseable {
           auditor.recordAudit(tableId, committer.getMaintenance());
           context.coordinator().suspendTable(tableId, committer.getTerm(), maintenanceMillis);
           counters.addCount("suspended_tables", 1);
+          counters.getRounds().releaseTable(tableId);
           restartDelay = Duration.ZERO;
         }
       }
@@ -243,7 +244,7 @@ final class CommitterSupervisor implements AutoCloseable {
             settings,
             counters,
             state,
-            table.snapshotLog().loadSnapshot(state.headManifest()));
+            table.snapshotLog().loadHead(state.headManifest()));
     counters.addCount("committer_terms", 1);
     LOG.info(
         "committing table={} in term={} from snapshotId={}",

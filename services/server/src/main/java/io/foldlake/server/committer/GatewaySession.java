@@ -98,7 +98,7 @@ final class GatewaySession {
       if (poll == null
           || (outcomes.isEmpty()
               && !isClosed
-              && head.snapshot().getSnapshotId() <= poll.request().snapshotId()
+              && head.snapshotId() <= poll.request().snapshotId()
               && head.assignmentVersion() == poll.request().assignmentVersion())) {
         return;
       }
@@ -113,8 +113,8 @@ final class GatewaySession {
     Committer.PublishedHead head = committer.getPublishedHead();
     return new CommitterProtocol.PollResponse(
         request.outcomeCount() == firstOutcomeNumber ? List.copyOf(outcomes) : List.of(),
-        head.snapshot().getSnapshotId(),
-        head.snapshot().getManifestName(),
+        head.snapshotId(),
+        head.manifestName(),
         head.assignmentVersion(),
         head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
         isClosed);

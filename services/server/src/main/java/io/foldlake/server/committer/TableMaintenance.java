@@ -55,6 +55,8 @@ final class TableMaintenance implements AutoCloseable {
   /** The floors up to which expired objects were deleted. */
   private GarbageCollector.Floors previousFloors;
 
+  private long nextExpiryMillis;
+
   TableMaintenance(
       ServerContext context,
       LocalTable table,
@@ -109,7 +111,7 @@ final class TableMaintenance implements AutoCloseable {
                 context.scheduler(),
                 "expire table " + table.tableName(),
                 Duration.ofMillis(intervalMillis),
-                () -> runExclusively(this::expireSnapshots)),
+                () -> runExclusively(this::expireIfWorthLoading)),
             new PeriodicTask(
                 context.scheduler(),
                 "collect orphans of table " + table.tableName(),
@@ -207,11 +209,23 @@ final class TableMaintenance implements AutoCloseable {
     }
   }
 
+  /** An evicted head is not loaded for a pass that is not expected to expire anything. */
+  private void expireIfWorthLoading() {
+    if (table.snapshotLog().findHead(1) != null
+        || context.membership().getClusterTimeMillis() >= nextExpiryMillis) {
+      expireSnapshots();
+    }
+  }
+
   private void expireSnapshots() {
     GarbageCollector.Retention retention =
         loadRetention(context.coordinator().getTable(table.tableId()));
-    GarbageCollector.FloorTargets targets =
-        collector.computeFloorTargets(retention, context.membership().getClusterTimeMillis());
+    long nowMillis = context.membership().getClusterTimeMillis();
+    nextExpiryMillis =
+        Math.min(
+            collector.computeExpiryMillis(retention, false, nowMillis),
+            nowMillis + orphanInterval.toMillis());
+    GarbageCollector.FloorTargets targets = collector.computeFloorTargets(retention, nowMillis);
     long maxFloor = Math.max(retention.snapshotFloor(), minimumRunningSnapshotId.getAsLong());
     long snapshotFloor = Math.min(targets.snapshotFloor(), maxFloor);
     long changelogFloor = Math.min(targets.changelogFloor(), maxFloor);

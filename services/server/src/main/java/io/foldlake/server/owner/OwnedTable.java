@@ -42,17 +42,20 @@ final class OwnedTable {
   private final PriorityQueue<Long> runningEpochs = new PriorityQueue<>();
   private volatile OwnerProtocol.@Nullable AssignRequest latestRequest;
   private final AtomicBoolean isCommitterNotified = new AtomicBoolean();
+  private volatile long lastRequestNanos;
 
   OwnedTable(ServerContext context, LocalTable table, CompactionRunner runner) {
     this.context = context;
     this.table = table;
     this.runner = runner;
     preloader = table.engine().createPreloader();
+    lastRequestNanos = context.scheduler().getNanoTime();
   }
 
   OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
     planningLock.lock();
     try {
+      lastRequestNanos = context.scheduler().getNanoTime();
       if (isNewerRequest(request)) {
         OwnerProtocol.AssignRequest previous = latestRequest;
         latestRequest = request;
@@ -74,8 +77,24 @@ final class OwnedTable {
     synchronized (runningEpochs) {
       return new OwnerProtocol.AssignResponse(
           engine.hasFinishedCompactions(),
-          engine.hasPendingCompactions(),
+          engine.hasPendingCompactions() || engine.hasDeferredReleases(),
           Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()));
+    }
+  }
+
+  /** Forgets the compactions that no committer asks for any more, and returns whether it did. */
+  boolean releaseIfIdle(Duration timeout) {
+    if (!planningLock.tryLock()) {
+      return false;
+    }
+    try {
+      boolean isIdle = context.scheduler().getNanoTime() - lastRequestNanos > timeout.toNanos();
+      if (isIdle) {
+        table.engine().forgetCompactions();
+      }
+      return isIdle;
+    } finally {
+      planningLock.unlock();
     }
   }
 

@@ -139,6 +139,15 @@ public final class OwnerService {
     return cached != null ? CompletableFuture.completedFuture(cached) : lookUpRowsInTurn(request);
   }
 
+  /** Forgets the tables that no committer has assigned within {@code timeout}. */
+  public void releaseIdleTables(Duration timeout) {
+    ownedTables.forEach((tableId, table) -> {
+      if (table.releaseIfIdle(timeout)) {
+        ownedTables.remove(tableId, table);
+      }
+    });
+  }
+
   public void releaseTable(String tableId) {
     ownedTables.remove(tableId);
   }

@@ -126,7 +126,7 @@ final class Preparer {
           new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()),
           OwnerProtocol.StageTimes.NONE);
     }
-    result.buckets().forEach(table.bucketStates()::addState);
+    table.bucketStates().addStates(result.buckets());
     List<BucketDelta> deltas =
         result.buckets().stream()
             .map(state ->

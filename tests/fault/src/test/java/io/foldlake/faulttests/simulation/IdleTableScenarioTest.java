@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 /** A table without users has no committer, and is still maintained. */
@@ -50,6 +51,24 @@ class IdleTableScenarioTest {
           scenario.sleepSeconds(10);
           assertThat(scenario.scanRows(1L)).isEqualTo(Map.of(1L, "a"));
           assertThat(scenario.readState().term()).isEqualTo(term);
+          assertThat(scenario.commitRows(put(1, "b"))).isEqualTo(2);
+        });
+  }
+
+  @Test
+  void releasesItsMetadata() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          LongSupplier usedBytes =
+              () ->
+                  scenario.cluster.getNodes().stream()
+                      .mapToLong(node -> node.getCounter("metadata_used_bytes"))
+                      .sum();
+          assertThat(usedBytes.getAsLong()).isPositive();
+          scenario.sleepSeconds(100);
+          assertThat(usedBytes.getAsLong()).isZero();
           assertThat(scenario.commitRows(put(1, "b"))).isEqualTo(2);
         });
   }
