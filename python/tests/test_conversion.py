@@ -1,8 +1,11 @@
 """Python objects that pyarrow alone converts to other values."""
 
+import sys
+import types
 from datetime import date, datetime, timedelta, timezone
 
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import foldlake
@@ -44,3 +47,9 @@ def test_keeps_nanoseconds_of_keys():
     keys = pd.Series([pd.Timestamp("2026-07-01 12:00:00.000000001")], name="time")
     rows = convert_rows(keys.to_frame())
     assert convert_keys(keys, rows.schema).equals(rows)
+
+
+def test_converts_rows_while_another_thread_imports_pandas(monkeypatch: pytest.MonkeyPatch) -> None:
+    rows = pa.table({"id": [1]})
+    monkeypatch.setitem(sys.modules, "pandas", types.ModuleType("pandas"))
+    assert convert_rows(rows) == rows

@@ -22,7 +22,8 @@ def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
     """Return `rows` as an Arrow table. `schema` shapes nested values, and types an empty list."""
     pandas = sys.modules.get("pandas")
     try:
-        if pandas is not None and isinstance(rows, pandas.DataFrame):
+        # The module lacks its classes while another thread is importing it.
+        if pandas is not None and isinstance(rows, getattr(pandas, "DataFrame", ())):
             # A named index holds data, such as the key. An unnamed one only numbers the rows.
             rows = _convert_pandas_objects(pandas, rows, schema)
             table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
