@@ -50,11 +50,12 @@ public final class BucketPreloader {
   private Map<ObjectRef, Boolean> classifyFiles(
       TableSchema schema, Collection<BucketState> buckets) {
     long capacityBytes = store.getPageCapacityBytes();
-    long totalBytes =
-        buckets.stream()
-            .flatMap(bucket -> bucket.runs().stream())
-            .mapToLong(BucketPreloader::sumCachedBytes)
-            .sum();
+    long totalBytes = 0;
+    for (BucketState bucket : buckets) {
+      for (SortedRun run : bucket.runs()) {
+        totalBytes += sumCachedBytes(run);
+      }
+    }
     // The page cache loads files into three quarters of its capacity.
     long bucketBudgetBytes =
         totalBytes <= capacityBytes / 4 * 3 ? Long.MAX_VALUE : capacityBytes / 2 / buckets.size();
@@ -78,11 +79,13 @@ public final class BucketPreloader {
   }
 
   private static long sumCachedBytes(SortedRun run) {
-    return run.slices().stream()
-        .filter(BucketPreloader::isWholeFile)
-        .mapToLong(
-            slice -> PageCache.computeCachedBytes(slice.file().sizeBytes(), slice.rowCount()))
-        .sum();
+    long sizeBytes = 0;
+    for (Slice slice : run.slices()) {
+      if (isWholeFile(slice)) {
+        sizeBytes += PageCache.computeCachedBytes(slice.file().sizeBytes(), slice.rowCount());
+      }
+    }
+    return sizeBytes;
   }
 
   private boolean tryPreloadFile(ObjectRef file, boolean isRarelyRead) {
