@@ -14,20 +14,11 @@ final class RunMerger {
   private final List<RunCursor> cursors;
   private final MergeOutput output;
   private final RunCursor.@Nullable Candidates[] batches;
-  private final KeyColumn[] keys;
+  private final @Nullable KeyColumn[] keys;
   private final int[][] candidateRows;
   private final int[] candidateCounts;
   private final int[] nextCandidates;
   private final int[] sourceIndexes;
-
-  /**
-   * A binary heap of runs by current key and then newest first, with the keys' prefixes in signed
-   * order.
-   */
-  private final int[] heapRuns;
-
-  private final long[] heapPrefixes;
-  private int heapSize;
 
   /** {@code cursors} are oldest first. */
   RunMerger(List<RunCursor> cursors, MergeOutput output) {
@@ -40,41 +31,25 @@ final class RunMerger {
     candidateCounts = new int[runCount];
     nextCandidates = new int[runCount];
     sourceIndexes = new int[runCount];
-    heapRuns = new int[runCount];
-    heapPrefixes = new long[runCount];
   }
 
   void mergeRuns() {
+    KeyTournament tournament = new KeyTournament(cursors.size());
     for (int run = 0; run < cursors.size(); run++) {
-      if (loadBatch(run)) {
-        heapRuns[heapSize] = run;
-        heapPrefixes[heapSize++] = getPrefix(run);
-      }
+      int row = loadBatch(run) ? getRow(run) : 0;
+      tournament.addRun(run, keys[run], row);
     }
-    for (int index = heapSize / 2 - 1; index >= 0; index--) {
-      siftDown(index, heapRuns[index], heapPrefixes[index]);
-    }
-    KeyColumn previousKeys = null;
-    int previousRow = 0;
-    long previousPrefix = 0;
-    while (heapSize > 0) {
-      int run = heapRuns[0];
-      int row = getRow(run);
-      if (heapPrefixes[0] == previousPrefix
-          && previousKeys != null
-          && keys[run].compareKey(row, previousKeys, previousRow) == 0) {
-        requireTombstone(run, row);
-      } else if (output.addRow(sourceIndexes[run], row)) {
+    for (int run = tournament.getWinner();
+        run != KeyTournament.NO_RUN;
+        run = tournament.getWinner()) {
+      if (tournament.isRepeatedKey()) {
+        requireTombstone(run, getRow(run));
+      } else if (output.addRow(sourceIndexes[run], getRow(run))) {
         flushOutput();
       }
-      previousKeys = keys[run];
-      previousRow = row;
-      previousPrefix = heapPrefixes[0];
-      if (++nextCandidates[run] < candidateCounts[run] || loadBatch(run)) {
-        siftDown(0, run, getPrefix(run));
-      } else if (--heapSize > 0) {
-        siftDown(0, heapRuns[heapSize], heapPrefixes[heapSize]);
-      }
+      int nextRow =
+          ++nextCandidates[run] < candidateCounts[run] || loadBatch(run) ? getRow(run) : 0;
+      tournament.advanceWinner(keys[run], nextRow);
     }
     output.flushRows();
   }
@@ -91,6 +66,7 @@ final class RunMerger {
   private boolean loadBatch(int run) {
     RunCursor.Candidates finished = batches[run];
     batches[run] = null;
+    keys[run] = null;
     if (finished != null && output.retireSource(finished)) {
       flushOutput();
     }
@@ -119,38 +95,5 @@ final class RunMerger {
 
   private int getRow(int run) {
     return candidateRows[run][nextCandidates[run]];
-  }
-
-  private long getPrefix(int run) {
-    return keys[run].prefixes()[getRow(run)] ^ Long.MIN_VALUE;
-  }
-
-  private void siftDown(int startIndex, int run, long prefix) {
-    int index = startIndex;
-    for (int child = 2 * index + 1; child < heapSize; child = 2 * index + 1) {
-      if (child + 1 < heapSize) {
-        long left = heapPrefixes[child];
-        long right = heapPrefixes[child + 1];
-        if (left != right) {
-          child += right < left ? 1 : 0;
-        } else if (isBefore(heapRuns[child + 1], heapRuns[child])) {
-          child++;
-        }
-      }
-      if (prefix < heapPrefixes[child]
-          || (prefix == heapPrefixes[child] && isBefore(run, heapRuns[child]))) {
-        break;
-      }
-      heapRuns[index] = heapRuns[child];
-      heapPrefixes[index] = heapPrefixes[child];
-      index = child;
-    }
-    heapRuns[index] = run;
-    heapPrefixes[index] = prefix;
-  }
-
-  private boolean isBefore(int run, int otherRun) {
-    int order = keys[run].compareKey(getRow(run), keys[otherRun], getRow(otherRun));
-    return order < 0 || (order == 0 && run > otherRun);
   }
 }
