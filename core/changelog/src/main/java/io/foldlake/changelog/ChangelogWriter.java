@@ -72,7 +72,7 @@ public final class ChangelogWriter {
   /**
    * Appends changes, which are ordered by bucket, also across calls. Change {@code i} is the row
    * {@code rowIndexes[i]} of {@code sources[sourceIndexes[i]]}, whose columns are in schema order.
-   * The arguments are not retained.
+   * The arrays are not retained.
    */
   public void appendChanges(
       List<RowBatch> sources,

@@ -38,6 +38,9 @@ public record RowBatch(int rowCount, List<Column> columns) {
 
   /** Returns the rows {@code rowIndexes[from, to)}. */
   public RowBatch selectRows(int[] rowIndexes, int from, int to) {
+    if (isEveryRow(rowIndexes, from, to)) {
+      return this;
+    }
     Column[] selected = new Column[columns.size()];
     for (int index = 0; index < selected.length; index++) {
       selected[index] = Columns.selectRows(columns.get(index), rowIndexes, from, to);
@@ -46,11 +49,25 @@ public record RowBatch(int rowCount, List<Column> columns) {
   }
 
   /**
+   * Returns whether {@code rowIndexes[from, to)} are all rows in their order, as in a bulk load.
+   */
+  private boolean isEveryRow(int[] rowIndexes, int from, int to) {
+    int row = 0;
+    while (from + row < to && rowIndexes[from + row] == row) {
+      row++;
+    }
+    return row == rowCount && from + row == to;
+  }
+
+  /**
    * Returns rows of several batches: row {@code i} is row {@code rowIndexes[i]} of {@code
    * sources[sourceIndexes[i]]}.
    */
   public static RowBatch gatherRows(
       List<RowBatch> sources, int[] sourceIndexes, int[] rowIndexes, int rowCount) {
+    if (sources.size() == 1) {
+      return sources.getFirst().selectRows(rowIndexes, 0, rowCount);
+    }
     Column[][] sourceColumns = transposeBatches(sources);
     GatherPlan plan = GatherPlan.planGather(sources.size(), sourceIndexes, rowIndexes, rowCount);
     Column[] gathered = new Column[sourceColumns.length];

@@ -35,6 +35,11 @@ class RowBatchTest {
     assertThat(getRows(RowBatch.decodeBatch(table.rows.encodeBatch())))
         .isEqualTo(getRows(table.rows));
 
+    int[] allRows = IntStream.range(0, table.rows.rowCount()).toArray();
+    assertThat(table.rows.selectRows(allRows, 0, allRows.length)).isSameAs(table.rows);
+    assertThat(table.rows.selectRows(allRows, 0, allRows.length - 1).rowCount())
+        .isEqualTo(allRows.length - 1);
+
     int[] rows = random.ints(200, 0, table.rows.rowCount()).toArray();
     assertThat(getRows(table.rows.selectRows(rows, 30, 170)))
         .isEqualTo(Arrays.stream(rows, 30, 170).mapToObj(row -> getRow(table.rows, row)).toList());

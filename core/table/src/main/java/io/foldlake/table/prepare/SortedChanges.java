@@ -41,19 +41,24 @@ public record SortedChanges(ChangeBatch rows, int[] commitIndexes, SortedKeys ke
         deletes.set(index);
       }
     }
+    return new SortedChanges(
+        new ChangeBatch(reorderRows(sources, rowOrder), deletes), commitIndexes, keys);
+  }
+
+  private static RowBatch reorderRows(List<RowBatch> sources, int[] rowOrder) {
+    if (sources.size() == 1) {
+      return sources.getFirst().selectRows(rowOrder, 0, rowOrder.length);
+    }
     List<Column> columns = new ArrayList<>();
-    for (int index = 0; index < definition.schema().columns().size(); index++) {
+    for (int index = 0; index < sources.getFirst().columns().size(); index++) {
       columns.add(
           Columns.selectRows(
               Columns.concatenateColumns(RowBatch.getColumns(sources, index)),
               rowOrder,
               0,
-              rowCount));
+              rowOrder.length));
     }
-    return new SortedChanges(
-        new ChangeBatch(new RowBatch(rowCount, List.copyOf(columns)), deletes),
-        commitIndexes,
-        keys);
+    return new RowBatch(rowOrder.length, List.copyOf(columns));
   }
 
   private static int[] concatenateCommitIndexes(
