@@ -79,8 +79,10 @@ record SnapshotSource(
     Snapshot head = catalog.resolveTable(table.getTableName()).snapshot();
     // The gateway does not know the owners' cores, and assumes its own.
     int coreCount = Runtime.getRuntime().availableProcessors();
+    // A second stream overlaps the reads from disk, but would have groups or first rows of its own.
+    int streamCount = plan.hasGrowingState() ? coreCount : 2 * coreCount;
     return Collections.nCopies(
-        coreCount, new OwnerSplit(() -> table.startPlan(head, snapshot, plan, coreCount)));
+        coreCount, new OwnerSplit(() -> table.startPlan(head, snapshot, plan, streamCount)));
   }
 
   private RowBatch lookUpRows(RowBatch keys, ScanPlan plan) {

@@ -239,12 +239,12 @@ class ClientCommandsTest extends RunningClusterTest {
     assertFailure(1, "INVALID_ARGUMENT: filter=id ~ 1", "scan", "guarded", "--filter", "id ~ 1");
     assertFailure(
         1,
-        "INVALID_ARGUMENT: column=id:uuid",
+        "INVALID_ARGUMENT: column=id:money",
         "table",
         "create",
         "other",
         "--columns",
-        "id:uuid",
+        "id:money",
         "--primary-key",
         "id");
     assertFailure(

@@ -204,6 +204,8 @@ class SqlPushdownTest {
         }
       }
     }
+    table.createTag("loaded", table.describeTable().snapshotId());
+    table.compactTable();
     loadExpectedRows(latestRows.values());
     // The gateway that owns no bucket, so that plans and results cross the network.
     int ownerIndex =
@@ -326,8 +328,17 @@ class SqlPushdownTest {
   }
 
   private void compareResults(String template) throws SQLException {
-    String sql = template.replace("$T", TABLE);
-    assertThat(digestResult(actual, sql)).as(sql).isEqualTo(digestResult(expected, sql));
+    compareResults(template, false);
+  }
+
+  /**
+   * The latest snapshot is one run in memory, and the tag has the files that were merged into it.
+   */
+  private void compareResults(String template, boolean readsFiles) throws SQLException {
+    String source = readsFiles ? "at_tag('odd \"table''; é', 'loaded')" : TABLE;
+    assertThat(digestResult(actual, template.replace("$T", source)))
+        .as(template)
+        .isEqualTo(digestResult(expected, template.replace("$T", TABLE)));
   }
 
   private long getCounter(String name) {
@@ -499,7 +510,8 @@ class SqlPushdownTest {
             case 3 ->
                 "SELECT " + keys + ", " + aggregates + source + " GROUP BY ALL HAVING count(*) > 3";
             default -> "SELECT " + aggregates + source + " GROUP BY id % 100, " + keys;
-          });
+          },
+          index % 2 == 0);
     }
   }
 
@@ -520,7 +532,8 @@ class SqlPushdownTest {
                   generateWhereClause(),
                   order,
                   1 + random.nextInt(400),
-                  random.nextInt(3)));
+                  random.nextInt(3)),
+          index % 3 == 0);
     }
   }
 

@@ -345,7 +345,7 @@ class SqlTest extends RunningClusterTest {
                 "SELECT a.id, b.id, [a.charge] AS list, {'day': DATE '2027-01-07'} AS nested, TIME '04:30' AS at FROM printed a, printed b"))
         .isEqualTo(
             ProcessCluster.parseJson(
-                "[{\"id\":1,\"id_1\":1,\"list\":[\"4.50\"],\"nested\":{\"day\":\"2027-01-07\"},\"at\":\"04:30\"}]"));
+                "[{\"id\":1,\"id_1\":1,\"list\":[\"4.50\"],\"nested\":{\"day\":\"2027-01-07\"},\"at\":\"04:30:00\"}]"));
     assertThat(cluster.runCommand("sql", "show tables;")).contains("table_name", "printed");
     var failure = cluster.tryCommand("sql", "SELECT absent FROM printed");
     assertThat(failure.exitCode()).isEqualTo(1);

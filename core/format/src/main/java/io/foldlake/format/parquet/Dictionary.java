@@ -76,6 +76,10 @@ final class Dictionary extends Block {
     return new BytesColumn(count, offsets, data, null);
   }
 
+  BytesColumn decodeEntries() {
+    return decodeValues(LongStream.range(0, entryCount).toArray(), entryCount);
+  }
+
   int getEntryCount() {
     return entryCount;
   }
@@ -83,11 +87,7 @@ final class Dictionary extends Block {
   /** Returns, by code, 1 if the entry matches {@code filter} and else 0. */
   byte[] matchEntries(ColumnFilter filter) {
     int[] matchedCodes = IntStream.range(0, entryCount).toArray();
-    int matchCount =
-        filter.filterRows(
-            decodeValues(LongStream.range(0, entryCount).toArray(), entryCount),
-            matchedCodes,
-            entryCount);
+    int matchCount = filter.filterRows(decodeEntries(), matchedCodes, entryCount);
     byte[] matches = new byte[entryCount];
     for (int index = 0; index < matchCount; index++) {
       matches[matchedCodes[index]] = 1;

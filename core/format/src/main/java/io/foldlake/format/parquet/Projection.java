@@ -95,6 +95,11 @@ final class Projection {
     return Arrays.stream(layouts).filter(Objects::nonNull).toList();
   }
 
+  /** Returns whether a column is a decimal, whose stored bytes are not yet its value. */
+  boolean hasDecimals() {
+    return columns.stream().anyMatch(column -> column.type().kind() == ColumnType.Kind.DECIMAL);
+  }
+
   RowBatch decodeRows(int rowCount, ColumnDecoder decoder) {
     Column[] decoded = new Column[layouts.length];
     for (int index = 0; index < decoded.length; index++) {

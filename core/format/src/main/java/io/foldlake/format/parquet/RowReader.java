@@ -5,16 +5,17 @@ import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.ColumnType;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.StringNumbering;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads row ranges of chosen columns, with read-ahead when the ranges ascend. Not thread-safe. */
 public final class RowReader {
@@ -42,6 +43,9 @@ public final class RowReader {
 
   /** For each filter, by dictionary code, 1 if the entry matches. */
   private final IdentityHashMap<ColumnFilter, byte[]> matchesByFilter = new IdentityHashMap<>(2);
+
+  private @Nullable StringNumbering lastNumbering;
+  private long[] numbersByCode = new long[0];
 
   /** On a cache miss the reader loads the blocks that {@code planner} sets. */
   RowReader(
@@ -81,15 +85,8 @@ public final class RowReader {
    */
   public int filterByDictionary(
       ColumnFilter filter, int fromRow, int toRow, int[] selectedRows, int selectedCount) {
-    List<ColumnLayout> layouts = projection.getStoredColumns();
-    if (layouts.size() != 1
-        || !layouts.getFirst().needsDictionary()
-        || filter.column().type().kind() == ColumnType.Kind.DECIMAL) {
-      return -1;
-    }
-    ColumnLayout layout = layouts.getFirst();
-    setRange(fromRow, toRow);
-    if (collectPages(layout) != toRow - fromRow) {
+    ColumnLayout layout = collectCodedPages(fromRow, toRow);
+    if (layout == null) {
       return -1;
     }
     byte[] matches = matchesByFilter.get(filter);
@@ -113,6 +110,46 @@ public final class RowReader {
       throw new CorruptFileException(fileName, e);
     }
     return matchCount;
+  }
+
+  /**
+   * Returns the numbers of the values of this reader's only column, for a selection as in {@link
+   * #readSelectedRows}, or null if the caller must number the values.
+   */
+  public @Nullable LongColumn translateCodes(
+      StringNumbering numbering, int fromRow, int toRow, int[] selectedRows, int selectedCount) {
+    ColumnLayout layout = collectCodedPages(fromRow, toRow);
+    if (layout == null) {
+      return null;
+    }
+    if (!numbering.equals(lastNumbering)) {
+      Dictionary dictionary = (Dictionary) blocks.getBlock(layout.getFirstBlock());
+      if (dictionary.getEntryCount() > toRow - fromRow) {
+        return null;
+      }
+      numbersByCode = numbering.numberValues(dictionary.decodeEntries()).values();
+      lastNumbering = numbering;
+    }
+    long[] rowCodes = readCodes(layout, toRow - fromRow);
+    long[] numbers = new long[selectedCount];
+    try {
+      for (int index = 0; index < selectedCount; index++) {
+        numbers[index] = numbersByCode[(int) rowCodes[selectedRows[index]]];
+      }
+    } catch (IndexOutOfBoundsException e) {
+      throw new CorruptFileException(fileName, e);
+    }
+    return new LongColumn(selectedCount, numbers, null);
+  }
+
+  /** Returns the only column if each row of the range has a dictionary code of its final value. */
+  private @Nullable ColumnLayout collectCodedPages(int firstRow, int rowLimit) {
+    List<ColumnLayout> layouts = projection.getStoredColumns();
+    if (layouts.size() != 1 || !layouts.getFirst().needsDictionary() || projection.hasDecimals()) {
+      return null;
+    }
+    setRange(firstRow, rowLimit);
+    return collectPages(layouts.getFirst()) == rowLimit - firstRow ? layouts.getFirst() : null;
   }
 
   /** Returns the tombstone bits of the rows {@code [fromRow, toRow)}; bit 0 is {@code fromRow}. */

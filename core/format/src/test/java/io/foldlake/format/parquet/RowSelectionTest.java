@@ -2,6 +2,7 @@ package io.foldlake.format.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.format.BytesColumn;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -9,8 +10,10 @@ import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import io.foldlake.format.ColumnValues;
+import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
+import io.foldlake.format.StringNumbering;
 import io.foldlake.format.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,6 +70,32 @@ class RowSelectionTest {
               ColumnValues.getRows(
                   COLUMNS, reader.readSelectedRows(from, to, selected, selected.length)))
           .isEqualTo(ColumnValues.getRows(COLUMNS, expected));
+    }
+  }
+
+  @Test
+  void translatesDictionaryCodesWithTheCurrentNumbering() {
+    RowReader reader = file.createReader(List.of(COLUMNS.get(1)), ROW_COUNT, false);
+    for (int offset : List.of(0, 100)) {
+      StringNumbering numbering =
+          values ->
+              new LongColumn(
+                  values.rowCount(),
+                  IntStream.range(0, values.rowCount())
+                      .mapToLong(row -> Arrays.hashCode(values.getBytes(row)) + offset)
+                      .toArray(),
+                  null);
+      int[] selected = selectRandomRows();
+      Column values =
+          rows.sliceRows(7, 7 + RANGE_ROW_COUNT)
+              .selectRows(selected, 0, selected.length)
+              .columns()
+              .get(1);
+      assertThat(
+              reader
+                  .translateCodes(numbering, 7, 7 + RANGE_ROW_COUNT, selected, selected.length)
+                  .values())
+          .isEqualTo(numbering.numberValues((BytesColumn) values).values());
     }
   }
 

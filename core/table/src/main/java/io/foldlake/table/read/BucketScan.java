@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.StringNumbering;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceId;
 import io.foldlake.table.files.SliceStore;
@@ -14,6 +15,7 @@ import io.foldlake.table.positions.PositionStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -31,6 +33,7 @@ public final class BucketScan implements Iterator<RowBatch> {
   private List<ColumnFilter> filters;
   private final List<DeletedPositions> positions;
   private final List<Slice> slices = new ArrayList<>();
+  private Map<Integer, ? extends StringNumbering> numberings = Map.of();
   private int nextSliceIndex;
   private long nextSliceRow;
   private int skippedRowCount;
@@ -68,6 +71,11 @@ public final class BucketScan implements Iterator<RowBatch> {
       nextSliceRow += slices.get(nextSliceIndex++).rowCount();
     }
     skippedRowCount = Math.toIntExact(storedRow - nextSliceRow);
+  }
+
+  /** Makes the next batches have numbers in the columns at the given indexes of a batch. */
+  public void setNumberings(Map<Integer, ? extends StringNumbering> newNumberings) {
+    numberings = newNumberings;
   }
 
   /** Replaces the filters, from the next slice on. */
@@ -110,13 +118,17 @@ public final class BucketScan implements Iterator<RowBatch> {
       batches.add(batch);
       rowCount += batch.rowCount();
       sizeBytes += batch.getSizeBytes();
+      // The numberings grow by the strings of each batch, which its size does not show.
+      if (!numberings.isEmpty()) {
+        break;
+      }
     }
     return batches.isEmpty() ? null : RowBatch.concatenateBatches(batches);
   }
 
   private @Nullable RowBatch readBatch() {
     while (true) {
-      RowBatch batch = sliceScan == null ? null : sliceScan.readBatch();
+      RowBatch batch = sliceScan == null ? null : sliceScan.readBatch(numberings);
       if (batch != null || nextSliceIndex == slices.size()) {
         return batch;
       }

@@ -2,10 +2,12 @@ package io.foldlake.table.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.Columns;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.StringNumbering;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.RowRange;
@@ -16,6 +18,7 @@ import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +71,7 @@ final class SliceScan {
   }
 
   /** Returns the next one or more rows, or null at the end. */
-  @Nullable RowBatch readBatch() {
+  @Nullable RowBatch readBatch(Map<Integer, ? extends StringNumbering> numberings) {
     while (nextRow < endRow || ranges.hasNext()) {
       if (nextRow == endRow) {
         RowRange range = ranges.next();
@@ -77,7 +80,7 @@ final class SliceScan {
       }
       int from = nextRow;
       nextRow = Math.min(endRow, from + selectedRows.length);
-      RowBatch batch = readMatchingRows(from, nextRow);
+      RowBatch batch = readMatchingRows(from, nextRow, numberings);
       if (batch != null) {
         return batch;
       }
@@ -91,7 +94,8 @@ final class SliceScan {
     return slice.rowCount() - nextRow;
   }
 
-  private @Nullable RowBatch readMatchingRows(int from, int to) {
+  private @Nullable RowBatch readMatchingRows(
+      int from, int to, Map<Integer, ? extends StringNumbering> numberings) {
     int selectedCount = deletionVector.selectLiveRows(from, to, selectedRows);
     if (resident != null) {
       for (int index = 0; index < selectedCount; index++) {
@@ -123,22 +127,45 @@ final class SliceScan {
     }
     List<Column> columns = new ArrayList<>(columnIndexes.size());
     for (int columnIndex : columnIndexes) {
-      if (resident == null && decodedColumns[columnIndex] == null) {
-        columns.add(
-            getReader(columnIndex)
-                .readSelectedRows(
-                    slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount)
-                .columns()
-                .getFirst());
-        continue;
+      StringNumbering numbering = numberings.get(columns.size());
+      Column column =
+          numbering == null ? null : readNumbers(columnIndex, numbering, from, to, selectedCount);
+      if (column == null) {
+        column = readSelectedRows(columnIndex, from, to, selectedCount, decodedColumns);
+        column = numbering == null ? column : numbering.numberValues((BytesColumn) column);
       }
-      Column column = readColumn(columnIndex, from, to, decodedColumns);
-      columns.add(
-          selectedCount == column.rowCount()
-              ? column
-              : Columns.selectRows(column, selectedRows, 0, selectedCount));
+      columns.add(column);
     }
     return new RowBatch(selectedCount, columns);
+  }
+
+  private Column readSelectedRows(
+      int columnIndex, int from, int to, int selectedCount, @Nullable Column[] decodedColumns) {
+    if (resident == null && decodedColumns[columnIndex] == null) {
+      return getReader(columnIndex)
+          .readSelectedRows(
+              slice.firstRow() + from, slice.firstRow() + to, selectedRows, selectedCount)
+          .columns()
+          .getFirst();
+    }
+    Column column = readColumn(columnIndex, from, to, decodedColumns);
+    return selectedCount == column.rowCount()
+        ? column
+        : Columns.selectRows(column, selectedRows, 0, selectedCount);
+  }
+
+  /** Numbers the selected strings by their dictionary codes, or returns null if it cannot. */
+  private @Nullable Column readNumbers(
+      int columnIndex, StringNumbering numbering, int from, int to, int selectedCount) {
+    return resident != null
+        ? null
+        : getReader(columnIndex)
+            .translateCodes(
+                numbering,
+                slice.firstRow() + from,
+                slice.firstRow() + to,
+                selectedRows,
+                selectedCount);
   }
 
   /** Returns the whole column of a file in memory, and else the rows {@code [from, to)}. */

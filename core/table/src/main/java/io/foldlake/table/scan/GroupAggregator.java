@@ -1,5 +1,6 @@
 package io.foldlake.table.scan;
 
+import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
@@ -7,8 +8,10 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.scan.ScanOutput.Function;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the partial aggregates of a grouped {@link ScanPlan}. */
@@ -28,6 +31,9 @@ final class GroupAggregator implements RowReducer {
 
   /** Null without keys, when all rows are in group 0. */
   private @Nullable GroupIndex groups;
+
+  /** By input column, for the keys that are strings while rows are grouped. */
+  private final Map<Integer, ValueIndex> numberings = new HashMap<>();
 
   private List<Accumulator> accumulators = List.of();
   private long rowCount;
@@ -52,6 +58,21 @@ final class GroupAggregator implements RowReducer {
             .map(output -> new Accumulator(output.function(), getInputType(output)))
             .toList();
     rowCount = 0;
+    numberings.clear();
+    for (ScanOutput key : keys) {
+      if (!skipsGrouping && !getInputType(key).isStoredAsLong()) {
+        numberings.put(inputColumns.indexOf(key.columnIndex()), new ValueIndex());
+      }
+    }
+  }
+
+  private @Nullable ValueIndex findNumbering(ScanOutput key) {
+    return numberings.get(inputColumns.indexOf(key.columnIndex()));
+  }
+
+  @Override
+  public Map<Integer, ValueIndex> getNumberings() {
+    return numberings;
   }
 
   private ColumnType getInputType(ScanOutput output) {
@@ -99,7 +120,10 @@ final class GroupAggregator implements RowReducer {
   private Column computeKey(RowBatch rows, ScanOutput key) {
     Column column = getInput(rows, key);
     if (key.function() == Function.VALUE) {
-      return column;
+      ValueIndex numbering = findNumbering(key);
+      return numbering != null && column instanceof BytesColumn strings
+          ? numbering.numberValues(strings)
+          : column;
     }
     long step =
         (key.function() == Function.DAY ? 86_400 : 3_600)
@@ -117,12 +141,27 @@ final class GroupAggregator implements RowReducer {
 
   @Override
   public boolean isFull() {
-    if (groups == null) {
+    if (groups == null || rowCount == 0) {
       return rowCount >= MAX_ROW_COUNT;
     }
     return rowCount >= (skipsGrouping ? UNGROUPED_RESULT_ROW_COUNT : MAX_ROW_COUNT)
-        || groups.getSizeBytes() + accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum()
+        || groups.getSizeBytes()
+                + measureStrings()
+                + accumulators.stream().mapToLong(Accumulator::getSizeBytes).sum()
             >= maxSizeBytes;
+  }
+
+  /** A result repeats a string in each of its groups, so that size is counted too. */
+  private long measureStrings() {
+    return numberings.values().stream()
+        .mapToLong(strings ->
+            Math.max(strings.getSizeBytes(), (long) strings.getMaxLength() * getGroupCount()))
+        .sum();
+  }
+
+  private Column decodeKey(ScanOutput key, Column values) {
+    ValueIndex numbering = findNumbering(key);
+    return numbering == null ? values : numbering.getStrings((LongColumn) values);
   }
 
   @Override
@@ -136,7 +175,9 @@ final class GroupAggregator implements RowReducer {
     List<Column> columns = new ArrayList<>();
     for (ScanOutput output : outputs) {
       columns.add(
-          output.function().isAggregate() ? states.next().finishColumn() : keyColumns.next());
+          output.function().isAggregate()
+              ? states.next().finishColumn()
+              : decodeKey(output, keyColumns.next()));
     }
     var result = new RowBatch(getGroupCount(), columns);
     skipsGrouping |= result.rowCount() > rowCount * 9 / 10;

@@ -1,7 +1,5 @@
 package io.foldlake.table.scan;
 
-import io.foldlake.format.BytesColumn;
-import io.foldlake.format.Column;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import java.util.ArrayList;
@@ -45,7 +43,7 @@ final class GroupIndex {
     return RowBatch.concatenateBatches(keys);
   }
 
-  /** Writes the group of each row into {@code groupIds}. */
+  /** Writes the group of each row into {@code groupIds}. Strings must be numbered. */
   void assignGroups(RowBatch rows, int[] groupIds) {
     int rowCount = rows.rowCount();
     if (valueIds.length < rowCount) {
@@ -56,7 +54,7 @@ final class GroupIndex {
     for (int index = 1; index < valueIndexes.size(); index++) {
       assignValueIds(rows, index, valueIds);
       for (int row = 0; row < rowCount; row++) {
-        pairs[row] = (long) groupIds[row] << Integer.SIZE | valueIds[row];
+        pairs[row] = encodePair(groupIds[row], valueIds[row]);
       }
       pairIndexes.get(index - 1).assignIds(pairs, null, rowCount, groupIds);
     }
@@ -70,6 +68,14 @@ final class GroupIndex {
       }
       addKeys(rows.selectRows(valueIds, 0, newCount));
     }
+  }
+
+  /** Two small ids give a small number. */
+  private static long encodePair(int first, int second) {
+    int smallBits = ValueIndex.SMALL_VALUE_BITS / 2;
+    return (first | second) >>> smallBits == 0
+        ? (long) first << smallBits | second
+        : Long.MIN_VALUE | (long) first << Integer.SIZE | second;
   }
 
   /** Makes each row a new group, without comparing it. Do not mix with {@link #assignGroups}. */
@@ -87,13 +93,7 @@ final class GroupIndex {
   }
 
   private void assignValueIds(RowBatch rows, int index, int[] ids) {
-    Column column = rows.columns().get(index);
-    switch (column) {
-      case LongColumn longs ->
-          valueIndexes
-              .get(index)
-              .assignIds(longs.values(), longs.validity(), longs.rowCount(), ids);
-      case BytesColumn bytes -> valueIndexes.get(index).assignIds(bytes, ids);
-    }
+    LongColumn column = (LongColumn) rows.columns().get(index);
+    valueIndexes.get(index).assignIds(column.values(), column.validity(), column.rowCount(), ids);
   }
 }

@@ -58,6 +58,7 @@ public final class PlanCursor {
       filters.addAll(plan.filters());
       scan.narrowFilters(filters);
     }
+    scan.setNumberings(reducer.getNumberings());
     if (!scan.hasNext()) {
       scan = null;
       position = new ScanPosition(bucketIndex + 1, 0);

@@ -4,6 +4,8 @@ import io.foldlake.common.KeyHash;
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.BytesColumn;
+import io.foldlake.format.LongColumn;
+import io.foldlake.format.StringNumbering;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +13,19 @@ import org.jspecify.annotations.Nullable;
  * Numbers distinct values from 0, in the order of their first appearance. An instance takes either
  * numbers or byte strings.
  */
-final class ValueIndex {
+final class ValueIndex implements StringNumbering {
+  /** Numbers of at most this many bits, such as those of strings, are found without hashing. */
+  static final int SMALL_VALUE_BITS = 14;
+
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int INITIAL_CAPACITY = 512;
   private static final int INLINE_BYTES = 2 * Long.BYTES;
 
   /** An open-addressing table of ids plus 1. It is at most half full. */
   private int[] slots = new int[2 * INITIAL_CAPACITY];
+
+  /** By number, its id plus 1. */
+  private final int[] smallValueIds = new int[1 << SMALL_VALUE_BITS];
 
   private int valueCount;
 
@@ -31,6 +39,7 @@ final class ValueIndex {
   private byte[] data = new byte[0];
 
   private int dataBytes;
+  private int maxLength;
 
   /** By id, the offset of a byte string in the high half, and its length in the low half. */
   private long[] ranges = new long[0];
@@ -39,8 +48,13 @@ final class ValueIndex {
     return valueCount;
   }
 
+  /** Returns the length of the longest byte string. */
+  int getMaxLength() {
+    return maxLength;
+  }
+
   long getSizeBytes() {
-    return (long) slots.length * Integer.BYTES
+    return ((long) slots.length + smallValueIds.length) * Integer.BYTES
         + ((long) keys.length + ranges.length) * Long.BYTES
         + data.length;
   }
@@ -52,22 +66,34 @@ final class ValueIndex {
         continue;
       }
       long value = values[row];
-      int slot = findFirstSlot(value);
-      int id = slots[slot] - 1;
-      while (id >= 0 && keys[id] != value) {
-        slot = (slot + 1) & (slots.length - 1);
-        id = slots[slot] - 1;
+      if (value >>> SMALL_VALUE_BITS != 0) {
+        ids[row] = assignId(value);
+        continue;
       }
-      ids[row] = id >= 0 ? id : addKey(slot, value);
+      if (smallValueIds[(int) value] == 0) {
+        smallValueIds[(int) value] = assignId(value) + 1;
+      }
+      ids[row] = smallValueIds[(int) value] - 1;
     }
   }
 
-  void assignIds(BytesColumn values, int[] ids) {
+  private int assignId(long value) {
+    int slot = findFirstSlot(value);
+    int id = slots[slot] - 1;
+    while (id >= 0 && keys[id] != value) {
+      slot = (slot + 1) & (slots.length - 1);
+      id = slots[slot] - 1;
+    }
+    return id >= 0 ? id : addKey(slot, value);
+  }
+
+  @Override
+  public LongColumn numberValues(BytesColumn values) {
+    long[] ids = new long[values.rowCount()];
     byte[] source = values.data();
     int[] offsets = values.offsets();
     for (int row = 0; row < values.rowCount(); row++) {
       if (values.isNull(row)) {
-        ids[row] = getNullId();
         continue;
       }
       int from = offsets[row];
@@ -94,6 +120,24 @@ final class ValueIndex {
       }
       ids[row] = id >= 0 ? id : addBytes(slot, hash, source, from, length);
     }
+    return new LongColumn(ids.length, ids, values.validity());
+  }
+
+  /** Reverses {@link #numberValues}. */
+  BytesColumn getStrings(LongColumn ids) {
+    int[] offsets = new int[ids.rowCount() + 1];
+    for (int row = 0; row < ids.rowCount(); row++) {
+      int length = ids.isNull(row) ? 0 : (int) ranges[(int) ids.values()[row]];
+      offsets[row + 1] = Math.addExact(offsets[row], length);
+    }
+    byte[] strings = Bytes.allocatePadded(offsets[ids.rowCount()]);
+    for (int row = 0; row < ids.rowCount(); row++) {
+      if (!ids.isNull(row)) {
+        int offset = (int) (ranges[(int) ids.values()[row]] >>> Integer.SIZE);
+        System.arraycopy(data, offset, strings, offsets[row], offsets[row + 1] - offsets[row]);
+      }
+    }
+    return new BytesColumn(ids.rowCount(), offsets, strings, ids.validity());
   }
 
   private int getNullId() {
@@ -121,6 +165,7 @@ final class ValueIndex {
     System.arraycopy(source, from, data, dataBytes, length);
     ranges[id] = (long) dataBytes << Integer.SIZE | length;
     dataBytes = endOffset;
+    maxLength = Math.max(maxLength, length);
     return id;
   }
 

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScanService {
   private static final long TIME_SLICE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Between two requests the node waits for a round trip, so a scan that is alone runs longer. */
+  private static final long UNCONTENDED_SLICE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final Duration ADMISSION_INTERVAL = Duration.ofMillis(50);
 
   /** A cursor that has been idle for this long gives its memory to a waiting one. */
@@ -68,7 +72,8 @@ public final class ScanService {
     this.scheduler = context.scheduler();
     this.registry = registry;
     this.counters = counters;
-    corePermits = new Semaphore(settings.coreCount(), true);
+    // Two for each core, so that one can wait for the disk.
+    corePermits = new Semaphore(2 * settings.coreCount(), true);
     budgetBytes = settings.cacheBytes() / 5;
     maxStateBytes = Math.min(budgetBytes / 5, 32 << 20);
     context.transport().register(ScanProtocol.READ, this::readResult);
@@ -150,10 +155,15 @@ public final class ScanService {
     try {
       long rowCount = 0;
       long startNanos = scheduler.getNanoTime();
+      long sliceNanos;
       do {
         scheduler.getCommitGate().awaitTurn();
         rowCount += cursor.readBatch();
-      } while (!cursor.hasResult() && scheduler.getNanoTime() - startNanos < TIME_SLICE_NANOS);
+        sliceNanos =
+            isReducing && !corePermits.hasQueuedThreads()
+                ? UNCONTENDED_SLICE_NANOS
+                : TIME_SLICE_NANOS;
+      } while (!cursor.hasResult() && scheduler.getNanoTime() - startNanos < sliceNanos);
       counters.addCount("owner_scan_rows", rowCount);
       return cursor.hasResult() || !isReducing ? cursor.takeResult() : null;
     } finally {
