@@ -10,6 +10,8 @@ package io.foldlake.cluster;
  *     confirmed all its objects on their replicas and trimmed the copies that belong elsewhere
  * @param isCountOutdated whether a restart or a new generation may have left objects
  *     under-replicated that are not counted yet
+ * @param deletedBytes the space that deleted objects still take in segments
+ * @param growthBytesPerSecond the recent decrease of {@code freeBytes}
  */
 public record StorageStatus(
     long capacityBytes,
@@ -19,4 +21,6 @@ public record StorageStatus(
     long objectCount,
     long underReplicatedCount,
     long repairedPlacementVersion,
-    boolean isCountOutdated) {}
+    boolean isCountOutdated,
+    long deletedBytes,
+    long growthBytesPerSecond) {}

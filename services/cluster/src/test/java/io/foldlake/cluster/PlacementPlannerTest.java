@@ -136,7 +136,8 @@ class PlacementPlannerTest {
   private void reportRepaired(String... nodeIds) {
     for (String nodeId : nodeIds) {
       statuses.put(
-          nodeId, new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false));
+          nodeId,
+          new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false, 0, 0));
     }
     advanceTime(STEP_MILLIS);
   }

@@ -124,8 +124,7 @@ final class ActivityHistory {
       double cpuSeconds = (delta.after().cpuMillis() - delta.before().cpuMillis()) / 1e3;
       usage.put(
           delta.nodeId(),
-          NodeUsage.computeUsage(
-              cpuSeconds / delta.seconds(), delta.after().residentBytes(), delta::getRate));
+          NodeUsage.computeUsage(cpuSeconds / delta.seconds(), delta.after(), delta::getRate));
     }
     activity = new Activity(intervalMillis, List.copyOf(points), NodeUsage.CLASSES, usage);
   }

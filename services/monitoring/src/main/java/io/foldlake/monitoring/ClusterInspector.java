@@ -13,6 +13,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.table.metadata.BucketState;
@@ -83,6 +84,7 @@ public final class ClusterInspector {
       }
     }
     reply.put("consumers", consumers);
+    reply.put("disk", DiskUsage.computeUsage(report));
     return reply;
   }
 
@@ -219,9 +221,9 @@ public final class ClusterInspector {
 
   /** A table that cannot be read must not hide the nodes, whose state is the likely cause. */
   private List<ClusterReport.Table> readTables(List<TableState> states, boolean refreshesAudits) {
-    CompletableFuture<Map<String, MissingObjects>> survey =
+    CompletableFuture<Map<String, TableAudit>> survey =
         scheduler.submit(
-            () -> MissingObjectSurvey.surveyTables(scheduler, tables, states, refreshesAudits));
+            () -> TableAuditSurvey.surveyTables(scheduler, tables, states, refreshesAudits));
     Queue<TableState> unread = new ConcurrentLinkedQueue<>(states);
     Map<String, ClusterReport.Table> reports = new ConcurrentHashMap<>();
     Set<String> droppedTableIds = ConcurrentHashMap.newKeySet();
@@ -248,15 +250,14 @@ public final class ClusterInspector {
       Futures.join(readers);
     }
     unread.clear();
-    Map<String, MissingObjects> missingObjects = Futures.join(survey);
+    Map<String, TableAudit> audits = Futures.join(survey);
     String timeoutError = "not read within timeout=%ds".formatted(TABLE_READ_TIMEOUT.toSeconds());
     return states.stream()
         .filter(state -> !droppedTableIds.contains(state.tableId()))
         .map(state ->
             reports
                 .getOrDefault(state.tableId(), describeTable(state, null, timeoutError))
-                .withMissingObjects(
-                    missingObjects.getOrDefault(state.tableId(), MissingObjects.NONE)))
+                .withAudit(audits.getOrDefault(state.tableId(), TableAudit.NONE)))
         .sorted(Comparator.comparing(ClusterReport.Table::name))
         .toList();
   }
@@ -293,6 +294,7 @@ public final class ClusterInspector {
         state.committerNodeId(),
         content,
         error,
-        MissingObjects.NONE);
+        MissingObjects.NONE,
+        null);
   }
 }

@@ -4,6 +4,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +55,18 @@ record ClusterReport(
       @Nullable String committer,
       @Nullable TableContent content,
       @Nullable String error,
-      MissingObjects missingObjects) {
-    Table withMissingObjects(MissingObjects found) {
-      return new Table(name, snapshotId, earliestSnapshotId, committer, content, error, found);
+      MissingObjects missingObjects,
+      TableAudit.@Nullable Usage usage) {
+    Table withAudit(TableAudit audit) {
+      return new Table(
+          name,
+          snapshotId,
+          earliestSnapshotId,
+          committer,
+          content,
+          error,
+          audit.missingObjects(),
+          audit.usage());
     }
   }
 

@@ -18,10 +18,14 @@ import java.util.stream.Stream;
 record NodeUsage(
     double cpuCores,
     long residentBytes,
+    long rowFileBytes,
+    long spillBytes,
     double[] classCpuCores,
     long[] sentByteRates,
     long[] receivedByteRates,
     long[] writtenByteRates) {
+  private static final String ROW_FILE_GAUGE = "row_file_bytes";
+  private static final String SPILL_GAUGE = "spill_used_bytes";
   private static final List<String> WORK_CLASSES =
       Arrays.stream(WorkClass.values()).map(WorkClass::getLabel).toList();
 
@@ -55,6 +59,7 @@ record NodeUsage(
   /** Returns the counters that {@link #computeUsage} reads. */
   static Set<String> listUsedCounters() {
     Set<String> names = new HashSet<>(CPU_COUNTERS);
+    names.addAll(List.of(ROW_FILE_GAUGE, SPILL_GAUGE));
     Stream.of(SENT_COUNTERS, RECEIVED_COUNTERS, WRITTEN_COUNTERS)
         .flatMap(List::stream)
         .forEach(names::addAll);
@@ -63,7 +68,7 @@ record NodeUsage(
 
   /** {@code getRate} returns a counter's increase per second. */
   static NodeUsage computeUsage(
-      double processCpuCores, long residentBytes, ToDoubleFunction<String> getRate) {
+      double processCpuCores, NodeSample sample, ToDoubleFunction<String> getRate) {
     double cpuCores = processCpuCores + getRate.applyAsDouble("sql_process_cpu_ms") / 1e3;
     double[] classCpuCores = new double[CLASSES.size()];
     double otherCpuCores = cpuCores;
@@ -76,7 +81,9 @@ record NodeUsage(
     classCpuCores[CPU_COUNTERS.size()] = roundCores(Math.max(0, otherCpuCores));
     return new NodeUsage(
         roundCores(cpuCores),
-        residentBytes,
+        sample.residentBytes(),
+        sample.counters().getOrDefault(ROW_FILE_GAUGE, 0L),
+        sample.counters().getOrDefault(SPILL_GAUGE, 0L),
         classCpuCores,
         sumRates(SENT_COUNTERS, getRate),
         sumRates(RECEIVED_COUNTERS, getRate),

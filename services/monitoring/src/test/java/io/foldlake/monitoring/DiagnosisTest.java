@@ -43,13 +43,13 @@ class DiagnosisTest {
         "rack",
         isAlive,
         isDraining,
-        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false));
+        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0));
   }
 
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
     var content =
         new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, List.of(consumers));
-    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE));
+    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE, null));
   }
 
   private ClusterReport createReport() {
@@ -67,6 +67,16 @@ class DiagnosisTest {
         nodes,
         tables,
         new Activity(2000, points, NodeUsage.CLASSES, Map.of()));
+  }
+
+  @Test
+  void estimatesWhenAFillingDiskReachesItsReserve() {
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4);
+    nodes.add(new ClusterReport.Node("n3", "host:3", List.of(), "rack", true, false, storage));
+
+    assertThat(DiskUsage.computeUsage(createReport()).nodes())
+        .extracting(DiskUsage.NodeDisk::fullInMillis)
+        .containsExactly(null, null, null, 120_000L);
   }
 
   private List<Problem> findProblems() {
@@ -162,7 +172,7 @@ class DiagnosisTest {
 
   @Test
   void countOfZeroIsNotTrustedUntilEveryNodeHasCounted() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage));
@@ -215,7 +225,7 @@ class DiagnosisTest {
   void hiddenTablesAppearInNoProblemOrMetric() throws IOException {
     tables.add(
         new ClusterReport.Table(
-            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE));
+            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE, null));
     addTable("public", 0);
     assertThat(findCodes()).containsExactly(Code.TABLE_UNREADABLE);
 

@@ -26,6 +26,7 @@ public final class TableServer implements AutoCloseable {
   private final ClusterTableService tableService;
   private final ScanService scans;
   private final List<PeriodicTask> periodicTasks;
+  private final StagingArea stagingArea;
   private final @Nullable OwnerService owner;
   private final @Nullable CommitterService committers;
 
@@ -36,13 +37,9 @@ public final class TableServer implements AutoCloseable {
   public TableServer(
       ServerContext context, Disk spillDisk, Disk rowFileDisk, ServerSettings settings) {
     registry = new TableRegistry(context, rowFileDisk, settings);
+    stagingArea = new StagingArea(context, spillDisk, settings);
     tableService =
-        new ClusterTableService(
-            context,
-            registry,
-            new StagingArea(context, spillDisk, settings),
-            counters,
-            settings.idleTimeout());
+        new ClusterTableService(context, registry, stagingArea, counters, settings.idleTimeout());
     scans = new ScanService(context, registry, settings, counters);
     boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;
@@ -74,6 +71,7 @@ public final class TableServer implements AutoCloseable {
     Map<String, Long> counts = counters.getCounts();
     counts.putAll(registry.getMemory().getCounters());
     counts.putAll(registry.getMetadata().getCounters());
+    counts.put("spill_used_bytes", stagingArea.getSpilledBytes());
     if (committers != null) {
       counts.put("active_table_count", (long) committers.getActiveTableCount());
     }

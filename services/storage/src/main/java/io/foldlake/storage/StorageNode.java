@@ -51,6 +51,7 @@ public final class StorageNode implements AutoCloseable {
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final DiskSpace space;
+  private final DiskGrowth growth = new DiskGrowth();
   private final UploadReceiver uploads;
   private final CopyFetcher fetcher;
   private final RepairLoop repairLoop;
@@ -131,7 +132,9 @@ public final class StorageNode implements AutoCloseable {
         objects.getObjectCount(),
         repairLoop.getUnderReplicatedCount(),
         repairLoop.getRepairedVersion(),
-        repairLoop.isCountOutdated());
+        repairLoop.isCountOutdated(),
+        objects.getDeadBytes(),
+        growth.recordFreeBytes(scheduler.getNanoTime(), totals.freeBytes()));
   }
 
   /** Refuses further requests and tells the background tasks to stop, without waiting for them. */

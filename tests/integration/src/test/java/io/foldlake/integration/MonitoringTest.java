@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.client.ClusterDiagnosis;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.Table;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -161,6 +163,41 @@ class MonitoringTest extends RunningClusterTest {
     String json = waitForStatus("consumer_expired", "json");
     assertThat(ProcessCluster.parseJson(json).findValuesAsText("code"))
         .contains("consumer_expired");
+  }
+
+  @Test
+  void statusDividesATableByWhatHoldsItsBytes() throws Exception {
+    Table table =
+        CounterTable.createTable(
+            client, "held", Map.of("snapshot_retention", "0s", "changelog_retention", "0s"));
+    table.setConsumer("audit", 0);
+    table.setConsumer("billing", 0);
+    commitRows(table, List.of(1, 10));
+    table.createTag("first", 1);
+    commitRows(table, List.of(1, 20));
+    table.setConsumer("audit", 2);
+    table.compactTable();
+
+    waitUntil(() -> findTableDisk("held").filter(disk -> disk.heldBy() != null).isPresent());
+    ClusterDiagnosis.TableDisk disk = findTableDisk("held").orElseThrow();
+    assertThat(disk.heldBy()).isEqualTo("billing");
+    assertThat(List.of(disk.liveBytes(), disk.snapshotBytes(), disk.heldChangelogBytes()))
+        .allMatch(sizeBytes -> sizeBytes > 0);
+    assertThat(waitForStatus("held_by", "text"))
+        .containsPattern("row_files +spill +free +full_in")
+        .containsPattern("held .*B +billing");
+
+    table.deleteConsumer("billing");
+    table.deleteConsumer("audit");
+    waitUntil(
+        () -> findTableDisk("held").filter(each -> each.heldChangelogBytes() == 0).isPresent());
+    table.dropTable();
+  }
+
+  private Optional<ClusterDiagnosis.TableDisk> findTableDisk(String tableName) {
+    return client.diagnoseCluster().disk().tables().stream()
+        .filter(disk -> disk.table().equals(tableName))
+        .findFirst();
   }
 
   @ParameterizedTest

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.ClusterDiagnosis;
+import io.foldlake.client.ClusterDiagnosis.NodeDisk;
+import io.foldlake.client.ClusterDiagnosis.TableDisk;
 import io.foldlake.client.ConsumerDescription;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.common.Durations;
@@ -13,14 +15,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 /** {@code foldlake cluster status}. */
 @Command(
     name = "status",
     description =
-        "Show the nodes, the consumers, what is wrong and what to do. Exits with 1 if there is no quorum.")
+        "Show the nodes, what holds their disks, the consumers, what is wrong and what to do. Exits with 1 if there is no quorum.")
 final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
+  private static final int MAX_TABLE_COUNT = 10;
+
   private record TableConsumer(String table, ConsumerDescription consumer) {}
 
   @Override
@@ -38,7 +43,8 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
             .sorted(Comparator.comparingLong(entry -> -entry.consumer().lagMillis()))
             .toList();
     if (printer.isText()) {
-      printNodes(cluster);
+      printNodes(cluster, diagnosis.disk().nodes());
+      printTables(diagnosis.disk().tables());
       printConsumers(consumers);
     }
     ObjectNode status = Printer.MAPPER.valueToTree(cluster);
@@ -47,13 +53,16 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
       consumerArray.add(
           Printer.MAPPER.<ObjectNode>valueToTree(entry.consumer()).put("table", entry.table()));
     }
+    status.set("disk", Printer.MAPPER.valueToTree(diagnosis.disk()));
     status.set("problems", Printer.MAPPER.valueToTree(diagnosis.problems()));
     // The problems come last, where a long list of nodes does not scroll them away.
     printer.printResult(status, "\n" + formatProblems(diagnosis));
     return 0;
   }
 
-  private void printNodes(ClusterDescription cluster) throws IOException {
+  private void printNodes(ClusterDescription cluster, List<NodeDisk> disks) throws IOException {
+    Map<String, NodeDisk> disksById =
+        disks.stream().collect(Collectors.toMap(NodeDisk::id, disk -> disk));
     boolean hasStorage =
         cluster.nodes().stream().anyMatch(node -> node.roles().contains("storage"));
     String replication =
@@ -66,8 +75,20 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
     Printer.RowPrinter rows =
         printer.startRows(
             List.of(
-                "node", "state", "endpoint", "roles", "failure_domain", "objects", "used", "free"));
+                "node",
+                "state",
+                "endpoint",
+                "roles",
+                "failure_domain",
+                "objects",
+                "used",
+                "row_files",
+                "spill",
+                "free",
+                "full_in"));
     for (ClusterDescription.Node node : cluster.nodes()) {
+      NodeDisk disk = disksById.getOrDefault(node.id(), new NodeDisk(node.id(), 0, 0, 0, null));
+      Long fullInMillis = disk.fullInMillis();
       rows.printRow(
           List.of(
               node.id(),
@@ -77,7 +98,35 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
               node.failureDomain(),
               node.objectCount(),
               Printer.formatBytes(node.usedBytes()),
-              Printer.formatBytes(node.freeBytes())));
+              Printer.formatBytes(disk.rowFileBytes()),
+              Printer.formatBytes(disk.spillBytes()),
+              Printer.formatBytes(node.freeBytes()),
+              fullInMillis == null ? "-" : Durations.formatDuration(fullInMillis)));
+    }
+    rows.finishRows();
+  }
+
+  private void printTables(List<TableDisk> tables) throws IOException {
+    if (tables.isEmpty()) {
+      return;
+    }
+    printer.printLine("\nOne copy of the largest tables\n");
+    Printer.RowPrinter rows =
+        printer.startRows(
+            List.of("table", "live", "snapshots", "changelog", "held_changelog", "held_by"));
+    for (TableDisk table :
+        tables.stream()
+            .sorted(Comparator.comparingLong(TableDisk::sumBytes).reversed())
+            .limit(MAX_TABLE_COUNT)
+            .toList()) {
+      rows.printRow(
+          List.of(
+              table.table(),
+              Printer.formatBytes(table.liveBytes()),
+              Printer.formatBytes(table.snapshotBytes()),
+              Printer.formatBytes(table.changelogBytes()),
+              Printer.formatBytes(table.heldChangelogBytes()),
+              Objects.requireNonNullElse(table.heldBy(), "-")));
     }
     rows.finishRows();
   }

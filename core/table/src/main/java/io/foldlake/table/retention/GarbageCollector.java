@@ -11,7 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -73,7 +75,14 @@ public final class GarbageCollector {
   /**
    * The stored objects that a retention does not keep, and the kept ones without an intact copy.
    */
-  public record Inventory(Set<String> unreferencedNames, Set<String> missingNames) {}
+  public record Inventory(Set<String> unreferencedNames, Set<String> missingNames, Sizes sizes) {}
+
+  /**
+   * The objects that a retention keeps.
+   *
+   * @param snapshotBytes of those that only earlier snapshots and tags need
+   */
+  public record Sizes(long objectCount, long liveBytes, long snapshotBytes, long changelogBytes) {}
 
   /** The floors that the table's options allow, as arguments of the coordinator's floor update. */
   public record FloorTargets(
@@ -229,13 +238,29 @@ public final class GarbageCollector {
   /** Lists the store, after {@code retention} was read, and so after its objects were written. */
   public Inventory compareWithStore(Retention retention) {
     LongStream.Builder hashes = LongStream.builder();
-    visitLiveObjects(retention, object -> hashes.add(hashName(object.getName(tableId))));
+    Consumer<ObjectRef> addHash = object -> hashes.add(hashName(object.getName(tableId)));
+    var snapshotSizes = new LongSummaryStatistics();
+    var changelogSizes = new LongSummaryStatistics();
+    visitSnapshotObjects(
+        retention, addHash.andThen(object -> snapshotSizes.accept(object.sizeBytes())));
+    visitChangelogObjects(
+        retention, addHash.andThen(object -> changelogSizes.accept(object.sizeBytes())));
+    long liveBytes =
+        snapshotLog.listObjects(retention.head()).stream().mapToLong(ObjectRef::sizeBytes).sum();
     // Hashes take a twentieth of the memory of names. A collision can only keep an orphan, or hide
     // a missing object.
     long[] liveHashes = hashes.build().toArray();
     Arrays.sort(liveHashes);
     BitSet storedIndexes = new BitSet();
-    var inventory = new Inventory(new TreeSet<>(), new TreeSet<>());
+    var inventory =
+        new Inventory(
+            new TreeSet<>(),
+            new TreeSet<>(),
+            new Sizes(
+                liveHashes.length,
+                liveBytes,
+                snapshotSizes.getSum() - liveBytes,
+                changelogSizes.getSum()));
     store.visitPages(
         tableId,
         page -> {
@@ -283,20 +308,44 @@ public final class GarbageCollector {
 
   /** Visits every object that the retention keeps, some of them repeatedly. */
   public void visitLiveObjects(Retention retention, Consumer<ObjectRef> visitor) {
+    visitSnapshotObjects(retention, visitor);
+    visitChangelogObjects(retention, visitor);
+  }
+
+  /** Returns the size of the retained changelog up to {@code lastSnapshotId}. */
+  public long sumChangelogBytes(Retention retention, long lastSnapshotId) {
+    var sizes = new LongSummaryStatistics();
+    visitChangelogFiles(retention, lastSnapshotId, object -> sizes.accept(object.sizeBytes()));
+    return sizes.getSum();
+  }
+
+  /** Visits each object once. */
+  private void visitSnapshotObjects(Retention retention, Consumer<ObjectRef> visitor) {
     Snapshot head = retention.head();
+    Set<ObjectRef> objects = new LinkedHashSet<>();
     for (long taggedId : retention.taggedSnapshotIds()) {
       if (taggedId < retention.snapshotFloor()) {
-        listObjects(head, taggedId).forEach(visitor);
-        snapshotLog.visitIndexPages(head, taggedId, taggedId, page -> visitor.accept(page.file()));
+        objects.addAll(listObjects(head, taggedId));
+        snapshotLog.visitIndexPages(head, taggedId, taggedId, page -> objects.add(page.file()));
       }
     }
-    listObjects(head, retention.snapshotFloor()).forEach(visitor);
+    objects.addAll(listObjects(head, retention.snapshotFloor()));
+    objects.forEach(visitor);
     visitAddedObjects(head, retention.snapshotFloor() + 1, head.getSnapshotId(), visitor);
+  }
+
+  private void visitChangelogFiles(
+      Retention retention, long lastSnapshotId, Consumer<ObjectRef> visitor) {
     snapshotLog.visitEntries(
-        head,
+        retention.head(),
         retention.changelogFloor() + 1,
-        head.getSnapshotId(),
+        lastSnapshotId,
         entry -> ChangelogFile.streamObjects(entry.summary().changelogFiles()).forEach(visitor));
+  }
+
+  private void visitChangelogObjects(Retention retention, Consumer<ObjectRef> visitor) {
+    Snapshot head = retention.head();
+    visitChangelogFiles(retention, head.getSnapshotId(), visitor);
     snapshotLog.visitIndexPages(
         head,
         retention.changelogFloor(),

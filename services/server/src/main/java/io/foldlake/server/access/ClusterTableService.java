@@ -8,7 +8,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.TableRegistry;
-import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.committer.CommitterChoice;
@@ -84,13 +84,12 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<MissingObjects> findMissingObjects(
-      TableState table, boolean isRefreshed) {
+  public CompletableFuture<TableAudit> auditTable(TableState table, boolean isRefreshed) {
     String committerNodeId =
         CommitterChoice.findNode(
             context.membership().getView(), table.tableId(), table.committerNodeId());
     return committerNodeId == null
-        ? CompletableFuture.completedFuture(MissingObjects.NONE)
+        ? CompletableFuture.completedFuture(TableAudit.NONE)
         : context.callNode(
             committerNodeId,
             CommitterProtocol.AUDIT,

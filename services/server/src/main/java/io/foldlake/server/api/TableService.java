@@ -35,7 +35,7 @@ public interface TableService {
    * Asks a table's committer for its last comparison of the table with the store, which each orphan
    * collection makes. With {@code isRefreshed}, it first makes another if that takes little time.
    */
-  CompletableFuture<MissingObjects> findMissingObjects(TableState table, boolean isRefreshed);
+  CompletableFuture<TableAudit> auditTable(TableState table, boolean isRefreshed);
 
   /** Returns whether the object store has a catalog that {@link #recoverTables} would add. */
   boolean hasLostCluster();

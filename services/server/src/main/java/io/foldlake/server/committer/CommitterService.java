@@ -10,7 +10,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableRegistry;
-import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.server.protocol.CommitterProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +65,7 @@ public final class CommitterService implements AutoCloseable {
           return CompletableFuture.completedFuture(new Empty());
         });
     transport.register(CommitterProtocol.MAINTAIN, this::runMaintenance);
-    transport.register(CommitterProtocol.AUDIT, this::findMissingObjects);
+    transport.register(CommitterProtocol.AUDIT, this::auditTable);
     periodicTasks =
         List.of(
             new PeriodicTask(
@@ -135,11 +135,11 @@ public final class CommitterService implements AutoCloseable {
     }
   }
 
-  private MissingObjects findMissingObjects(CommitterProtocol.AuditRequest request) {
+  private TableAudit auditTable(CommitterProtocol.AuditRequest request) {
     Committer committer = supervisor.findCommitter(request.tableId());
     return committer != null
-        ? committer.getMaintenance().findMissingObjects(request.isRefreshed())
-        : auditor.findMissingObjects(request.tableId(), request.isRefreshed());
+        ? committer.getMaintenance().auditTable(request.isRefreshed())
+        : auditor.auditTable(request.tableId(), request.isRefreshed());
   }
 
   private void removeIdleSessions() {

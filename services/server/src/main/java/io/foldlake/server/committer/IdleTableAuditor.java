@@ -4,7 +4,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableRegistry;
-import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -28,22 +28,22 @@ final class IdleTableAuditor {
     damagedTables.compute(tableId, (_, _) -> maintenance.hasMissingObjects() ? maintenance : null);
   }
 
-  MissingObjects findMissingObjects(String tableId, boolean isRefreshed) {
+  TableAudit auditTable(String tableId, boolean isRefreshed) {
     TableMaintenance maintenance = damagedTables.get(tableId);
     if (maintenance == null && !isRefreshed) {
-      return MissingObjects.NONE;
+      return TableAudit.NONE;
     }
     TableState state = context.coordinator().getTable(tableId);
     if (state.committerNodeId() != null) {
       // That committer can delete expired objects during the audit, in the same term.
-      return MissingObjects.NONE;
+      return TableAudit.NONE;
     }
     if (maintenance == null || maintenance.getTerm() != state.term()) {
       maintenance =
           new TableMaintenance(
               context, registry.getTable(state), settings, state, () -> 0, () -> 0, _ -> {});
     }
-    MissingObjects result = maintenance.findMissingObjects(true);
+    TableAudit result = maintenance.auditTable(true);
     recordAudit(tableId, maintenance);
     return result;
   }

@@ -2,6 +2,7 @@ package io.foldlake.server.committer;
 
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.storage.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +26,7 @@ final class ObjectAudit {
   private final ObjectStore store;
   private final String tableId;
   private final Runnable runAudit;
-  private volatile MissingObjects result = MissingObjects.NONE;
+  private volatile TableAudit result = TableAudit.NONE;
 
   // Guarded by this.
   private CompletableFuture<?> requestedAudit = CompletableFuture.completedFuture(null);
@@ -41,24 +42,27 @@ final class ObjectAudit {
   }
 
   /** One listing can miss a copy that is moving, so a second one must lack the object too. */
-  void recordComparison(Set<String> unlistedNames) {
+  void recordComparison(Set<String> unlistedNames, TableAudit.Usage usage) {
     Set<String> names = new TreeSet<>(unlistedNames);
     if (!names.isEmpty()) {
       store.visitPages(tableId, page -> page.streamIntactNames().forEach(names::remove));
     }
     result =
-        new MissingObjects(names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList());
+        new TableAudit(
+            new MissingObjects(
+                names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList()),
+            usage);
   }
 
   void recordUnreadableManifest(String errorDetail) {
-    result = new MissingObjects(1, List.of(errorDetail));
+    result = new TableAudit(new MissingObjects(1, List.of(errorDetail)), null);
   }
 
   /**
-   * Returns the latest result. If {@code isRefreshed}, or if that result is not empty, it first
-   * starts another audit and waits briefly for it.
+   * Returns the latest result. If {@code isRefreshed}, or if objects were missing, it first starts
+   * another audit and waits briefly for it.
    */
-  MissingObjects getResult(boolean isRefreshed) {
+  TableAudit getResult(boolean isRefreshed) {
     if (isRefreshed || hasMissingObjects()) {
       scheduler.await(requestAudit(), RESULT_TIMEOUT);
     }
@@ -66,7 +70,7 @@ final class ObjectAudit {
   }
 
   boolean hasMissingObjects() {
-    return result.count() > 0;
+    return result.missingObjects().count() > 0;
   }
 
   private synchronized CompletableFuture<?> requestAudit() {

@@ -8,14 +8,17 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
-import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.retention.GarbageCollector;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,9 @@ final class TableMaintenance implements AutoCloseable {
 
   private static final int MAX_IDLE_INTERVAL_COUNT = 720;
 
+  /** A collection visits every object, so a table with millions of them runs it less often. */
+  private static final long MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT = 1_000_000;
+
   private final ServerContext context;
   private final Duration orphanInterval;
   private final LocalTable table;
@@ -51,6 +57,11 @@ final class TableMaintenance implements AutoCloseable {
   private final ObjectAudit audit;
   private final ReentrantLock lock = new ReentrantLock();
   private volatile List<PeriodicTask> periodicTasks = List.of();
+
+  private volatile long objectCount;
+
+  /** Accessed only by the periodic task. */
+  private long latestCollectionNanos;
 
   /** The floors up to which expired objects were deleted. */
   private GarbageCollector.Floors previousFloors;
@@ -80,6 +91,7 @@ final class TableMaintenance implements AutoCloseable {
             () ->
                 runExclusively(() ->
                     auditObjects(loadRetention(context.coordinator().getTable(table.tableId())))));
+    latestCollectionNanos = context.scheduler().getNanoTime();
     orphanInterval = settings.orphanCollectionInterval();
     previousFloors = new GarbageCollector.Floors(state.snapshotFloor(), state.changelogFloor());
   }
@@ -117,7 +129,11 @@ final class TableMaintenance implements AutoCloseable {
                 "collect orphans of table " + table.tableName(),
                 orphanInterval,
                 () -> {
-                  if (isOrphanCollectionDue()) {
+                  long nowNanos = context.scheduler().getNanoTime();
+                  if (isOrphanCollectionDue()
+                      && nowNanos - latestCollectionNanos
+                          >= objectCount * MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT) {
+                    latestCollectionNanos = nowNanos;
                     runExclusively(this::collectOrphans);
                   }
                 }));
@@ -174,7 +190,7 @@ final class TableMaintenance implements AutoCloseable {
     });
   }
 
-  MissingObjects findMissingObjects(boolean isRefreshed) {
+  TableAudit auditTable(boolean isRefreshed) {
     return audit.getResult(isRefreshed);
   }
 
@@ -189,7 +205,8 @@ final class TableMaintenance implements AutoCloseable {
         // A successor may have deleted what has expired since.
         checkTerm(context.coordinator().getTable(table.tableId()));
       }
-      audit.recordComparison(inventory.missingNames());
+      audit.recordComparison(inventory.missingNames(), computeUsage(retention, inventory.sizes()));
+      objectCount = inventory.sizes().objectCount();
       return inventory;
     } catch (FoldlakeException e) {
       if (e.getCode() == ErrorCode.DATA_UNAVAILABLE) {
@@ -198,6 +215,36 @@ final class TableMaintenance implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  private TableAudit.Usage computeUsage(
+      GarbageCollector.Retention retention, GarbageCollector.Sizes sizes) {
+    long targetFloor =
+        collector
+            .computeFloorTargets(retention, context.membership().getClusterTimeMillis())
+            .changelogFloor();
+    String holdingConsumer =
+        targetFloor <= retention.changelogFloor()
+            ? null
+            : findSlowestConsumer(retention.changelogFloor(), targetFloor);
+    long heldBytes =
+        holdingConsumer == null ? 0 : collector.sumChangelogBytes(retention, targetFloor);
+    return new TableAudit.Usage(
+        sizes.liveBytes(),
+        sizes.snapshotBytes(),
+        sizes.changelogBytes() - heldBytes,
+        heldBytes,
+        holdingConsumer);
+  }
+
+  private @Nullable String findSlowestConsumer(long minSnapshotId, long endSnapshotId) {
+    return context.coordinator().getTable(table.tableId()).consumers().entrySet().stream()
+        .filter(entry ->
+            entry.getValue().snapshotId() >= minSnapshotId
+                && entry.getValue().snapshotId() < endSnapshotId)
+        .min(Comparator.comparingLong(entry -> entry.getValue().snapshotId()))
+        .map(Map.Entry::getKey)
+        .orElse(null);
   }
 
   private void runExclusively(Runnable action) {

@@ -5,7 +5,7 @@ import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.CommitResult;
-import io.foldlake.server.api.MissingObjects;
+import io.foldlake.server.api.TableAudit;
 import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
@@ -31,8 +31,8 @@ public final class CommitterProtocol {
       new RpcMethod<>("committer.notifyCompaction", CompactionNotice.class, Empty.class);
   public static final RpcMethod<MaintenanceRequest, Empty> MAINTAIN =
       new RpcMethod<>("committer.maintain", MaintenanceRequest.class, Empty.class);
-  public static final RpcMethod<AuditRequest, MissingObjects> AUDIT =
-      new RpcMethod<>("committer.audit", AuditRequest.class, MissingObjects.class);
+  public static final RpcMethod<AuditRequest, TableAudit> AUDIT =
+      new RpcMethod<>("committer.audit", AuditRequest.class, TableAudit.class);
 
   /** How long a poll is held when there is nothing to report. */
   public static final Duration POLL_HOLD_TIME = Duration.ofMillis(700);

@@ -88,6 +88,10 @@ final class SpillQuota {
     }
   }
 
+  synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
   synchronized FoldlakeException createRefusal(long totalBytes) {
     return new FoldlakeException(
         ErrorCode.BACKPRESSURE,

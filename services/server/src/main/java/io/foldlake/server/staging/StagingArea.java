@@ -206,6 +206,10 @@ public final class StagingArea {
     released.complete(null);
   }
 
+  public long getSpilledBytes() {
+    return spillQuota.getUsedBytes();
+  }
+
   SpillQuota getSpillQuota() {
     return spillQuota;
   }

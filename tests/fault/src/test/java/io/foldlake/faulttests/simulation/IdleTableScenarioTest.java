@@ -163,7 +163,10 @@ class IdleTableScenarioTest {
               service -> {
                 node.getStore().delete(List.of(name));
                 for (boolean isRefreshed : List.of(true, false)) {
-                  assertThat(Futures.join(service.findMissingObjects(state, isRefreshed)).count())
+                  assertThat(
+                          Futures.join(service.auditTable(state, isRefreshed))
+                              .missingObjects()
+                              .count())
                       .isEqualTo(1);
                 }
 

@@ -1,0 +1,28 @@
+package io.foldlake.server.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest comparison of a table with the object store.
+ *
+ * @param usage null before the first complete comparison
+ */
+public record TableAudit(MissingObjects missingObjects, @Nullable Usage usage) {
+  public static final TableAudit NONE = new TableAudit(MissingObjects.NONE, null);
+
+  /**
+   * The bytes of one copy of a table's objects. Each object is in one part.
+   *
+   * @param liveBytes of the latest snapshot
+   * @param snapshotBytes that only earlier snapshots and tags need
+   * @param changelogBytes of the changelog that no consumer holds beyond its retention
+   * @param heldChangelogBytes of the changelog that would have expired without consumers
+   * @param holdingConsumer the consumer that lags most, if consumers hold any changelog
+   */
+  public record Usage(
+      long liveBytes,
+      long snapshotBytes,
+      long changelogBytes,
+      long heldChangelogBytes,
+      @Nullable String holdingConsumer) {}
+}
