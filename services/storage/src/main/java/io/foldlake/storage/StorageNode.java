@@ -308,7 +308,9 @@ public final class StorageNode implements AutoCloseable {
       try {
         objects.runMaintenance(maxDeadBytes, rateLimiter);
       } catch (IOException e) {
-        LOG.warn("Cannot reclaim space or save the index of the segments: {}", e.toString());
+        if (!closed.isDone()) {
+          LOG.warn("Cannot reclaim space or save the index of the segments: {}", e.toString());
+        }
       }
     }
   }

@@ -217,6 +217,20 @@ class PackedObjectsTest {
     assertObjects(names);
   }
 
+  /** The fixture has a put and a deletion on each side of its checkpoint. */
+  @Test
+  void opensFormatVersion1() throws IOException {
+    Path fixture = Path.of("src/test/resources/segments-version-1");
+    Path segments = Files.createDirectory(directory.resolve("segments"));
+    for (String entry : fixture.toFile().list()) {
+      Files.copy(fixture.resolve(entry), segments.resolve(entry));
+    }
+
+    reopenObjects(disk);
+
+    assertObjects(List.of("t/2/a", "t/3/a.changelog", "t/4/a"));
+  }
+
   private static List<String> createNames(int count, String suffix) {
     return IntStream.range(0, count)
         .mapToObj(index -> "t/" + index + "/" + suffix)
