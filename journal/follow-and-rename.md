@@ -36,3 +36,9 @@ unknown bound instead, as a restored table does.
 
 A catalog copy of one table replaces the table of its name. After a rename whose whole copy failed, the copy of a new table
 with the former name would have dropped the renamed one in a recovery. Such a table is therefore first stored in a whole copy.
+
+## The history of one key in SQL
+
+Reading only the key's bucket first made the query slower: 1,338 to 1,750 ms for 1,000 snapshots, against 1,026 to 1,195 ms with a
+filter on another column. Each snapshot was one round trip, in which the storage node decoded and compressed the bucket's rows.
+Eight snapshots of read-ahead gave 539 to 663 ms, against 647 to 786 ms in the same, quieter run.

@@ -82,10 +82,11 @@ def create_table(client, schema=SCHEMA):
     return client.create_table(f"types_{uuid.uuid4().hex}", schema, "id", bucket_count=2)
 
 
-@pytest.fixture
-def filled_table(client):
+@pytest.fixture(scope="module")
+def filled_table(cluster):
     """A table with inserts, updates and deletes, and its expected rows."""
     generator = random.Random(1)
+    client = foldlake.connect(cluster.get_node(0)["endpoint"])
     table = create_table(client)
     keys = [uuid.UUID(int=generator.getrandbits(128)) for _ in range(3000)]
     rows = generate_rows(generator, keys)
@@ -93,7 +94,8 @@ def filled_table(client):
     updates = generate_rows(generator, keys[:500])
     deletes = [{"id": key, "_op": "D"} for key in keys[400:700]]
     table.upsert_rows([{**row, "_op": "U"} for row in updates] + deletes)
-    return table, {row["id"]: row for row in updates[:400] + rows[700:]}
+    with client:
+        yield table, {row["id"]: row for row in updates[:400] + rows[700:]}
 
 
 def test_scans_lookups_and_changes_return_the_written_values(filled_table):
@@ -127,7 +129,7 @@ def test_filters_and_sql_compare_times_and_uuids(client, filled_table):
 @pytest.mark.parametrize("suffix", ["csv", "jsonl", "parquet"])
 def test_an_export_imports_to_the_same_rows(client, filled_table, run_command, suffix):
     table, expected = filled_table
-    copy_name = f"{table.name}_copy" if suffix == "parquet" else create_table(client).name
+    copy_name = f"{table.name}_imported" if suffix == "parquet" else create_table(client).name
 
     assert run_command("export", table.name, f"rows.{suffix}").stderr == ""
     assert run_command("import", copy_name, f"rows.{suffix}", "--primary-key=id").stderr == ""

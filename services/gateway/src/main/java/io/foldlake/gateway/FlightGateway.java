@@ -114,7 +114,7 @@ public final class FlightGateway implements AutoCloseable {
     connections =
         new ConnectionLimiter(
             MAX_PENDING_CONNECTION_COUNT, Math.toIntExact(memoryBytes / BYTES_PER_CONNECTION));
-    sqlEngine = new SqlEngine(FlightSqlService::openChanges, scheduler, sqlLimits);
+    sqlEngine = new SqlEngine(new SqlChangelogs(scheduler), scheduler, sqlLimits);
 
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));

@@ -5,23 +5,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.ColumnDefinition;
-import io.foldlake.format.ColumnFilter;
-import io.foldlake.format.RowBatch;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.TableCatalog;
-import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.sql.QueryDescription;
 import io.foldlake.sql.SqlEngine;
-import io.foldlake.table.metadata.TableDefinition;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.flight.sql.impl.FlightSql;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -54,20 +47,6 @@ final class FlightSqlService {
   static boolean isSqlCommand(ByteString bytes) {
     return bytes.size() > TYPE_URL_OFFSET
         && bytes.substring(TYPE_URL_OFFSET).startsWith(TYPE_URL_PREFIX);
-  }
-
-  /** Implements {@link ChangelogAccess}, without the cache that live readers depend on. */
-  static LongFunction<Iterator<RowBatch>> openChanges(
-      TableHandle table,
-      TableDefinition definition,
-      List<ColumnDefinition> columns,
-      List<ColumnFilter> filters) {
-    FileSelection files = FileSelection.selectAllFiles(columns).restrictToKeys(definition, filters);
-    return snapshotId ->
-        ChangelogSegment.listSegments(table, snapshotId, files).stream()
-            .flatMap(segment -> segment.readBatches().stream())
-            .map(batch -> batch.decodeRows(columns))
-            .iterator();
   }
 
   CallListener sendFlightInfo(FlightCall call, Flight.FlightDescriptor descriptor) {

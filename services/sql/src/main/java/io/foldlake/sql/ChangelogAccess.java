@@ -13,11 +13,13 @@ import java.util.function.LongFunction;
 public interface ChangelogAccess {
   /**
    * Returns the function from a snapshot id to its changes in order, which include at least those
-   * that match {@code filters}. Iterating blocks.
+   * that match {@code filters}. It is called with ascending ids, up to {@code endSnapshotId}.
+   * Calling and iterating block.
    */
   LongFunction<Iterator<RowBatch>> openChanges(
       TableHandle table,
       TableDefinition definition,
       List<ColumnDefinition> columns,
-      List<ColumnFilter> filters);
+      List<ColumnFilter> filters,
+      long endSnapshotId);
 }

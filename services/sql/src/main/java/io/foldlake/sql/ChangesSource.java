@@ -49,7 +49,8 @@ record ChangesSource(
             table,
             definition,
             columns.stream().filter(not(ChangeColumns.COMMIT_TIME::equals)).toList(),
-            plan.filters());
+            plan.filters(),
+            endSnapshotId);
     return List.of(() ->
         new Iterator<>() {
           private long snapshotId = afterSnapshotId;
