@@ -6,6 +6,8 @@ import json
 import pyarrow as pa
 import pytest
 from conftest import expire_snapshots
+from iceberg_engines import open_catalog
+from pyarrow import flight
 
 import foldlake
 
@@ -109,3 +111,28 @@ def test_rename_keeps_everything_but_the_name(client, table, run_command):
         table.upsert_rows({"id": [3], "value": ["c"]})
     with pytest.raises(foldlake.TableNotFoundError):
         successor.read_changes(int(first))
+
+
+def test_rename_ends_a_commit_stream_and_moves_the_iceberg_table(cluster, table):
+    catalog = open_catalog(cluster)
+    table_uuid = catalog.load_table(("main", table.name)).metadata.table_uuid
+    command = table.encode_request(op="commit_stream", writer_id="loader", sequence=1)
+    connection = table.pool.get_connection()[1]
+    writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), table.schema)
+    renamed = None
+    acknowledged_count = 0
+
+    with pytest.raises(pa.ArrowException, match="was renamed"), writer:
+        for key in range(100_000):
+            rows = pa.record_batch({"id": [key], "value": [""]}, table.schema)
+            writer.write_with_metadata(rows, b'{"commit": true}')
+            if replies.read() is None:
+                break
+            acknowledged_count += 1
+            renamed = renamed or table.rename_table(table.name + "_new")
+
+    assert renamed.open_writer("loader").next_sequence - 1 in (acknowledged_count, acknowledged_count + 1)
+    exported = catalog.load_table(("main", renamed.name))
+    assert exported.metadata.table_uuid == table_uuid
+    assert len(exported.scan().to_arrow()) >= acknowledged_count
+    assert ("main", table.name) not in catalog.list_tables("main")
