@@ -222,16 +222,24 @@ final class ClusterStarter {
 
   /**
    * Commits one row to a temporary table. An interrupted check leaves the table, and the next one
-   * drops it.
+   * drops it. With the maximum number of tables, it shows only that the catalog is served.
    */
   private static void checkCommit(FoldlakeClient client) {
     Schema schema = SchemaParser.parseSchema("id:int64", List.of("id"));
     boolean exists =
         client.listTables().stream().anyMatch(summary -> summary.table().equals(CHECK_TABLE));
-    Table table =
-        exists
-            ? client.openTable(CHECK_TABLE)
-            : client.createTable(CHECK_TABLE, schema, List.of("id"), 1, Map.of());
+    Table table;
+    try {
+      table =
+          exists
+              ? client.openTable(CHECK_TABLE)
+              : client.createTable(CHECK_TABLE, schema, List.of("id"), 1, Map.of());
+    } catch (FoldlakeException e) {
+      if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+        return;
+      }
+      throw e;
+    }
     try (TableWriter writer = table.openWriter();
         VectorSchemaRoot row =
             ArrowValues.createBatch(schema, List.of(List.of(1)), client.getAllocator())) {

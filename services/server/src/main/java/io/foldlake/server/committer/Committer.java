@@ -82,6 +82,7 @@ final class Committer {
   private volatile List<String> suggestedOwners = List.of();
   private boolean areOwnersChosen;
   private boolean hasBacklog;
+  private boolean isTermCopied;
   private volatile @Nullable LargeCommit largeCommit;
   private long retryNanos;
 
@@ -564,6 +565,11 @@ final class Committer {
             result.changelogFiles(),
             group.createWriterCommits(),
             group.getNewDefinition());
+    if (!isTermCopied) {
+      // The copy proves to restarted coordinators that a state in which the table is idle is old.
+      context.coordinator().copyCatalog(table.tableId());
+      isTermCopied = true;
+    }
     group.getCommits().forEach(PendingCommit::recordManifestAttempt);
     return table.snapshotLog().writeSnapshot(head, delta, getLatestState().collectionEpoch(), term);
   }

@@ -232,10 +232,7 @@ final class CommitterSupervisor implements AutoCloseable {
   }
 
   private Committer createCommitter(TableState state) {
-    if (state.headSnapshotId() == 0) {
-      // The gateway that created the table can have failed before it stored the copy.
-      context.coordinator().copyCatalog(state.tableId());
-    }
+
     LocalTable table = registry.getTable(state);
     Committer committer =
         new Committer(

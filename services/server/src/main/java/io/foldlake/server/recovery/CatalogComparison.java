@@ -129,6 +129,10 @@ final class CatalogComparison {
     visitTables(
         check.catalog(),
         table -> {
+          // A term stores a copy before its first manifest, and no later copy was found.
+          if (table.committerNodeId() == null) {
+            return;
+          }
           var recovery =
               new TableRecovery(
                   context, table, getQuorum(), context.store().listWithNodes(table.tableId()));

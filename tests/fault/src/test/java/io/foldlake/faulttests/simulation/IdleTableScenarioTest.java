@@ -56,6 +56,20 @@ class IdleTableScenarioTest {
   }
 
   @Test
+  void keepsACommitThatRevertedCoordinatorsTakeForAnIdleTable() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          waitUntilIdle(scenario);
+          byte[] idleState = scenario.cluster.getLogGroup().getState().encodeSnapshot();
+          scenario.commitRows(put(1, "b"));
+          scenario.cluster.revertCoordinators(idleState);
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(1L, "b"));
+        });
+  }
+
+  @Test
   void releasesItsMetadata() {
     runScenario(
         Map.of(),
