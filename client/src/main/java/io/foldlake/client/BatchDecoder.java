@@ -3,6 +3,8 @@ package io.foldlake.client;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
+import io.foldlake.common.packing.BufferUnpacker;
+import io.foldlake.common.packing.PackedFormat;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -33,10 +35,17 @@ final class BatchDecoder implements AutoCloseable {
   private static final long UNCOMPRESSED_MARKER = -1;
 
   private final BufferAllocator allocator;
+  private final BufferUnpacker unpacker = new BufferUnpacker();
   private @Nullable ZstdDecompressCtx zstdContext;
 
+  private enum Encoding {
+    PLAIN,
+    COMPRESSED,
+    PACKED
+  }
+
   /** A buffer in a message; {@code size} is its length after decompression. */
-  private record Source(int offset, int length, int size, boolean isCompressed) {}
+  private record Source(int offset, int length, int size, Encoding encoding) {}
 
   BatchDecoder(BufferAllocator allocator) {
     this.allocator = allocator;
@@ -123,8 +132,19 @@ final class BatchDecoder implements AutoCloseable {
         Source source = sources[index];
         if (source.size() == 0) {
           memory.setOne((long) offsets[index], (long) padLength(sizes[index]));
-        } else if (!source.isCompressed()) {
+        } else if (source.encoding() == Encoding.PLAIN) {
           memory.setBytes(offsets[index], message.bytes(), source.offset(), source.size());
+        } else if (source.encoding() == Encoding.PACKED) {
+          // The data of packed strings has no content of its own, and is filled with the offsets.
+          int dataIndex = index + 1;
+          if (source.length() > 0) {
+            unpacker.unpackBuffer(
+                message.bytes(),
+                source.offset(),
+                source.length(),
+                view.slice(offsets[index], source.size()),
+                () -> view.slice(offsets[dataIndex], sizes[dataIndex]));
+          }
         } else if (isLz4) {
           decompressLz4(message.bytes(), source, memory, offsets[index]);
         } else {
@@ -163,15 +183,18 @@ final class BatchDecoder implements AutoCloseable {
     int offset = message.bodyOffset() + (int) layout.offset();
     int length = (int) layout.length();
     if (!hasSizePrefix || length == 0) {
-      return new Source(offset, length, length, false);
+      return new Source(offset, length, length, Encoding.PLAIN);
     }
     long size = ByteBuffer.wrap(message.bytes()).order(ByteOrder.LITTLE_ENDIAN).getLong(offset);
     length -= Long.BYTES;
-    return new Source(
-        offset + Long.BYTES,
-        length,
-        size == UNCOMPRESSED_MARKER ? length : Math.toIntExact(size),
-        size > 0);
+    offset += Long.BYTES;
+    if (size == UNCOMPRESSED_MARKER) {
+      return new Source(offset, length, length, Encoding.PLAIN);
+    }
+    return size >= 0
+        ? new Source(offset, length, Math.toIntExact(size), Encoding.COMPRESSED)
+        : new Source(
+            offset, length, Math.toIntExact(PackedFormat.convertPrefix(size)), Encoding.PACKED);
   }
 
   private void decompressZstd(byte[] bytes, Source source, ByteBuffer target, int targetOffset) {

@@ -21,7 +21,8 @@ final class ChangelogPartition implements AutoCloseable {
 
   /** Returns the ticket of a stream that begins after a snapshot. */
   interface TicketEncoder {
-    byte[] encodeTicket(long afterSnapshotId, @Nullable List<Integer> firstBuckets);
+    byte[] encodeTicket(
+        Gateway gateway, long afterSnapshotId, @Nullable List<Integer> firstBuckets);
   }
 
   private final Assignment assignment;
@@ -43,7 +44,7 @@ final class ChangelogPartition implements AutoCloseable {
         new ResumableStream(
             pool,
             partitionCount,
-            unused -> tickets.encodeTicket(position, assignment.firstBuckets()));
+            gateway -> tickets.encodeTicket(gateway, position, assignment.firstBuckets()));
     stream.startAttempt(
         assignment.gateway() != null ? assignment.gateway() : pool.selectGateway(null));
   }

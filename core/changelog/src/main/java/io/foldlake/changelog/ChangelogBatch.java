@@ -6,6 +6,7 @@ import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ColumnDecoder;
+import io.foldlake.changelog.arrow.ColumnPacker;
 import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.changelog.arrow.EncodedColumn;
 import io.foldlake.format.BytesColumn;
@@ -16,6 +17,7 @@ import io.foldlake.format.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,28 @@ public final class ChangelogBatch {
       selected.add(storedColumn);
     }
     return new EncodedBatch(stored.rowCount(), selected, stored.isCompressed());
+  }
+
+  /** Returns whether the batch has the column, compressed and large enough to be packed. */
+  public boolean isPackable(int fieldId) {
+    Integer index = columnIndexesByFieldId.get(fieldId);
+    return index != null
+        && stored.isCompressed()
+        && stored.columns().get(index).bytes().remaining() >= ColumnPacker.MIN_STORED_BYTES;
+  }
+
+  /** Packs packable columns, and returns those that shrink, by field id and in the given order. */
+  public Map<Integer, EncodedColumn> packColumns(List<Integer> fieldIds) {
+    ColumnPacker packer = new ColumnPacker();
+    Map<Integer, EncodedColumn> columns = new LinkedHashMap<>();
+    for (int fieldId : fieldIds) {
+      int index = requireNonNull(columnIndexesByFieldId.get(fieldId));
+      EncodedColumn packed = packer.packColumn(stored.columns().get(index), fields.get(index));
+      if (packed != null) {
+        columns.put(fieldId, packed);
+      }
+    }
+    return columns;
   }
 
   @Nullable EncodedColumn findStoredColumn(ColumnDefinition column) {

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.arrow.flight.grpc.AddWritableBuffer;
@@ -125,6 +126,11 @@ final class BatchSender {
    * written.
    */
   void sendBatch(EncodedBatch batch, ByteBuf memory, byte @Nullable [] metadata) {
+    sendBatch(batch, Collections.nCopies(batch.columns().size(), memory), metadata);
+  }
+
+  /** Sends a batch whose columns are each a view of their element of {@code memories}. */
+  void sendBatch(EncodedBatch batch, List<ByteBuf> memories, byte @Nullable [] metadata) {
     if (batch.getBodyBytes() <= MAX_COPIED_BYTES) {
       sendCopiedBatch(batch, metadata);
       return;
@@ -133,7 +139,7 @@ final class BatchSender {
     try {
       ByteBuffer prefix = encodePrefix(batch, metadata, 0).flip();
       message.addComponent(true, pool.allocateBuffer(prefix.remaining()).writeBytes(prefix));
-      addBodySlices(message, batch, memory);
+      addBodySlices(message, batch, memories);
       call.sendMessage(new ZeroCopyMessage(message), message.readableBytes());
     } finally {
       message.release();
@@ -171,22 +177,30 @@ final class BatchSender {
     return message;
   }
 
-  /** Adds one slice of {@code memory} for each run of adjacent columns. */
-  private static void addBodySlices(CompositeByteBuf message, EncodedBatch batch, ByteBuf memory) {
-    long baseAddress = MemorySegment.ofBuffer(memory.nioBuffer()).address();
-    int start = 0;
-    int end = 0;
-    for (EncodedColumn column : batch.columns()) {
-      int offset = Math.toIntExact(MemorySegment.ofBuffer(column.bytes()).address() - baseAddress);
-      if (offset != end) {
-        if (end > start) {
-          message.addComponent(true, memory.retainedSlice(start, end - start));
-        }
-        start = offset;
-      }
-      end = offset + column.bytes().remaining();
+  /** Adds one slice for each run of columns that are adjacent in one of {@code memories}. */
+  private static void addBodySlices(
+      CompositeByteBuf message, EncodedBatch batch, List<ByteBuf> memories) {
+    for (int index = 0; index < memories.size(); ) {
+      ByteBuf memory = memories.get(index);
+      long startAddress = getAddress(batch.columns().get(index).bytes());
+      int length = 0;
+      do {
+        length += batch.columns().get(index++).bytes().remaining();
+      } while (index < memories.size()
+          && isSameMemory(memories.get(index), memory)
+          && getAddress(batch.columns().get(index).bytes()) == startAddress + length);
+      int start = Math.toIntExact(startAddress - getAddress(memory.nioBuffer()));
+      message.addComponent(true, memory.retainedSlice(start, length));
     }
-    message.addComponent(true, memory.retainedSlice(start, end - start));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the content.
+  private static boolean isSameMemory(ByteBuf first, ByteBuf second) {
+    return first == second;
+  }
+
+  private static long getAddress(ByteBuffer buffer) {
+    return MemorySegment.ofBuffer(buffer).address();
   }
 
   private static void writeFieldPrefix(ByteBuffer output, int fieldNumber, int length) {

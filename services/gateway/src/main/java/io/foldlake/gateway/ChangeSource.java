@@ -19,10 +19,12 @@ import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
+import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -54,13 +56,17 @@ final class ChangeSource implements MessageSource {
   private record SnapshotChanges(
       List<ChangelogSegment> segments, @Nullable TableSchema newSchema) {}
 
-  /** A segment to send; {@code content} is null for a snapshot without selected changes. */
+  /**
+   * A segment to send; {@code content} is null for a snapshot without selected changes, and {@code
+   * packedColumns} unless this stream counts as one of their readers.
+   */
   private record Delivery(
       long snapshotId,
       boolean endsSnapshot,
       int fileFirstBucket,
       @Nullable TableSchema newSchema,
-      @Nullable Entry<ChangelogSegment.Content> content) {}
+      @Nullable Entry<ChangelogSegment.Content> content,
+      @Nullable PackedColumns packedColumns) {}
 
   private final GatewayContext context;
   private final FlightCall call;
@@ -75,6 +81,7 @@ final class ChangeSource implements MessageSource {
   private final List<ColumnDefinition> columns;
   private final FileSelection files;
   private final boolean allowsCompression;
+  private final boolean acceptsPacking;
   private final long endSnapshotId;
   private final @Nullable CommitTimeColumn commitTime;
   private final BatchSender sender;
@@ -99,6 +106,7 @@ final class ChangeSource implements MessageSource {
         "first_buckets",
         "uncompressed",
         "row_masks",
+        "packed",
         "filter",
         "skip_unchanged_updates",
         "commit_time",
@@ -131,6 +139,7 @@ final class ChangeSource implements MessageSource {
                 filter.listUsedColumns(),
                 request.getFlag("row_masks"))
             .restrictToKeys(streamed, filter.filters());
+    this.acceptsPacking = request.getFlag("packed") && allowsCompression && filter.isEmpty();
     this.commitTime = request.getFlag("commit_time") ? new CommitTimeColumn(table) : null;
     this.columns = ChangeColumns.appendChangeColumns(filter.selectedColumns());
     this.sender =
@@ -160,7 +169,7 @@ final class ChangeSource implements MessageSource {
     requestSegments();
     Delivery delivery = deliveries.peekFirst();
     if (delivery != null) {
-      call.setWorkClass(isLive(delivery.snapshotId()) ? WorkClass.INTERACTIVE : WorkClass.BULK);
+      call.setWorkClass(getWorkClass(delivery));
       return sendDelivery(delivery);
     }
     if (listings.isEmpty()) {
@@ -237,13 +246,20 @@ final class ChangeSource implements MessageSource {
           return;
         }
         ChangelogSegment segment = unrequestedSegments.removeFirst();
+        Entry<ChangelogSegment.Content> content = acquireContent(segment);
+        PackedColumns packedColumns = null;
+        if (acceptsPacking && files.includesBuckets(segment.key().buckets())) {
+          packedColumns = content.getPackedColumns();
+          packedColumns.addReaders(columns, 1);
+        }
         deliveries.addLast(
             new Delivery(
                 segment.snapshotId(),
                 unrequestedSegments.isEmpty(),
                 segment.file().getFirstBucket(),
                 null,
-                acquireContent(segment)));
+                content,
+                packedColumns));
       } else if (!listings.isEmpty()
           && listings.getFirst().changes().getValue().state() == Future.State.SUCCESS) {
         Listing listing = listings.removeFirst();
@@ -252,7 +268,7 @@ final class ChangeSource implements MessageSource {
         unrequestedSegments.addAll(changes.segments());
         if (changes.segments().isEmpty()) {
           deliveries.addLast(
-              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null));
+              new Delivery(listing.snapshotId(), true, 0, changes.newSchema(), null, null));
         }
       } else {
         return;
@@ -292,6 +308,10 @@ final class ChangeSource implements MessageSource {
     return content;
   }
 
+  private WorkClass getWorkClass(Delivery delivery) {
+    return isLive(delivery.snapshotId()) ? WorkClass.INTERACTIVE : WorkClass.BULK;
+  }
+
   private boolean isLive(long snapshotId) {
     return latestSnapshotId - snapshotId < LIVE_SNAPSHOT_COUNT;
   }
@@ -309,6 +329,19 @@ final class ChangeSource implements MessageSource {
     }
     ChangelogSegment.Content content = entry == null ? null : Futures.join(entry.getValue());
     int batchCount = content == null ? 0 : content.batches().size();
+    if (content != null && batchCount > 0 && delivery.packedColumns() != null) {
+      CompletableFuture<?> packing =
+          delivery
+              .packedColumns()
+              .requestPacking(
+                  context,
+                  getWorkClass(delivery),
+                  content.memory(),
+                  content.batches().get(nextBatchIndex));
+      if (packing != null) {
+        return packing;
+      }
+    }
     boolean isLastBatch = nextBatchIndex >= batchCount - 1;
     boolean endsSnapshot = isLastBatch && delivery.endsSnapshot();
     boolean isSent =
@@ -370,9 +403,16 @@ final class ChangeSource implements MessageSource {
     }
     boolean isWhole = rowCount == batch.countChanges();
     EncodedBatch stored = isWhole && allowsCompression ? batch.selectStoredColumns(columns) : null;
+    List<ByteBuf> memories = Collections.nCopies(columns.size(), content.memory());
+    if (stored != null && delivery.packedColumns() != null) {
+      PackedColumns.BatchView packed =
+          delivery.packedColumns().replaceColumns(batch, columns, stored, content.memory());
+      stored = packed.batch();
+      memories = packed.memories();
+    }
     if (stored != null && commitTime == null) {
       sender.sendBatch(
-          stored, content.memory(), encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
+          stored, memories, encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
     } else if (stored != null && commitTime != null && stored.isCompressed()) {
       sender.sendCopiedBatch(
           commitTime.appendColumn(stored, delivery.snapshotId()),
@@ -426,6 +466,9 @@ final class ChangeSource implements MessageSource {
   }
 
   private void releaseDelivery(Delivery delivery) {
+    if (delivery.packedColumns() != null) {
+      delivery.packedColumns().addReaders(columns, -1);
+    }
     if (delivery.content() != null) {
       delivery.content().releaseEntry();
     }

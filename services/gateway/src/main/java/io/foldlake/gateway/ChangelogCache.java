@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares what is loaded from changelog files among the readers of a gateway, and bounds their
@@ -67,9 +68,9 @@ final class ChangelogCache {
             scheduler.submit(loader.workClass(), loader.supplier()),
             loader.disposer());
     entries.put(key, entry);
-    entry.setSizeBytes(loader.estimatedBytes());
+    entry.setValueBytes(loader.estimatedBytes());
     var _ =
-        entry.value.thenAccept(value -> entry.setSizeBytes(loader.weigher().applyAsLong(value)));
+        entry.value.thenAccept(value -> entry.setValueBytes(loader.weigher().applyAsLong(value)));
     return entry;
   }
 
@@ -106,7 +107,12 @@ final class ChangelogCache {
     private final Region region;
     private final CompletableFuture<T> value;
     private final Consumer<T> disposer;
+    private @Nullable PackedColumns packedColumns;
+
+    /** The size of the value and of the packed columns. */
     private volatile long sizeBytes;
+
+    private long valueBytes;
     private int readerCount = 1;
     private boolean isFreed;
 
@@ -131,6 +137,16 @@ final class ChangelogCache {
       return sizeBytes;
     }
 
+    /** Returns the packed columns of a segment, which count towards the entry and end with it. */
+    PackedColumns getPackedColumns() {
+      synchronized (cache) {
+        if (packedColumns == null) {
+          packedColumns = new PackedColumns(this::addBytes);
+        }
+        return packedColumns;
+      }
+    }
+
     void releaseEntry() {
       synchronized (cache) {
         if (--readerCount > 0) {
@@ -153,11 +169,17 @@ final class ChangelogCache {
       }
     }
 
-    private void setSizeBytes(long newSizeBytes) {
+    private void setValueBytes(long newValueBytes) {
+      synchronized (cache) {
+        addBytes(newValueBytes - valueBytes);
+        valueBytes = newValueBytes;
+      }
+    }
+
+    private void addBytes(long addedBytes) {
       synchronized (cache) {
         if (!isFreed) {
-          long addedBytes = newSizeBytes - sizeBytes;
-          sizeBytes = newSizeBytes;
+          sizeBytes = Math.addExact(sizeBytes, addedBytes);
           region.heldBytes += readerCount > 0 ? addedBytes : 0;
           region.addBytes(addedBytes);
           cache.evictExcessEntries();
@@ -170,6 +192,9 @@ final class ChangelogCache {
       cache.entries.remove(key, this);
       region.addBytes(-sizeBytes);
       var _ = value.thenAccept(disposer);
+      if (packedColumns != null) {
+        packedColumns.releaseMemory();
+      }
     }
   }
 

@@ -61,6 +61,12 @@ record FileSelection(
         && buckets.intersects(file.buckets());
   }
 
+  boolean includesBuckets(BitSet others) {
+    BitSet excluded = (BitSet) others.clone();
+    excluded.andNot(buckets);
+    return excluded.isEmpty();
+  }
+
   BitSet selectBuckets(ChangelogFile file) {
     BitSet selected = buckets.get(0, file.getLastBucket() + 1);
     selected.and(file.buckets());

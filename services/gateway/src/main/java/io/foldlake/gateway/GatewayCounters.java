@@ -24,6 +24,7 @@ final class GatewayCounters {
   final LongAdder lookedUpKeys = addCounter("gateway_looked_up_keys");
   final LongAdder sentChanges = addCounter("gateway_sent_changes");
   final LongAdder fetchedChangelogBytes = addCounter("gateway_fetched_changelog_bytes");
+  final LongAdder packedChangelogBytes = addCounter("gateway_packed_changelog_bytes");
   final LongAdder cachedChangelogBytes = addCounter("gateway_cached_changelog_bytes");
 
   void recordFailure(Throwable failure) {

@@ -1,0 +1,237 @@
+package io.foldlake.integration;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ChangelogBatch;
+import io.foldlake.client.ChangelogReader;
+import io.foldlake.client.ChangelogRequest;
+import io.foldlake.client.ClientOptions;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableWriter;
+import io.foldlake.node.LocalCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.extension.UuidType;
+import org.apache.arrow.vector.types.DateUnit;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the streams of clients that request packed buffers with those of one that does not. */
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PackedDeliveryTest {
+  private static final int COMMIT_ROW_COUNT = 600;
+  private static final String PACKED_BYTES = "gateway_packed_changelog_bytes";
+
+  private record GeneratedColumn(Field field, Function<Random, Object> generator) {
+    GeneratedColumn(String name, ArrowType type, Function<Random, Object> generator) {
+      this(Field.nullable(name, type), generator);
+    }
+  }
+
+  private static final List<GeneratedColumn> COLUMNS =
+      List.of(
+          new GeneratedColumn("flag", ArrowType.Bool.INSTANCE, Random::nextBoolean),
+          new GeneratedColumn("tiny", new ArrowType.Int(8, true), random -> random.nextInt(-9, 9)),
+          new GeneratedColumn("small", new ArrowType.Int(16, true), random -> random.nextInt(999)),
+          new GeneratedColumn(
+              "count", new ArrowType.Int(32, true), random -> -random.nextInt(9999)),
+          new GeneratedColumn(
+              "ratio",
+              new ArrowType.FloatingPoint(FloatingPointPrecision.SINGLE),
+              Random::nextFloat),
+          new GeneratedColumn(
+              "weight",
+              new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE),
+              random -> random.nextInt(99_999) / 100.0),
+          new GeneratedColumn(
+              "charge",
+              new ArrowType.Decimal(30, 2, 128),
+              random -> new BigDecimal(new BigInteger(70, random).negate(), 2)),
+          new GeneratedColumn(
+              "day",
+              new ArrowType.Date(DateUnit.DAY),
+              random -> LocalDate.ofEpochDay(random.nextInt(999))),
+          new GeneratedColumn(
+              "time",
+              new ArrowType.Time(TimeUnit.MICROSECOND, 64),
+              random -> LocalTime.ofSecondOfDay(random.nextInt(9999))),
+          new GeneratedColumn(
+              "instant",
+              new ArrowType.Timestamp(TimeUnit.MILLISECOND, "UTC"),
+              random -> Instant.ofEpochMilli(random.nextInt())),
+          new GeneratedColumn("uuid", UuidType.INSTANCE, random -> new UUID(random.nextInt(), 7)),
+          new GeneratedColumn(
+              "status", ArrowType.Utf8.INSTANCE, random -> "é".repeat(random.nextInt(5))),
+          new GeneratedColumn("code", ArrowType.Utf8.INSTANCE, random -> "c" + random.nextInt()),
+          new GeneratedColumn(
+              "text", ArrowType.Utf8.INSTANCE, random -> "word ".repeat(random.nextInt(60))),
+          new GeneratedColumn(
+              new Field(
+                  "stops",
+                  FieldType.nullable(ArrowType.List.INSTANCE),
+                  List.of(
+                      new Field(
+                          "item",
+                          FieldType.nullable(ArrowType.Struct.INSTANCE),
+                          List.of(
+                              Field.nullable("city", ArrowType.Utf8.INSTANCE),
+                              Field.nullable("zone", new ArrowType.Int(64, true)))))),
+              random ->
+                  random
+                      .ints(random.nextInt(4), 0, 50)
+                      .mapToObj(zone -> Map.of("city", "city " + zone, "zone", zone))
+                      .toList()));
+
+  private static final Schema SCHEMA = createSchema();
+
+  private LocalCluster cluster;
+  private FoldlakeClient localClient;
+
+  /** Names the same loopback address in a form that the client takes for another machine. */
+  private FoldlakeClient remoteClient;
+
+  private static Schema createSchema() {
+    List<Field> fields = new ArrayList<>();
+    fields.add(Field.notNullable("id", new ArrowType.Int(64, true)));
+    COLUMNS.forEach(column -> fields.add(column.field()));
+    return new Schema(fields);
+  }
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = LocalCluster.startCluster(directory, 1);
+    String endpoint = cluster.getEndpoints().getFirst();
+    localClient = FoldlakeClient.connectTo(endpoint);
+    String mappedEndpoint =
+        "grpc://[::ffff:127.0.0.1]" + endpoint.substring(endpoint.lastIndexOf(':'));
+    remoteClient =
+        FoldlakeClient.connectTo(
+            ClientOptions.forEndpoints(List.of(mappedEndpoint)).withDiscovery(false));
+  }
+
+  @AfterAll
+  void stopCluster() {
+    remoteClient.close();
+    localClient.close();
+    cluster.close();
+  }
+
+  @Test
+  void packsColumnsOnceForManyRemoteReaders() {
+    ChangelogRequest all = ChangelogRequest.startAfter(0);
+    ChangelogRequest some = all.withColumns(List.of("code", "id", "stops", "flag"));
+    Map<String, Long> counters =
+        compareStreams(
+            "many",
+            remoteClient,
+            List.of(
+                all,
+                all,
+                all,
+                all,
+                all.withCommitTime(true),
+                some,
+                some,
+                some,
+                some.withBuckets(List.of(1))));
+    assertThat(counters.get(PACKED_BYTES))
+        .isPositive()
+        .isLessThan(counters.get("gateway_fetched_changelog_bytes"));
+  }
+
+  @Test
+  void sendsStoredColumnsToFewOrLocalReaders() {
+    ChangelogRequest all = ChangelogRequest.startAfter(0).withColumns(List.of("id", "code"));
+    assertThat(compareStreams("few", remoteClient, List.of(all, all)))
+        .containsEntry(PACKED_BYTES, 0L);
+    assertThat(compareStreams("local", localClient, List.of(all, all, all, all)))
+        .containsEntry(PACKED_BYTES, 0L);
+  }
+
+  /** Commits while {@code requests} are read live, and returns the increase of each counter. */
+  private Map<String, Long> compareStreams(
+      String tableName, FoldlakeClient client, List<ChangelogRequest> requests) {
+    Map<String, Long> before = localClient.describeNodes().getFirst().counters();
+    Table table = localClient.createTable(tableName, SCHEMA, List.of("id"), 4, Map.of());
+    List<ChangelogReader> readers =
+        requests.stream().map(client.openTable(tableName)::openChangelogReader).toList();
+    Random random = new Random(1);
+    List<List<Object>> rows = new ArrayList<>();
+    IntStream.range(0, COMMIT_ROW_COUNT).forEach(id -> rows.add(generateRow(id, random)));
+    long snapshotId = 0;
+    try (TableWriter writer = table.openWriter()) {
+      for (int commit = 0; commit < 4; commit++) {
+        // An update changes a few columns, so that most equal those of its before-image.
+        for (List<Object> row : rows) {
+          List<Object> replacement = generateRow(0, random);
+          random.ints(3, 1, row.size()).forEach(index -> row.set(index, replacement.get(index)));
+        }
+        try (VectorSchemaRoot batch =
+            ArrowValues.createBatch(SCHEMA, rows, localClient.getAllocator())) {
+          snapshotId = writer.commitRowsAsync(batch).join().snapshotId();
+        }
+      }
+      Map<ChangelogRequest, List<String>> expectedRows = new HashMap<>();
+      for (int index = 0; index < readers.size(); index++) {
+        List<String> actualRows = readRows(readers.get(index), snapshotId);
+        if (!expectedRows.containsKey(requests.get(index))) {
+          try (ChangelogReader reader = table.openChangelogReader(requests.get(index))) {
+            expectedRows.put(requests.get(index), readRows(reader, snapshotId));
+          }
+        }
+        assertThat(actualRows).isNotEmpty().isEqualTo(expectedRows.get(requests.get(index)));
+      }
+    } finally {
+      readers.forEach(ChangelogReader::close);
+    }
+    Map<String, Long> counters = new HashMap<>(localClient.describeNodes().getFirst().counters());
+    before.forEach((name, value) -> counters.merge(name, -value, Long::sum));
+    return counters;
+  }
+
+  private static List<Object> generateRow(int id, Random random) {
+    List<Object> row = new ArrayList<>(List.of(id * 1001L));
+    COLUMNS.forEach(
+        column -> row.add(random.nextInt(10) == 0 ? null : column.generator().apply(random)));
+    return row;
+  }
+
+  private static List<String> readRows(ChangelogReader reader, long endSnapshotId) {
+    List<String> rows = new ArrayList<>();
+    while (reader.getPosition() < endSnapshotId) {
+      ChangelogBatch batch = requireNonNull(reader.readBatch());
+      for (int row = 0; row < batch.rows().getRowCount(); row++) {
+        rows.add(ArrowValues.readRow(batch.rows(), row).toString());
+      }
+    }
+    return rows;
+  }
+}
