@@ -23,6 +23,20 @@ The gate was switched on and off every 20 s, on 32 two-core machines at 400,000 
 
 That is a small gain. The pools and `nice` were not measured by themselves. With both, scans every 2 s instead of every 10 s raised the delivery p99 from 942 to 1,008 ms.
 
+## Six cores
+
+Four nodes and the driver shared 6 cores of a busy machine: `bench --profile host --rows 30000000 --rate 60000 --readers 4 --memory 6g --duration 40`, with `--lookup-rate 0`,
+and with `--lookup-rate 2000 --scan-interval 1`. The goal is that the analysts raise each p99 by at most half. Before the classes, a separate measurement of the commit p99 gave 297 and 3,752 ms.
+
+| Build | Analysts | Commit p50, p99 (ms) | Delivery p50, p99 (ms) | Lookup p50, p99 (ms) | Scans; their p50 (s) | Cores of nodes and driver |
+|---|---|---|---|---|---|---|
+| About 1b8701e2 | Off | 172, 283 | 189, 305 | | | 2.7 |
+| | On | 250, 401 | 289, 457 | 16, 79 | 27; 2.0 | 5.8 |
+| e2b14d25 | Off | 163, 268 | 180, 295 | | | 2.6 |
+| | On | 227, 360 | 264, 414 | 12, 62 | 36; 1.7 | 5.7 |
+
+All four runs verified. The commit p99 rose by 42 and 34%, and the delivery p99 by 50 and 40%, so the goal is met, once without a margin. The reads took the idle capacity.
+
 ## Hedged puts
 
 During a bulk load, nodes sent 644 bytes a row for replicas. Every put was slower than the fixed hedge delay, so each also went to spares, which made

@@ -53,13 +53,35 @@ touch every batch, and those of the last round alone would. The last two rows ga
 nodes unpinned on the same four saturated cores, 1ee15d7 and this build both took 1.7 s.
 
 In a profile of the gateway, the projection had 34% of the samples: 35% of those in compression, 29% in decompression, and the rest in
-many small copies and checks. This is the worst gap that remains.
+many small copies and checks.
 
 | Not built | Assessment |
 |---|---|
 | Send such batches uncompressed | A gain on loopback only: it doubles the bytes |
 | Remove skipped rows in the early rounds | The last round still touches every batch |
-| Send stored buffers and a bitmap of skipped rows to the project's clients | Removes the work, but not for stock clients. The next step |
+
+## Row masks
+
+The project's clients now get the stored buffers and a bitmap, and drop the skipped rows themselves (14fb26b7). Each node had a core to itself here, and the driver four others, at a load average of 20 to 57.
+
+**Wrong guess:** that this removes the work. The Python client still waited 3.1, 2.0 and 2.1 s, and pyarrow 2.5, 2.8 and 2.6. A count by file showed that about half of the stored rows were in
+files that were over 80% skipped, because a merge had moved the old rows of the whole bucket. Such batches are not worth sending, so nodes still decoded them.
+
+| Option | Assessment |
+|---|---|
+| Keep a hash of each old row, and write no changes for a row that only moved | 8 or 16 more bytes a key, and no longer exact. Not built |
+| Compare with the before-images of the earlier files | Exact, but decodes them in every round. Not built |
+| Resolve all keys of a slice once over half are stale (chosen, 1b8701e2) | The earlier file is dropped. A round does at most twice the work |
+
+| Seconds, among 20,000 changes/s | 687b8d9 | With both changes |
+|---|---|---|
+| Java client, from the commit's first batch to its last; two clusters each, alternately | 2.18, 1.66, 1.52; 1.91, 1.59, 1.83 | 1.36, 1.01, 1.29; 1.04, 1.19, 1.04 |
+| Python client, from the acknowledgement | Not measured | 2.13, 2.25, 1.13; 2.07, 1.55, 1.43 |
+| pyarrow, from the acknowledgement | Not measured on these cores | 1.97, 2.05, 2.46; 2.34, 2.15, 2.16 |
+| Small commits' p99 | 0.48 to 0.87 | 0.41 to 0.72 |
+
+Without small commits, the same 450 MB take about 0.5 s with every reader. The projection now has under 3% of the gateway's samples. The likely cause of the rest is that the
+gateway's one core also applies the small commits; that was not confirmed. Later snapshots still wait for the whole commit, so their delivery p99 stays above 1 s on such nodes.
 
 ## Read-ahead
 
