@@ -15,15 +15,12 @@ import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
-import io.foldlake.client.Filter;
 import io.foldlake.client.FoldlakeClient;
 import io.foldlake.client.LookupResult;
 import io.foldlake.client.LookupSession;
 import io.foldlake.client.ScanRequest;
-import io.foldlake.client.ScanTotals;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
-import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -160,7 +157,8 @@ final class Analysts {
    * Runs this driver's turns of the periodic scan. A turn that passes during an earlier scan is
    * skipped.
    */
-  void runScans(Table table, DriverId driverId, RunClock clock) throws InterruptedException {
+  void runScans(Table table, SqlGateway sql, DriverId driverId, RunClock clock)
+      throws InterruptedException {
     // Aligned with the end of the measurement, and so with every attribution phase.
     int firstSecond = schedule.getEndSecond() % schedule.scanIntervalSeconds();
     for (int scanIndex :
@@ -172,25 +170,27 @@ final class Analysts {
       if (schedule.areAnalystsActive(startMicros)
           && clock.getElapsedMicros() < startMicros + intervalMicros) {
         clock.waitUntil(startMicros);
-        scanTable(table, startMicros, clock);
+        scanTable(table, sql, startMicros, clock);
       }
     }
   }
 
-  private void scanTable(Table table, long startMicros, RunClock clock) {
+  private void scanTable(Table table, SqlGateway sql, long startMicros, RunClock clock)
+      throws InterruptedException {
     long minSnapshotId = context.acknowledgedSnapshotId().get();
     long snapshotId;
     Digest digest;
     if (context.workload().getScanProjection() == Projection.FILTERED_CHARGES) {
-      ScanTotals totals =
-          table.computeTotals(
-              ScanRequest.ALL_ROWS
-                  .withColumns(List.of(ShipmentSchema.CHARGE))
-                  .withFilters(
-                      List.of(new Filter(ShipmentSchema.STATUS, "=", Projection.FILTER_STATUS))));
-      snapshotId = totals.snapshotId();
-      BigDecimal charge = requireNonNull(totals.sums().get(ShipmentSchema.CHARGE));
-      digest = new Digest(totals.rowCount(), 0, charge.unscaledValue().longValueExact());
+      // A query reads one snapshot, so the last column is that of the aggregate.
+      long[] row =
+          sql.readRow(
+              """
+              FROM (SELECT count(*), coalesce(sum(charge) * 100, 0)::BIGINT FROM "%1$s" WHERE status = '%2$s'),
+                (SELECT max(snapshot_id) FROM snapshots('%1$s'))\
+              """
+                  .formatted(table.getName(), Projection.FILTER_STATUS));
+      digest = new Digest(row[0], 0, row[1]);
+      snapshotId = row[2];
     } else {
       try (TableScanner scanner =
           table.openScanner(

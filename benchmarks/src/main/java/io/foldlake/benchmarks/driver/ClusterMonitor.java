@@ -93,7 +93,11 @@ final class ClusterMonitor {
         .getTotals()
         .forEach((name, total) ->
             counters.computeIfAbsent(name, _ -> new SampleSeries()).addSample(second, total));
-    cpuSeconds.addSample(second, processCounters.getTotals().getOrDefault(CPU_MILLIS, 0.0) / 1000);
+    Map<String, Double> totals = processCounters.getTotals();
+    cpuSeconds.addSample(
+        second,
+        (totals.getOrDefault(CPU_MILLIS, 0.0) + totals.getOrDefault("sql_process_cpu_ms", 0.0))
+            / 1000);
     totalRssBytes.addSample(
         second, (double) nodes.stream().mapToLong(NodeStatistics::rssBytes).sum());
     maxNodeRssBytes.addSample(

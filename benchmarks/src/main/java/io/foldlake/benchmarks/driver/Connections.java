@@ -1,10 +1,12 @@
 package io.foldlake.benchmarks.driver;
 
 import io.foldlake.client.ClientOptions;
+import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +58,18 @@ public final class Connections implements AutoCloseable {
   /** Opens a client that spreads its streams over the cluster's gateways. */
   public FoldlakeClient openClient() {
     return openClient(ClientOptions.forEndpoints(endpoints));
+  }
+
+  /** All drivers list the cluster's gateways in one order, so one gateway runs a SQL process. */
+  SqlGateway openSqlGateway(FoldlakeClient client) {
+    List<String> gateways =
+        client.describeCluster().nodes().stream()
+            .filter(ClusterDescription.Node::isAlive)
+            .<String>mapMulti(
+                (node, output) -> Optional.ofNullable(node.endpoint()).ifPresent(output))
+            .sorted()
+            .toList();
+    return new SqlGateway(ClientOptions.forEndpoints(endpoints), gateways, client.getAllocator());
   }
 
   /** Opens a client of the given endpoints alone. */

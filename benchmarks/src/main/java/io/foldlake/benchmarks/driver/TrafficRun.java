@@ -54,6 +54,7 @@ final class TrafficRun implements AutoCloseable {
   private final List<FoldlakeClient> readerClients;
   private final FoldlakeClient pausedReaderClient;
   private final FoldlakeClient scanClient;
+  private final SqlGateway sqlGateway;
   private final TaskGroup tasks = new TaskGroup();
   private final List<CompletableFuture<Void>> requestTasks = new ArrayList<>();
   private final List<CompletableFuture<Void>> readerTasks = new ArrayList<>();
@@ -61,7 +62,8 @@ final class TrafficRun implements AutoCloseable {
   private volatile double catchUpSecond = Double.NaN;
 
   /** Opens the clients and registers the consumers. */
-  TrafficRun(TrafficContext context, DriverId driverId, Table table, Connections connections) {
+  TrafficRun(TrafficContext context, DriverId driverId, Table table, Connections connections)
+      throws InterruptedException {
     this.context = context;
     this.driverId = driverId;
     this.table = table;
@@ -104,6 +106,11 @@ final class TrafficRun implements AutoCloseable {
     readerClients = connections.openReaderClients(readerIndexes);
     pausedReaderClient = connections.openTrafficClient(Connections.Traffic.PAUSED_READER);
     scanClient = connections.openClient();
+    sqlGateway = connections.openSqlGateway(scanClient);
+    if (workload.getScanProjection() == Projection.FILTERED_CHARGES) {
+      // The first query starts the gateway's SQL process.
+      sqlGateway.readRow("SELECT 1::BIGINT");
+    }
     for (int index :
         selectStreams(workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
       analystClients.put(index, connections.openTrafficClient(Connections.Traffic.LOOKUPS));
@@ -154,7 +161,9 @@ final class TrafficRun implements AutoCloseable {
       requestTasks.add(
           tasks.startTask(
               "scans",
-              () -> analysts.runScans(scanClient.openTable(table.getName()), driverId, clock)));
+              () ->
+                  analysts.runScans(
+                      scanClient.openTable(table.getName()), sqlGateway, driverId, clock)));
     }
     if (monitor != null) {
       requestTasks.addAll(monitor.startSampling(tasks, clock, workload.schedule()));
