@@ -21,6 +21,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -47,7 +48,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PackedDeliveryTest {
-  private static final int COMMIT_ROW_COUNT = 600;
+  private static final int COMMIT_ROW_COUNT = 400;
+  private static final String SENT_BYTES = "gateway_sent_bytes";
   private static final String PACKED_BYTES = "gateway_packed_changelog_bytes";
 
   private record GeneratedColumn(Field field, Function<Random, Object> generator) {
@@ -144,48 +146,57 @@ class PackedDeliveryTest {
     cluster.close();
   }
 
+  /** The rows that each reader received, and the increase of each counter of the node. */
+  private record Delivery(List<List<String>> rowsByReader, Map<String, Long> counters) {}
+
   @Test
   void packsColumnsOnceForManyRemoteReaders() {
     ChangelogRequest all = ChangelogRequest.startAfter(0);
     ChangelogRequest some = all.withColumns(List.of("code", "id", "stops", "flag"));
-    Map<String, Long> counters =
-        compareStreams(
-            "many",
-            remoteClient,
-            List.of(
-                all,
-                all,
-                all,
-                all,
-                all.withCommitTime(true),
-                some,
-                some,
-                some,
-                some.withBuckets(List.of(1))));
-    assertThat(counters.get(PACKED_BYTES))
+    List<ChangelogRequest> requests =
+        List.of(all, all, all, all, all.withCommitTime(true), some, some.withBuckets(List.of(1)));
+    Delivery stored = deliverChanges("local", localClient, requests);
+    Delivery packed = deliverChanges("remote", remoteClient, requests);
+    assertThat(packed.rowsByReader()).isEqualTo(stored.rowsByReader()).noneMatch(List::isEmpty);
+    assertThat(stored.counters()).containsEntry(PACKED_BYTES, 0L);
+    assertThat(packed.counters().get(PACKED_BYTES))
         .isPositive()
-        .isLessThan(counters.get("gateway_fetched_changelog_bytes"));
+        .isLessThan(packed.counters().get("gateway_fetched_changelog_bytes"));
+    assertThat(packed.counters().get(SENT_BYTES))
+        .isLessThan(stored.counters().get(SENT_BYTES) * 19 / 20);
   }
 
   @Test
-  void sendsStoredColumnsToFewOrLocalReaders() {
-    ChangelogRequest all = ChangelogRequest.startAfter(0).withColumns(List.of("id", "code"));
-    assertThat(compareStreams("few", remoteClient, List.of(all, all)))
-        .containsEntry(PACKED_BYTES, 0L);
-    assertThat(compareStreams("local", localClient, List.of(all, all, all, all)))
+  void sendsStoredColumnsToFewRemoteReaders() {
+    ChangelogRequest request = ChangelogRequest.startAfter(0).withColumns(List.of("id", "code"));
+    assertThat(deliverChanges("few", remoteClient, List.of(request, request)).counters())
         .containsEntry(PACKED_BYTES, 0L);
   }
 
-  /** Commits while {@code requests} are read live, and returns the increase of each counter. */
-  private Map<String, Long> compareStreams(
+  /** Commits the same changes to a new table each time, while {@code requests} are read live. */
+  private Delivery deliverChanges(
       String tableName, FoldlakeClient client, List<ChangelogRequest> requests) {
     Map<String, Long> before = localClient.describeNodes().getFirst().counters();
     Table table = localClient.createTable(tableName, SCHEMA, List.of("id"), 4, Map.of());
     List<ChangelogReader> readers =
         requests.stream().map(client.openTable(tableName)::openChangelogReader).toList();
+    try {
+      long snapshotId = commitChanges(table);
+      List<List<String>> rows =
+          readers.stream().map(reader -> readRows(reader, snapshotId)).toList();
+      Map<String, Long> counters = new HashMap<>(localClient.describeNodes().getFirst().counters());
+      before.forEach((name, value) -> counters.merge(name, -value, Long::sum));
+      return new Delivery(rows, counters);
+    } finally {
+      readers.forEach(ChangelogReader::close);
+    }
+  }
+
+  /** Inserts rows and updates them several times, and returns the last snapshot. */
+  private long commitChanges(Table table) {
     Random random = new Random(1);
-    List<List<Object>> rows = new ArrayList<>();
-    IntStream.range(0, COMMIT_ROW_COUNT).forEach(id -> rows.add(generateRow(id, random)));
+    List<List<Object>> rows =
+        IntStream.range(0, COMMIT_ROW_COUNT).mapToObj(id -> generateRow(id, random)).toList();
     long snapshotId = 0;
     try (TableWriter writer = table.openWriter()) {
       for (int commit = 0; commit < 4; commit++) {
@@ -199,22 +210,8 @@ class PackedDeliveryTest {
           snapshotId = writer.commitRowsAsync(batch).join().snapshotId();
         }
       }
-      Map<ChangelogRequest, List<String>> expectedRows = new HashMap<>();
-      for (int index = 0; index < readers.size(); index++) {
-        List<String> actualRows = readRows(readers.get(index), snapshotId);
-        if (!expectedRows.containsKey(requests.get(index))) {
-          try (ChangelogReader reader = table.openChangelogReader(requests.get(index))) {
-            expectedRows.put(requests.get(index), readRows(reader, snapshotId));
-          }
-        }
-        assertThat(actualRows).isNotEmpty().isEqualTo(expectedRows.get(requests.get(index)));
-      }
-    } finally {
-      readers.forEach(ChangelogReader::close);
     }
-    Map<String, Long> counters = new HashMap<>(localClient.describeNodes().getFirst().counters());
-    before.forEach((name, value) -> counters.merge(name, -value, Long::sum));
-    return counters;
+    return snapshotId;
   }
 
   private static List<Object> generateRow(int id, Random random) {
@@ -229,7 +226,9 @@ class PackedDeliveryTest {
     while (reader.getPosition() < endSnapshotId) {
       ChangelogBatch batch = requireNonNull(reader.readBatch());
       for (int row = 0; row < batch.rows().getRowCount(); row++) {
-        rows.add(ArrowValues.readRow(batch.rows(), row).toString());
+        Map<String, ?> values = new LinkedHashMap<>(ArrowValues.readRow(batch.rows(), row));
+        values.remove("_commit_time");
+        rows.add(values.toString());
       }
     }
     return rows;
