@@ -38,3 +38,6 @@ The first size estimate visited every run of each changed bucket, which is sever
 A table's caches are evicted whole: its snapshots share most runs, so evicting one frees almost nothing.
 
 What remains is the cost of a miss: such a table decodes up to 80,000 runs for a commit, and the collector copies them. Collections paused 4.9 of 10 s during the merges.
+
+**Forty writers at once** still filled the heap at commit 21, which four had hidden. Rounds ran in turn, so 55,000 finished merges waited for theirs, each with its input runs and row mappings:
+1.1 million runs in all. A table without pending merges now plans none while the node's pending ones hold half the metadata budget. All 30 commits then finish, the slowest in 39 s, while builds shared the four cores.

@@ -343,6 +343,11 @@ public final class TableEngine {
     return compactionManager.hasDeferredReleases();
   }
 
+  /** Returns the number of runs that pending compactions merge, and so keep in memory. */
+  public long countPendingInputRuns() {
+    return compactionManager.countPendingInputRuns();
+  }
+
   /** Cancels the planned, running and finished compactions. */
   public void forgetCompactions() {
     compactionManager.forgetCompactions();

@@ -102,6 +102,12 @@ public final class CompactionManager {
         || pendingCompactions.stream().anyMatch(compaction -> !compaction.isCancelled());
   }
 
+  public long countPendingInputRuns() {
+    return pendingCompactions.stream()
+        .mapToLong(compaction -> compaction.getPlan().inputs().size())
+        .sum();
+  }
+
   public boolean hasDeferredReleases() {
     return hasDeferredReleases;
   }

@@ -32,6 +32,7 @@ final class OwnedTable {
   private final ServerContext context;
   private final LocalTable table;
   private final CompactionRunner runner;
+  private final PendingMergeBudget budget;
   private final BucketPreloader preloader;
 
   /** The buckets to preload next, or null while no task preloads. */
@@ -43,8 +44,11 @@ final class OwnedTable {
   private volatile OwnerProtocol.@Nullable AssignRequest latestRequest;
   private final AtomicBoolean isCommitterNotified = new AtomicBoolean();
   private volatile long lastRequestNanos;
+  private volatile boolean isPlanDeferred;
 
-  OwnedTable(ServerContext context, LocalTable table, CompactionRunner runner) {
+  OwnedTable(
+      ServerContext context, LocalTable table, CompactionRunner runner, PendingMergeBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.table = table;
     this.runner = runner;
@@ -61,7 +65,11 @@ final class OwnedTable {
         latestRequest = request;
         BucketStateCache.OwnedBuckets owned =
             table.bucketStates().resolveOwnedBuckets(request.buckets());
-        planCompactions(request, owned);
+        isPlanDeferred = !budget.allowsPlan(table.tableId());
+        if (!isPlanDeferred) {
+          planCompactions(request, owned);
+          budget.recordRunCount(table.tableId(), table.engine().countPendingInputRuns());
+        }
         // A table that nobody writes to is not worth the memory and the disk.
         if (previous != null
             && !Arrays.equals(previous.buckets().versions(), request.buckets().versions())
@@ -77,7 +85,7 @@ final class OwnedTable {
     synchronized (runningEpochs) {
       return new OwnerProtocol.AssignResponse(
           engine.hasFinishedCompactions(),
-          engine.hasPendingCompactions() || engine.hasDeferredReleases(),
+          engine.hasPendingCompactions() || engine.hasDeferredReleases() || isPlanDeferred,
           Objects.requireNonNullElse(runningEpochs.peek(), request.epoch()));
     }
   }
@@ -91,6 +99,7 @@ final class OwnedTable {
       boolean isIdle = context.scheduler().getNanoTime() - lastRequestNanos > timeout.toNanos();
       if (isIdle) {
         table.engine().forgetCompactions();
+        budget.recordRunCount(table.tableId(), 0);
       }
       return isIdle;
     } finally {

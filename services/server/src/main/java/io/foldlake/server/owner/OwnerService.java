@@ -38,6 +38,7 @@ public final class OwnerService {
   private final Preparer preparer;
   private final TaskQueue lookupTasks;
   private final CompactionRunner compactionRunner;
+  private final PendingMergeBudget mergeBudget;
   private final Map<String, OwnedTable> ownedTables = new ConcurrentHashMap<>();
   private final Set<Long> runningRequestIds = ConcurrentHashMap.newKeySet();
 
@@ -56,6 +57,7 @@ public final class OwnerService {
             settings.getTaskQueueBytes());
     preparer = new Preparer(context, settings, counters);
     compactionRunner = new CompactionRunner(context.scheduler(), settings, counters);
+    mergeBudget = new PendingMergeBudget(settings.getMetadataBytes() / 2);
     Transport transport = context.transport();
     transport.register(OwnerProtocol.PREPARE, this::prepareBuckets);
     transport.registerAsync(
@@ -87,7 +89,8 @@ public final class OwnerService {
   private OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
     LocalTable table = registry.getTable(request.tableId());
     return ownedTables
-        .computeIfAbsent(request.tableId(), _ -> new OwnedTable(context, table, compactionRunner))
+        .computeIfAbsent(
+            request.tableId(), _ -> new OwnedTable(context, table, compactionRunner, mergeBudget))
         .assignBuckets(request);
   }
 
@@ -150,5 +153,6 @@ public final class OwnerService {
 
   public void releaseTable(String tableId) {
     ownedTables.remove(tableId);
+    mergeBudget.recordRunCount(tableId, 0);
   }
 }
