@@ -74,7 +74,14 @@ public final class JvmOptions {
     // thresholds leave the code of heartbeats and scrapes uncompiled.
     return config.roles().contains(NodeRole.COORDINATOR)
         ? List.of("-XX:+UseSerialGC", "-Xms40m", "-Xmn16m")
-        : List.of("-XX:+UseSerialGC", "-Xms16m", "-Xmn8m", "-XX:CompileThresholdScaling=10");
+        : List.of(
+            "-XX:+UseSerialGC",
+            "-Xms16m",
+            "-Xmn8m",
+            "-XX:CompileThresholdScaling=10",
+            "-XX:-ShrinkHeapInSteps",
+            "-XX:MinHeapFreeRatio=20",
+            "-XX:MaxHeapFreeRatio=30");
   }
 
   private static List<String> deriveLargeHeapOptions(MemoryPlan plan, int coreCount) {

@@ -145,6 +145,9 @@ public final class Node implements AutoCloseable {
                   SpannedDisk.spanRoots(roots),
                   new ChangelogProjector()));
       storageNode.start();
+      if (!config.getMemoryPlan().hasTableRole() && !hasRole(NodeRole.COORDINATOR)) {
+        HeapTrimmer.scheduleTrimming(scheduler);
+      }
     }
     if (config.getMemoryPlan().hasTableRole()) {
       ObjectStore store =

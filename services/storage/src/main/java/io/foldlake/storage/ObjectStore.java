@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,12 @@ public interface ObjectStore {
 
   /** As {@link #list}, for a caller that must know whether the result is complete. */
   default Listing listWithNodes(String namespace) {
-    return new Listing(list(namespace), null, Map.of());
+    return listWithNodes(namespace, _ -> true);
+  }
+
+  /** As {@link #listWithNodes(String)}, in memory for only the selected names. */
+  default Listing listWithNodes(String namespace, Predicate<String> isSelected) {
+    return new Listing(list(namespace).stream().filter(isSelected).toList(), null, Map.of());
   }
 
   /**

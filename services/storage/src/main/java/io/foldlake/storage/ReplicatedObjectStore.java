@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client of the replicated file service, on any node. Thread-safe. */
@@ -168,17 +169,20 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public Listing listWithNodes(String namespace) {
+  public Listing listWithNodes(String namespace, Predicate<String> isSelected) {
     SortedMap<String, Boolean> isIntactByName = new TreeMap<>();
     SortedMap<String, Integer> damagedCopyCounts = new TreeMap<>();
     Set<String> listedNodeIds =
         visitNodes(
             namespace,
             page -> {
-              for (String name : page.names()) {
-                isIntactByName.merge(name, !page.damagedNames().contains(name), Boolean::logicalOr);
+              for (String name : page.names().stream().filter(isSelected).toList()) {
+                boolean isDamaged = page.damagedNames().contains(name);
+                isIntactByName.merge(name, !isDamaged, Boolean::logicalOr);
+                if (isDamaged) {
+                  damagedCopyCounts.merge(name, 1, Integer::sum);
+                }
               }
-              page.damagedNames().forEach(name -> damagedCopyCounts.merge(name, 1, Integer::sum));
             });
     List<String> names = List.copyOf(isIntactByName.keySet());
     damagedCopyCounts.keySet().removeIf(name -> isIntactByName.getOrDefault(name, true));

@@ -89,6 +89,9 @@ class ReplicatedObjectStoreTest {
       store.put("t2/0/other", CONTENT);
       assertThat(store.list("t")).isSorted().containsExactlyInAnyOrderElementsOf(names);
 
+      assertThat(store.listWithNodes("t", names.getLast()::equals).names())
+          .containsExactly(names.getLast());
+
       store.readObject(names.getFirst());
       store.delete(names.subList(0, 15));
 

@@ -129,12 +129,8 @@ final class TableMaintenance implements AutoCloseable {
                 "collect orphans of table " + table.tableName(),
                 orphanInterval,
                 () -> {
-                  long nowNanos = context.scheduler().getNanoTime();
-                  if (isOrphanCollectionDue()
-                      && nowNanos - latestCollectionNanos
-                          >= objectCount * MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT) {
-                    latestCollectionNanos = nowNanos;
-                    runExclusively(this::collectOrphans);
+                  if (isOrphanCollectionDue()) {
+                    runExclusively(this::collectOrphansIfDue);
                   }
                 }));
     periodicTasks.forEach(PeriodicTask::start);
@@ -313,15 +309,29 @@ final class TableMaintenance implements AutoCloseable {
     }
   }
 
+  /** The epoch advances in any case: the catalog check reads the objects of the latest epochs. */
+  private void collectOrphansIfDue() {
+    long nowNanos = context.scheduler().getNanoTime();
+    if (nowNanos - latestCollectionNanos < objectCount * MIN_ORPHAN_INTERVAL_NANOS_PER_OBJECT) {
+      advanceEpoch();
+    } else {
+      latestCollectionNanos = nowNanos;
+      collectOrphans();
+    }
+  }
+
+  private TableState advanceEpoch() {
+    return context
+        .coordinator()
+        .advanceCollectionEpoch(table.tableId(), term, minimumRunningEpoch.getAsLong());
+  }
+
   /**
    * Collects the objects of epochs that ended in an earlier round, so that attempts in progress are
    * not refused.
    */
   private void collectOrphans() {
-    TableState state =
-        context
-            .coordinator()
-            .advanceCollectionEpoch(table.tableId(), term, minimumRunningEpoch.getAsLong());
+    TableState state = advanceEpoch();
     GarbageCollector.Retention retention = loadRetention(state);
     deleteExpiredObjects(retention);
     int orphanCount = collector.deleteOrphans(auditObjects(retention), state.orphanFloor());

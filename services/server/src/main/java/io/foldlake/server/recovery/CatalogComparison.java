@@ -135,7 +135,10 @@ final class CatalogComparison {
           }
           var recovery =
               new TableRecovery(
-                  context, table, getQuorum(), context.store().listWithNodes(table.tableId()));
+                  context,
+                  table,
+                  getQuorum(),
+                  TableRecovery.listPublishableObjects(context.store(), table));
           if (recovery.provesLaterState()) {
             isOld.set(true);
           } else {

@@ -99,7 +99,8 @@ public final class CatalogRecovery {
     if (reports.stream().allMatch(report -> report.error() == null)) {
       clusters.stream()
           .flatMap(cluster -> cluster.catalog().droppedTableIds().stream())
-          .forEach(tableId -> context.store().delete(context.store().list(tableId)));
+          .forEach(tableId ->
+              context.store().visitPages(tableId, page -> context.store().delete(page.names())));
       context.coordinator().copyCatalog(null);
       CatalogCopy.deleteCopies(context.store(), names);
     }

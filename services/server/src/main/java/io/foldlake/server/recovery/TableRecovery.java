@@ -80,6 +80,19 @@ final class TableRecovery {
     collector = new GarbageCollector(copy.tableId(), log, objects);
   }
 
+  /**
+   * Lists what {@link #provesLaterState} and {@link #adoptLastManifest} need. No later head update
+   * can add an object below the orphan floor, where nearly all objects of a long history are.
+   */
+  static ObjectStore.Listing listPublishableObjects(ObjectStore store, TableState copy) {
+    return store.listWithNodes(
+        copy.tableId(),
+        name ->
+            ObjectRef.parseName(name)
+                .filter(object -> object.epoch() >= copy.orphanFloor())
+                .isPresent());
+  }
+
   /** Returns the cluster time of the head. */
   long getTimestampMillis(TableState state) {
     return state.headManifest() == null
