@@ -142,11 +142,15 @@ final class BlockStore {
     }
   }
 
-  /** Caches the blocks of those sections that the cache admits. */
-  void loadAdmittedBlocks() {
+  /**
+   * Caches the blocks of those sections that the cache admits. A row file needs only the index
+   * section, for its dictionaries.
+   */
+  void loadAdmittedBlocks(boolean isIndexOnly) {
     BitSet indexes = new BitSet();
     for (int index = 0; index < cachedBlocks.length; index++) {
-      indexes.set(index, getSection(index).requestAdmission());
+      indexes.set(
+          index, (!isIndexOnly || indexBlocks.get(index)) && getSection(index).requestAdmission());
       if (index == cachedBlocks.length - 1 || indexes.cardinality() == PRELOAD_BLOCK_COUNT) {
         loadBlocks(indexes, new Block[cachedBlocks.length], true);
         indexes.clear();

@@ -162,9 +162,7 @@ final class PositionReader {
     if (rowFileEntry != null && (isRarelyRead || !store.pageSection.requestAdmission())) {
       rowFileEntry.preloadFile();
     }
-    if (!isRarelyRead) {
-      store.loadAdmittedBlocks();
-    }
+    store.loadAdmittedBlocks(isRarelyRead);
   }
 
   void releaseRowFile() {

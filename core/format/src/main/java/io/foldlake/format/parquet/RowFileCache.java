@@ -314,7 +314,7 @@ final class RowFileCache {
     }
     long cacheableBytes = disk.getCacheableBytes();
     synchronized (this) {
-      heldBlocks.shouldBypassCache = fileBytes / 2 > cacheableBytes;
+      heldBlocks.shouldBypassCache = fileBytes > cacheableBytes;
       if (spareBytes < 0 || isNearFileLimit()) {
         record Use(Entry entry, long idleNanos) {}
         long nowNanos = scheduler.getNanoTime();

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -230,14 +231,14 @@ class RowFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void needsNoReadOfTheDataFileAfterAPreload(boolean fitsCache) {
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void needsNoReadOfTheDataFileAfterAPreload(boolean fitsCache, boolean isRarelyRead) {
     DataFile file =
         stored.openFile(
             fitsCache
                 ? new PageCache(64 << 20, new LocalDisk(directory), scheduler)
                 : createCache());
-    file.preloadContent(false);
+    file.preloadContent(isRarelyRead);
     int readCount = stored.readCount;
     var rows = readRows(file);
     assertThat(stored.readCount).isEqualTo(readCount);
