@@ -87,11 +87,14 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void execute(WorkClass workClass, Runnable task) {
-    // A new thread inherits its creator's nice value and cannot lower it again.
-    if (getWorkClass().isElastic()) {
-      timer.execute(() -> execute(workClass, task));
-    } else {
-      requireNonNull(pools.get(workClass)).executor.execute(() -> runTask(task));
+    ThreadPoolExecutor executor = requireNonNull(pools.get(workClass)).executor;
+    Runnable guarded = () -> runTask(task);
+    if (!(Thread.currentThread() instanceof WorkerThread current)
+        || current.workClass.compareTo(workClass) <= 0) {
+      executor.execute(guarded);
+    } else if (!executor.getQueue().offer(guarded)) {
+      // A new thread inherits its creator's nice value and cannot lower it again.
+      timer.execute(() -> executor.execute(guarded));
     }
   }
 

@@ -1,14 +1,12 @@
 package io.foldlake.runtime;
 
-/** A thread that runs the tasks of one class. That of an elastic class has a lower CPU priority. */
+/** A thread that runs the tasks of one class. It has the CPU priority of that class. */
 final class WorkerThread extends Thread {
   final WorkClass workClass;
 
   WorkerThread(WorkClass workClass, Runnable task) {
     super(() -> {
-      if (workClass.isElastic()) {
-        ThreadPriority.lowerCurrentThread();
-      }
+      ThreadPriority.lowerCurrentThread(workClass);
       task.run();
     });
     this.workClass = workClass;

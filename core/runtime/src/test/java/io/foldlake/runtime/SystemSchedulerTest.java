@@ -2,12 +2,14 @@ package io.foldlake.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -35,17 +37,19 @@ class SystemSchedulerTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void lowersThePriorityOfBackgroundTasksOnly() {
+  void givesEachClassItsPriorityWhicheverClassStartsIt() {
+    assumeTrue(readNiceValue() == 0);
     List<Integer> niceValues =
-        CompletableFuture.supplyAsync(
+        scheduler
+            .submit(
+                WorkClass.BACKGROUND,
                 () ->
-                    List.of(
-                        readNiceValue(),
-                        scheduler.submit(SystemSchedulerTest::readNiceValue).join()),
-                scheduler.getExecutor(WorkClass.BACKGROUND))
+                    Arrays.stream(WorkClass.values())
+                        .map(workClass ->
+                            scheduler.submit(workClass, SystemSchedulerTest::readNiceValue).join())
+                        .toList())
             .join();
-    assertThat(niceValues)
-        .containsExactly(Math.max(readNiceValue(), ThreadPriority.LOW_NICE_VALUE), readNiceValue());
+    assertThat(niceValues).containsExactly(0, 5, 9, 17, 17);
   }
 
   @Test

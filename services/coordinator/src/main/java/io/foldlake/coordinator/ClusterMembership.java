@@ -12,6 +12,7 @@ import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Limits;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -69,7 +70,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
       CoordinatorClient client, NodeInfo localNode, @Nullable String objectStore) {
     Limits.checkCommand(new Command.RegisterNode(localNode, objectStore));
     ClusterMembership membership = new ClusterMembership(client, localNode, objectStore);
-    client.getScheduler().execute(membership::sendHeartbeats);
+    client.getScheduler().execute(WorkClass.CONTROL, membership::sendHeartbeats);
     return membership;
   }
 

@@ -31,6 +31,7 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -407,7 +408,7 @@ public final class CoordinatorService implements AutoCloseable {
     probes.forEach(probe -> probe.complete(leader));
     LOG.info(
         "nodeId={} leads the coordinator group in term={}", nodeId, started.getLeadership().term());
-    scheduler.execute(() -> detectFailures(started));
+    scheduler.execute(WorkClass.CONTROL, () -> detectFailures(started));
     scheduler.execute(() -> planPlacement(started));
     scheduler.execute(() -> followWallClocks(started));
   }

@@ -4,6 +4,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.ThreadPriority;
+import io.foldlake.runtime.WorkClass;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -77,9 +78,16 @@ public final class NodeMain {
       if (config.getMemoryPlan().hasTableRole()) {
         WarmUp.tryWarmUp(config.dataDirectory(), config.roles().contains(NodeRole.GATEWAY));
         // New traffic starts minutes of compilation, which would take half of a single core.
-        ProcessStatistics.listOptimizerThreadIds().forEach(ThreadPriority::lowerLinuxThread);
+        lowerJvmThreads("C2 ", WorkClass.INTERACTIVE);
+        lowerJvmThreads("C1 ", WorkClass.COMMIT);
+        lowerJvmThreads("G1 Conc", WorkClass.COMMIT);
       }
       Thread.currentThread().join();
     }
+  }
+
+  private static void lowerJvmThreads(String namePrefix, WorkClass workClass) {
+    ProcessStatistics.listThreadIds(namePrefix)
+        .forEach(threadId -> ThreadPriority.lowerLinuxThread(threadId, workClass));
   }
 }

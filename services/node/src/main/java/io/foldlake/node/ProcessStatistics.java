@@ -28,11 +28,11 @@ final class ProcessStatistics {
 
   private ProcessStatistics() {}
 
-  /** Returns the kernel's ids of the threads of the optimizing compiler. */
-  static synchronized List<Integer> listOptimizerThreadIds() {
+  /** Returns the kernel's ids of the threads with a name. */
+  static synchronized List<Integer> listThreadIds(String namePrefix) {
     updateThreadNames();
     return namesByThread.entrySet().stream()
-        .filter(thread -> thread.getValue().startsWith("C2 "))
+        .filter(thread -> thread.getValue().startsWith(namePrefix))
         .map(thread -> Integer.valueOf(thread.getKey().toFile().getName()))
         .toList();
   }
