@@ -114,10 +114,11 @@ final class LeaderConnection {
       } catch (RpcException e) {
         lastFailure = e;
       }
-      forgetLeader(target);
       if (scheduler.getNanoTime() - startNanos >= attemptTimeout.toNanos()) {
+        // The cause can be this node's own queue. Forgetting the leader would also stop heartbeats.
         attemptTimeout = attemptTimeout.multipliedBy(2);
       } else {
+        forgetLeader(target);
         scheduler.sleep(backoff.takeDelay());
       }
     }

@@ -89,6 +89,16 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void keepsTheLeaderWhenOnlyReadsTimeOut() {
+    String tableId = client.createTable("orders", new byte[0]).tableId();
+    network.loseRequests(CoordinatorProtocol.FIND_LEADER.name(), "a:1");
+    network.loseRequests(CoordinatorProtocol.GET_TABLE.name(), "a:1");
+    assertThatThrownBy(() -> client.getTable(tableId))
+        .hasMessageStartingWith("TEMPORARILY_REFUSED");
+    assertThat(client.getTableByName("orders").tableId()).isEqualTo(tableId);
+  }
+
+  @Test
   void createsReadsAndDropsTables() {
     TableState created = client.createTable("orders", new byte[] {1, 2});
     assertThat(created.tableId()).matches("[0-9a-f]{16}");

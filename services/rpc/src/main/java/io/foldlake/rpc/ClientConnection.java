@@ -3,6 +3,7 @@ package io.foldlake.rpc;
 import io.foldlake.runtime.WorkClass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.HashMap;
@@ -27,10 +28,10 @@ final class ClientConnection extends Connection {
   private static final int CLOSE_TICKS = 80;
 
   /**
-   * A peer that has accepted the socket may have hundreds of TLS handshakes queued. Replacing the
-   * connection would add another one to that queue.
+   * For a peer that is reachable but slow. A new connection from each of its peers would add
+   * hundreds of TLS handshakes to its work.
    */
-  private static final int HANDSHAKE_RETIRE_TICKS = 32;
+  private static final int SLOW_PEER_RETIRE_TICKS = 32;
 
   private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
   private boolean isTickScheduled;
@@ -101,7 +102,8 @@ final class ClientConnection extends Connection {
     } else if (isAnswerExpected && silentTickCount == RETIRE_TICKS / 2) {
       enqueueMessage(new OutboundMessage(OutboundMessage.Kind.PING, 0, List.of()));
     }
-    isRetired |= isAnswerExpected && silentTickCount >= getRetireTicks();
+    isRetired |=
+        isAnswerExpected && silentTickCount >= RETIRE_TICKS && silentTickCount >= getRetireTicks();
     if (silentTickCount >= CLOSE_TICKS) {
       closeAfterFailure(
           new IOException("received nothing for duration_ms=" + CLOSE_TICKS * TICK_MILLIS));
@@ -112,12 +114,17 @@ final class ClientConnection extends Connection {
     }
   }
 
+  /** Returns whether the peer's kernel acknowledges what is sent, where that can be seen. */
+  private boolean isPathIntact() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().retransmits() == 0;
+  }
+
   private int getRetireTicks() {
-    return !hasReceivedInput
-            && channel.isActive()
-            && channel.pipeline().get(SslHandler.class) != null
-        ? HANDSHAKE_RETIRE_TICKS
-        : RETIRE_TICKS;
+    boolean isInHandshake =
+        !hasReceivedInput && channel.isActive() && channel.pipeline().get(SslHandler.class) != null;
+    return isInHandshake || isPathIntact() ? SLOW_PEER_RETIRE_TICKS : RETIRE_TICKS;
   }
 
   @Override

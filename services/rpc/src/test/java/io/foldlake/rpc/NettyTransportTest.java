@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -223,6 +225,24 @@ class NettyTransportTest {
         timeoutCount++;
       }
       assertThat(timeoutCount).isBetween(1, 29);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsConnectionToSlowPeer() throws IOException {
+    try (var proxy = new FaultInjectingProxy(address)) {
+      Futures.join(client.call(proxy.getAddress(), ECHO, createPayload(0), TIMEOUT));
+      Long connectCount = client.getCounters().get("transport_connect_count");
+      proxy.stallOpenConnections();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() ->
+                Futures.join(
+                    client.call(
+                        proxy.getAddress(), ECHO, createPayload(0), Duration.ofMillis(1500))))
+            .isInstanceOf(RpcException.class);
+      }
+      assertThat(client.getCounters()).containsEntry("transport_connect_count", connectCount);
     }
   }
 
