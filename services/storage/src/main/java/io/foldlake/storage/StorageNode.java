@@ -37,9 +37,9 @@ public final class StorageNode implements AutoCloseable {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
 
   private static final long COPY_BYTES_PER_SECOND = 64L << 20;
-  private static final long SCRUB_BYTES_PER_SECOND = 4L << 20;
+  private static final long SCRUB_BYTES_PER_SECOND = 1L << 20;
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
-  private static final long MIN_SCRUB_PAUSE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final Duration SCRUB_PAUSE = Duration.ofSeconds(30);
   private static final int MAX_CONCURRENT_READ_COUNT = 48;
   private static final int MAX_CONCURRENT_PROJECTION_COUNT = 8;
   private static final int MAX_CONCURRENT_PROBE_COUNT = 8;
@@ -328,7 +328,6 @@ public final class StorageNode implements AutoCloseable {
       if (scheduler.await(closed, pause)) {
         return;
       }
-      long startNanos = scheduler.getNanoTime();
       try {
         ObjectListings listings = objects.getListings();
         for (var page = listings.readPage(listings.startListing());
@@ -341,9 +340,7 @@ public final class StorageNode implements AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Cannot list the objects to scrub: {}", e.toString());
       }
-      pause =
-          Duration.ofNanos(
-              Math.max(MIN_SCRUB_PAUSE_NANOS, 4 * (scheduler.getNanoTime() - startNanos)));
+      pause = SCRUB_PAUSE;
     }
   }
 
