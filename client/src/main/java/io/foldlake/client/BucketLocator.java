@@ -2,8 +2,12 @@ package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,14 +20,18 @@ final class BucketLocator {
   private static final long FIRST_REPLY_TIMEOUT_MILLIS = 1000;
 
   /**
-   * @param owners the node id of each bucket's owner, or none if they are unknown
-   * @param isPartitioned whether the changelog is best read from the owners
+   * @param lookupNodes the node id for the lookups of each bucket, or none if they are unknown
+   * @param changelogNodes the node id from which this client reads the changelog of each bucket, or
+   *     none for a single stream
+   * @param commitGateways the node ids to prefer for small commits, or none for any
    */
-  record Locations(List<String> owners, boolean isPartitioned) {}
+  record Locations(
+      List<String> lookupNodes, List<String> changelogNodes, List<String> commitGateways) {}
 
   private final Table table;
   private final Duration refreshInterval;
-  private volatile Locations locations = new Locations(List.of(), false);
+  private final long relaySeed = ThreadLocalRandom.current().nextLong();
+  private volatile Locations locations = new Locations(List.of(), List.of(), List.of());
   private CompletableFuture<Void> refresh = CompletableFuture.completedFuture(null);
   private long nextRefreshNanos = System.nanoTime();
 
@@ -49,8 +57,8 @@ final class BucketLocator {
     return locations;
   }
 
-  /** Gives the first request of a reader time to be answered. */
-  void awaitLocations(long afterSnapshotId) {
+  /** Gives the first request time to be answered. */
+  void awaitLocations(@Nullable Long afterSnapshotId) {
     var unused = getLocations(afterSnapshotId);
     UnaryCall.awaitResult(
         refresh
@@ -58,8 +66,31 @@ final class BucketLocator {
             .completeOnTimeout(false, FIRST_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
   }
 
+  private static List<String> replaceOwners(List<String> owners, Map<String, String> relays) {
+    return owners.stream().map(owner -> relays.getOrDefault(owner, owner)).toList();
+  }
+
   private void updateLocations(JsonNode reply) {
     List<String> owners = Json.convertList(reply.required("bucket_owners"), String.class);
-    locations = new Locations(owners, reply.required("partitioned").asBoolean());
+    Map<String, String> readerRelays = new HashMap<>();
+    Map<String, String> lookupRelays = new HashMap<>();
+    for (JsonNode relay : reply.path("relays")) {
+      String owner = relay.required("owner").asText();
+      // The draw is stable, so that a larger share only adds readers.
+      if (new SplittableRandom(relaySeed + owner.hashCode()).nextInt(100)
+          < relay.required("reader_percent").asInt()) {
+        readerRelays.put(owner, relay.required("node").asText());
+      }
+      if (relay.required("lookups").asBoolean()) {
+        lookupRelays.put(owner, relay.required("node").asText());
+      }
+    }
+    locations =
+        new Locations(
+            replaceOwners(owners, lookupRelays),
+            reply.required("partitioned").asBoolean()
+                ? replaceOwners(owners, readerRelays)
+                : List.of(),
+            Json.convertList(reply.required("commit_gateways"), String.class));
   }
 }

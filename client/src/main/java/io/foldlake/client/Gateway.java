@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call that waits in silence causes a health check on the same connection. A gateway that
  * answers it keeps its calls, however long they take. One that sends nothing at all until the check
- * times out loses its calls, which move to other gateways. It keeps the connection and the check
- * for longer: a paused node would otherwise resume to a handshake from each of its clients, and
- * miss their next check as well.
+ * times out loses its calls, which move to other gateways. That takes longer if the cluster still
+ * hears from its node, since the others would fetch the same data from it at a higher cost. It
+ * keeps the connection and the check for longer: a paused node would otherwise resume to a
+ * handshake from each of its clients, and miss their next check as well.
  */
 final class Gateway {
   /** What is known of a gateway, from best to worst. */
@@ -31,7 +32,13 @@ final class Gateway {
     UNRESPONSIVE
   }
 
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+  static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+  /**
+   * The silence before a health check of a node that is alive: busy, or cut off only from this
+   * client.
+   */
+  private static final long LIVE_NODE_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   /** Replaces a connection that is probably dead. */
   private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -43,6 +50,7 @@ final class Gateway {
   private final String endpoint;
   private final Endpoint address;
   private final Function<Endpoint, ManagedChannel> channelFactory;
+  private final LivenessReports liveness;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
   private @Nullable ManagedChannel channel;
   private @Nullable GatewayCall healthCheck;
@@ -53,7 +61,11 @@ final class Gateway {
   private volatile boolean isIsolated;
   private volatile boolean hasResponded;
 
-  Gateway(String endpoint, Function<Endpoint, ManagedChannel> channelFactory) {
+  Gateway(
+      String endpoint,
+      Function<Endpoint, ManagedChannel> channelFactory,
+      LivenessReports liveness) {
+    this.liveness = liveness;
     this.channelFactory = channelFactory;
     this.address = Endpoint.parseEndpoint(endpoint);
     this.endpoint = address.toString();
@@ -123,18 +135,24 @@ final class Gateway {
    * Runs one step of the failure detector; {@code bestAlternative} is the best health among the
    * other gateways.
    */
-  synchronized void checkHealth(Health bestAlternative, SuspicionTimeout timeout) {
+  synchronized void checkHealth(
+      @Nullable String nodeId, Health bestAlternative, SuspicionTimeout timeout) {
     if (isClosed) {
       return;
     }
     long nowNanos = System.nanoTime();
     long checkAgeNanos = nowNanos - healthCheckNanos;
+    long silenceNanos = getSilenceNanos(nowNanos);
+    boolean isAlive = nodeId != null && liveness.isAlive(nodeId, nowNanos - silenceNanos);
     if (healthCheck != null) {
-      long silenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
-      if (silenceNanos > CONNECTION_TIMEOUT_NANOS) {
+      long checkSilenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
+      if (checkSilenceNanos > CONNECTION_TIMEOUT_NANOS) {
         closeConnection(UNANSWERED_CHECK);
       } else if (bestAlternative != Health.UNRESPONSIVE
-          && silenceNanos > timeout.getTimeoutNanos(nowNanos)) {
+          && checkSilenceNanos > SILENCE_NANOS
+          && silenceNanos
+              > (isAlive ? LIVE_NODE_SILENCE_NANOS : SILENCE_NANOS)
+                  + timeout.getTimeoutNanos(nowNanos)) {
         if (!isUnresponsive) {
           timeout.recordSuspicion(nowNanos);
         }
@@ -144,12 +162,22 @@ final class Gateway {
             .forEach(call -> call.cancelCall(UNANSWERED_CHECK));
       }
     } else if (isIsolated && bestAlternative == Health.HEALTHY && !calls.isEmpty()) {
-      closeConnection("the gateway cannot reach the coordinator");
+      calls.forEach(call -> call.cancelCall("the gateway cannot reach the coordinator"));
     } else if (checkAgeNanos > SILENCE_NANOS
         && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
-            || calls.stream().anyMatch(call -> call.getSilenceNanos(nowNanos) > SILENCE_NANOS))) {
+            || silenceNanos
+                > (isAlive
+                    ? LIVE_NODE_SILENCE_NANOS
+                    : nodeId == null ? SILENCE_NANOS : 2 * SILENCE_NANOS))) {
       startHealthCheck();
     }
+  }
+
+  /** Returns how long a call has waited without any answer from this gateway. */
+  long getSilenceNanos(long nowNanos) {
+    return Math.min(
+        nowNanos - lastResponseNanos,
+        calls.stream().mapToLong(call -> call.getSilenceNanos(nowNanos)).max().orElse(0));
   }
 
   /** Returns whether the current connection has delivered an answer. */
@@ -164,7 +192,7 @@ final class Gateway {
   /** Also opens the connection, if there is none. */
   synchronized void startHealthCheck() {
     healthCheckNanos = System.nanoTime();
-    GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener());
+    GatewayCall call = startCall(FlightMethod.DO_ACTION, new HealthListener(healthCheckNanos));
     healthCheck = call;
     call.requestMessages(1);
     call.sendMessage(encodeAction("check_health", Json.encodeObject()));
@@ -195,9 +223,19 @@ final class Gateway {
   }
 
   private final class HealthListener implements GatewayCall.Listener {
+    private final long requestNanos;
+
+    HealthListener(long requestNanos) {
+      this.requestNanos = requestNanos;
+    }
+
     @Override
     public void handleMessage(GatewayCall call, byte[] message) {
-      isIsolated = !parseActionResult(message).path("connected").asBoolean(true);
+      JsonNode reply = parseActionResult(message);
+      isIsolated = !reply.path("connected").asBoolean(true);
+      if (!isIsolated) {
+        liveness.addReport(reply, requestNanos);
+      }
     }
 
     @Override

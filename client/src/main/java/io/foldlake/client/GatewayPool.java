@@ -1,7 +1,6 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foldlake.common.KeyHash;
 import io.grpc.ManagedChannel;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,8 +34,6 @@ final class GatewayPool implements AutoCloseable {
   /** The same bound for a client that reads, which also connects to the owners of buckets. */
   private static final int MAX_OWNER_COUNT = 64;
 
-  private static final int MIN_COMMIT_GATEWAY_COUNT = 8;
-  private static final int NODES_PER_COMMIT_GATEWAY = 4;
   private static final int MAX_WINDOW_BYTES = 4 << 20;
   private static final int TOTAL_WINDOW_BYTES = 32 << 20;
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -46,13 +42,16 @@ final class GatewayPool implements AutoCloseable {
   private final List<Gateway> gateways = new CopyOnWriteArrayList<>();
   private final Map<String, Gateway> gatewaysByEndpoint = new HashMap<>();
   private final SuspicionTimeout suspicionTimeout = new SuspicionTimeout();
+  private final LivenessReports liveness = new LivenessReports();
   private final int configuredCount;
   private final AtomicInteger nextIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 16));
   private final ScheduledExecutorService timer;
   private volatile Map<String, String> endpointsByNodeId = Map.of();
+  private volatile Map<String, String> nodeIdsByEndpoint = Map.of();
   private volatile @Nullable SslContext tlsContext;
   private @Nullable Gateway connectingGateway;
+  private long nextReportNanos = System.nanoTime();
   private volatile long nextDiscoveryNanos = System.nanoTime();
 
   GatewayPool(ClientOptions options) {
@@ -104,26 +103,14 @@ final class GatewayPool implements AutoCloseable {
     return candidates.get(Math.floorMod(nextIndex.getAndIncrement(), candidates.size()));
   }
 
-  /**
-   * Returns a healthy one of the gateways that all clients prefer for small commits to a table, or
-   * null in a small cluster. Every owner fetches from every gateway with a commit, for every
-   * snapshot.
-   */
-  @Nullable Gateway selectCommitGateway(String tableId) {
-    Set<String> nodeIds = endpointsByNodeId.keySet();
-    if (nodeIds.size() <= MIN_COMMIT_GATEWAY_COUNT) {
-      return null;
+  /** Returns the next healthy gateway of {@code nodeIds} in round-robin order, or null. */
+  @Nullable Gateway selectNodeGateway(List<String> nodeIds) {
+    Gateway gateway = null;
+    for (int attempt = 0; gateway == null && attempt < nodeIds.size(); attempt++) {
+      gateway =
+          findNodeGateway(nodeIds.get(Math.floorMod(nextIndex.getAndIncrement(), nodeIds.size())));
     }
-    List<String> preferredIds =
-        nodeIds.stream()
-            .sorted(
-                Comparator.comparingLong(nodeId ->
-                    KeyHash.hashLong(
-                        (long) tableId.hashCode() << Integer.SIZE ^ nodeId.hashCode())))
-            .limit(Math.max(MIN_COMMIT_GATEWAY_COUNT, nodeIds.size() / NODES_PER_COMMIT_GATEWAY))
-            .toList();
-    return findNodeGateway(
-        preferredIds.get(Math.floorMod(nextIndex.getAndIncrement(), preferredIds.size())));
+    return gateway;
   }
 
   /** Returns whether discovery has found more than one gateway. */
@@ -176,11 +163,34 @@ final class GatewayPool implements AutoCloseable {
     for (Gateway gateway : gateways) {
       int index = best.get(0).getKey().equals(gateway) ? 1 : 0;
       gateway.checkHealth(
+          nodeIdsByEndpoint.get(gateway.getEndpoint()),
           index < best.size() ? best.get(index).getValue() : Gateway.Health.UNRESPONSIVE,
           suspicionTimeout);
     }
+    requestLivenessReport();
     if (options.isDiscoveryEnabled() && System.nanoTime() - nextDiscoveryNanos > 0) {
       var unused = discoverGateways();
+    }
+  }
+
+  /** While a gateway is silent, asks others whether its node has failed. */
+  private void requestLivenessReport() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextReportNanos >= 0
+        && gateways.stream()
+            .anyMatch(gateway ->
+                gateway.getHealth() != Gateway.Health.UNRESPONSIVE
+                    && gateway.getSilenceNanos(nowNanos) > Gateway.SILENCE_NANOS)) {
+      nextReportNanos = nowNanos + Gateway.SILENCE_NANOS;
+      List<Gateway> candidates = new ArrayList<>(gateways);
+      Collections.shuffle(candidates);
+      candidates.stream()
+          .filter(gateway ->
+              gateway.getHealth() == Gateway.Health.HEALTHY
+                  && !gateway.isCheckingHealth()
+                  && gateway.getSilenceNanos(nowNanos) <= Gateway.SILENCE_NANOS)
+          .max(Comparator.comparing(Gateway::isConnected))
+          .ifPresent(Gateway::startHealthCheck);
     }
   }
 
@@ -204,6 +214,7 @@ final class GatewayPool implements AutoCloseable {
   private synchronized void updateGateways(JsonNode nodes) {
     List<String> aliveEndpoints = new ArrayList<>();
     Map<String, String> endpoints = new HashMap<>();
+    Map<String, String> nodeIds = new HashMap<>();
     for (JsonNode node : nodes) {
       boolean isGateway = false;
       for (JsonNode role : node.path("roles")) {
@@ -214,10 +225,12 @@ final class GatewayPool implements AutoCloseable {
         aliveEndpoints.add(endpoint);
         if (node.has("id")) {
           endpoints.put(node.get("id").asText(), endpoint);
+          nodeIds.put(endpoint, node.get("id").asText());
         }
       }
     }
     endpointsByNodeId = endpoints;
+    nodeIdsByEndpoint = nodeIds;
     for (Gateway gateway : List.copyOf(gateways).subList(configuredCount, gateways.size())) {
       if (gateway.getHealth() == Gateway.Health.UNRESPONSIVE
           && !aliveEndpoints.contains(gateway.getEndpoint())) {
@@ -237,7 +250,7 @@ final class GatewayPool implements AutoCloseable {
   /** {@code endpoint} is in the form of {@link Endpoint#toString}. */
   private void addGateway(String endpoint) {
     if (!gatewaysByEndpoint.containsKey(endpoint)) {
-      Gateway added = new Gateway(endpoint, this::openChannel);
+      Gateway added = new Gateway(endpoint, this::openChannel, liveness);
       gatewaysByEndpoint.put(endpoint, added);
       gateways.add(added);
     }

@@ -38,7 +38,7 @@ public final class LookupSession implements AutoCloseable {
     this.table = table.copyHandle();
     this.snapshotId = snapshotId;
     this.columns = columns;
-    this.locator = new BucketLocator(this.table, Duration.ofSeconds(10));
+    this.locator = new BucketLocator(this.table, Duration.ofSeconds(4));
   }
 
   /**
@@ -91,7 +91,8 @@ public final class LookupSession implements AutoCloseable {
 
   /** Several keys need one snapshot of several owners, which a gateway provides. */
   private @Nullable Gateway findOwnerGateway(VectorSchemaRoot keys) {
-    List<String> owners = keys.getRowCount() == 1 ? locator.getLocations(null).owners() : List.of();
+    List<String> owners =
+        keys.getRowCount() == 1 ? locator.getLocations(null).lookupNodes() : List.of();
     int bucket =
         owners.isEmpty() ? -1 : KeyBuckets.findBucket(keys, table.getPrimaryKey(), owners.size());
     return bucket < 0 ? null : table.getPool().findConnectedGateway(owners.get(bucket));

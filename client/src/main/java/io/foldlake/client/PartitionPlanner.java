@@ -24,7 +24,7 @@ final class PartitionPlanner {
       BucketLocator.Locations locations,
       @Nullable List<Integer> selectedBuckets,
       Function<String, @Nullable Gateway> findGateway) {
-    List<String> owners = locations.isPartitioned() ? locations.owners() : List.of();
+    List<String> owners = locations.changelogNodes();
     Set<Integer> selected = selectedBuckets == null ? null : new HashSet<>(selectedBuckets);
     Map<String, Optional<Gateway>> gateways = new LinkedHashMap<>();
     for (int bucket = 0; bucket < owners.size(); bucket++) {

@@ -5,6 +5,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +41,7 @@ public final class TableWriter implements AutoCloseable {
   private final @Nullable Long writerEpoch;
   private final @Nullable String initialSourcePosition;
   private final long schemaSnapshotId;
+  private final BucketLocator locator;
   private final RequestPipeline<CommitResult> pipeline;
 
   TableWriter(
@@ -53,6 +55,9 @@ public final class TableWriter implements AutoCloseable {
     this.writerId = writerId;
     this.writerEpoch = writerEpoch;
     this.schemaSnapshotId = table.getSchemaSnapshotId();
+    this.locator = new BucketLocator(table, Duration.ofSeconds(10));
+    // A busy writer stays with its first gateway.
+    locator.awaitLocations(null);
     this.pipeline =
         new RequestPipeline<>(
             table.getPool(), FlightMethod.DO_PUT, new CommitProtocol(), firstSequence);
@@ -181,7 +186,7 @@ public final class TableWriter implements AutoCloseable {
     @Override
     public @Nullable Gateway findPreferredGateway(long requestBytes) {
       return requestBytes < LARGE_COMMIT_BYTES
-          ? table.getPool().selectCommitGateway(table.getTableId())
+          ? table.getPool().selectNodeGateway(locator.getLocations(null).commitGateways())
           : null;
     }
 

@@ -12,6 +12,7 @@ import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -141,6 +142,18 @@ class ChangelogMergerTest extends ScriptedClusterTest {
       assertThat(reader.readBatch()).isNull();
     }
     assertThat(describeStreams()).containsExactlyInAnyOrder("1[0, 4]", "2[1, 5]", "3[2, 3]");
+  }
+
+  @Test
+  void readsRelayedOwnerFromItsRelay() {
+    cluster.relays =
+        List.of(
+            Map.of("owner", "n1", "node", "n3", "reader_percent", 100, "lookups", false),
+            Map.of("owner", "n2", "node", "n0", "reader_percent", 0, "lookups", true));
+    try (ChangelogReader reader = openReader(table, 50)) {
+      assertThat(pollChanges(reader, 50)).isEqualTo(listIds(50));
+    }
+    assertThat(describeStreams()).containsExactlyInAnyOrder("3[0, 2, 3, 4]", "2[1, 5]");
   }
 
   @Test

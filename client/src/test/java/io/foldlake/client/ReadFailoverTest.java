@@ -10,6 +10,7 @@ import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -118,6 +119,39 @@ class ReadFailoverTest extends ScriptedClusterTest {
       firstGateway.get().proxy.pauseForwarding();
       assertThat(readChanges(reader)).isEqualTo(createRange(100, 200));
     }
+  }
+
+  @Test
+  void asksOtherGatewaysBeforeItLeavesLiveNode() {
+    cluster.suspectedNodeIds = List.of();
+    AtomicReference<ScriptedCluster.FakeGateway> firstGateway = new AtomicReference<>();
+    cluster.script =
+        exchange -> {
+          if (firstGateway.compareAndSet(null, exchange.gateway)) {
+            Thread.sleep(Long.MAX_VALUE);
+          }
+          sendSection(exchange, 1, "end_of_snapshot", 0, new AtomicInteger());
+        };
+    try (ChangelogReader reader =
+        table.openChangelogReader(ChangelogRequest.startAfter(0).withEndSnapshotId(1L))) {
+      firstGateway.get().proxy.pauseForwarding();
+      assertThat(readChanges(reader)).isEqualTo(createRange(100, 200));
+    }
+    assertThat(cluster.gateways)
+        .anyMatch(
+            gateway -> !gateway.equals(firstGateway.get()) && gateway.healthCheckCount.get() > 1);
+  }
+
+  @Test
+  void locatesLookupsAtTheRelayOfTheirOwner() {
+    cluster.bucketOwners = List.of(0, 0, 0, 0);
+    cluster.relays =
+        List.of(Map.of("owner", "n0", "node", "n1", "reader_percent", 100, "lookups", true));
+    BucketLocator locator = new BucketLocator(table, Duration.ofSeconds(10));
+    while (locator.getLocations(null).lookupNodes().isEmpty()) {
+      locator.awaitLocations(null);
+    }
+    assertThat(locator.getLocations(null).lookupNodes()).containsOnly("n1");
   }
 
   @Test

@@ -113,6 +113,12 @@ final class ScriptedCluster implements AutoCloseable {
   /** The reply to {@code locate_buckets}, as indexes of {@link #gateways}. */
   volatile List<Integer> bucketOwners = List.of();
 
+  volatile List<Integer> commitGateways = List.of();
+  volatile List<Map<String, Object>> relays = List.of();
+
+  /** By default, a gateway that is silent has failed. */
+  volatile List<String> suspectedNodeIds = List.of("n0", "n1", "n2", "n3");
+
   private final BufferAllocator allocator = new RootAllocator();
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
@@ -165,6 +171,7 @@ final class ScriptedCluster implements AutoCloseable {
   final class FakeGateway extends NoOpFlightProducer {
     final FlightServer server;
     final PausableProxy proxy;
+    final AtomicInteger healthCheckCount = new AtomicInteger();
     volatile boolean isConnected = true;
 
     FakeGateway() throws IOException {
@@ -186,13 +193,21 @@ final class ScriptedCluster implements AutoCloseable {
       listener.onNext(
           new Result(
               switch (action.getType()) {
-                case "check_health" -> Json.encodeObject("connected", isConnected);
+                case "check_health" -> {
+                  healthCheckCount.incrementAndGet();
+                  yield Json.encodeObject(
+                      "connected", isConnected, "suspected_nodes", suspectedNodeIds);
+                }
                 case "locate_buckets" ->
                     Json.encodeObject(
                         "bucket_owners",
                         bucketOwners.stream().map(index -> "n" + index).toList(),
                         "partitioned",
-                        !bucketOwners.isEmpty());
+                        !bucketOwners.isEmpty(),
+                        "relays",
+                        relays,
+                        "commit_gateways",
+                        commitGateways.stream().map(index -> "n" + index).toList());
                 case "describe_cluster" ->
                     Json.encodeObject(
                         "nodes",

@@ -8,6 +8,7 @@ import io.foldlake.common.FoldlakeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -37,6 +38,23 @@ class TableWriterTest extends ScriptedClusterTest {
     try (VectorSchemaRoot rows = ScriptedCluster.createRows(client, List.of(ids))) {
       return writer.commitRows(rows);
     }
+  }
+
+  @Test
+  void sendsSmallCommitsToTheTablesCommitGateways() {
+    cluster.commitGateways = List.of(1);
+    Set<ScriptedCluster.FakeGateway> used = ConcurrentHashMap.newKeySet();
+    cluster.script =
+        exchange -> {
+          used.add(exchange.gateway);
+          publishCommits(exchange);
+        };
+    for (int index = 0; index < 4; index++) {
+      try (TableWriter writer = table.openWriter()) {
+        commitIds(writer, 1L);
+      }
+    }
+    assertThat(used).containsExactly(cluster.gateways.get(1));
   }
 
   @Test

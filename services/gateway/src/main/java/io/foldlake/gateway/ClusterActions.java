@@ -36,7 +36,11 @@ final class ClusterActions {
 
   private Object checkHealth(JsonRequest request) {
     request.allowFields();
-    return buildObject("connected", context.nodes().isConnected());
+    return buildObject(
+        "connected",
+        context.nodes().isConnected(),
+        "suspected_nodes",
+        context.nodes().getSuspectedNodeIds());
   }
 
   private Object describeCluster(JsonRequest request) {

@@ -4,11 +4,14 @@ import static io.foldlake.gateway.JsonRequest.buildObject;
 
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.protocol.RoutingHints;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 
-/** Serves {@code locate_buckets}, from which clients route lookups and changelog streams. */
+/**
+ * Serves {@code locate_buckets}, from which clients route commits, lookups and changelog streams.
+ */
 final class LocateAction {
   private static final int SAMPLED_SNAPSHOT_COUNT = 16;
 
@@ -22,9 +25,25 @@ final class LocateAction {
         request.allowFields("after_snapshot_id").findSnapshotId("after_snapshot_id");
     TableHandle table = context.openTable(request);
     List<String> owners = table.getBucketOwners();
+    RoutingHints hints = table.getRoutingHints();
     return buildObject(
         "bucket_owners",
         owners,
+        "commit_gateways",
+        hints.commitGateways(),
+        "relays",
+        hints.relays().entrySet().stream()
+            .map(relay ->
+                buildObject(
+                    "owner",
+                    relay.getKey(),
+                    "node",
+                    relay.getValue().nodeId(),
+                    "reader_percent",
+                    relay.getValue().readerPercent(),
+                    "lookups",
+                    relay.getValue().takesLookups()))
+            .toList(),
         "partitioned",
         afterSnapshotId != null
             && shouldPartition(table, afterSnapshotId, Set.copyOf(owners).size()));

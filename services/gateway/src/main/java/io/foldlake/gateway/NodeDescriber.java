@@ -1,5 +1,6 @@
 package io.foldlake.gateway;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -16,5 +17,10 @@ public interface NodeDescriber {
   /** Returns whether this node has recently reached the coordinator. Does not block. */
   default boolean isConnected() {
     return true;
+  }
+
+  /** Returns the ids of the nodes whose heartbeats the coordinator misses. Does not block. */
+  default Collection<String> getSuspectedNodeIds() {
+    return List.of();
   }
 }

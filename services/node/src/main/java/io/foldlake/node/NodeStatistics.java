@@ -8,6 +8,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.server.LatencyHistogram;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,6 +103,11 @@ final class NodeStatistics implements NodeDescriber {
   @Override
   public boolean isConnected() {
     return membership.hasReachedLeaderWithin(CONNECTION_TIMEOUT);
+  }
+
+  @Override
+  public Collection<String> getSuspectedNodeIds() {
+    return membership.getView().suspectedNodeIds();
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.PositionList;
@@ -273,6 +274,11 @@ final class ClusterTable implements TableHandle {
   @Override
   public List<String> getBucketOwners() {
     return channel.awaitBucketOwners();
+  }
+
+  @Override
+  public RoutingHints getRoutingHints() {
+    return channel.getHints();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.RoutingHints;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class CommitterChannel {
   private volatile boolean isClosed;
   private volatile long lastUseNanos;
   private volatile List<String> bucketOwners = List.of();
+  private volatile RoutingHints hints = RoutingHints.NONE;
   private volatile int ownerCount;
 
   /** Its mutable fields are guarded by the channel's monitor. */
@@ -108,6 +110,10 @@ final class CommitterChannel {
     scheduler.await(signal, OWNERS_TIMEOUT);
     signal.complete(null);
     return bucketOwners;
+  }
+
+  RoutingHints getHints() {
+    return hints;
   }
 
   int getOwnerCount() {
@@ -252,6 +258,7 @@ final class CommitterChannel {
       assignmentVersion = response.assignmentVersion();
       if (!response.bucketOwners().isEmpty()) {
         bucketOwners = response.bucketOwners();
+        hints = response.hints();
         ownerCount = Set.copyOf(bucketOwners).size();
         ownersSignal.complete(null);
       }

@@ -1,5 +1,6 @@
 package io.foldlake.server.access;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
@@ -221,6 +222,12 @@ final class LookupRouter {
     }
     if (response.state() == Future.State.SUCCESS) {
       return response.resultNow();
+    }
+    if (!response.isCancelled()
+        && Futures.unwrapFailure(response.exceptionNow()) instanceof FoldlakeException refusal
+        && refusal.getCode() == ErrorCode.BACKPRESSURE) {
+      // The files would cost this node far more than the lookup costs its owner.
+      throw refusal;
     }
     if ((response.isCancelled() || !isRefusal(response.exceptionNow()))
         && shouldAwaitOwner(lookup.snapshot(), lookup.startNanos())) {

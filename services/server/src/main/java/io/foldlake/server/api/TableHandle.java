@@ -7,6 +7,7 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.Snapshot;
@@ -141,6 +142,9 @@ public interface TableHandle {
 
   /** Returns the node id of each bucket's owner, as a locality hint; empty when unknown. */
   List<String> getBucketOwners();
+
+  /** Returns the hints that came with {@link #getBucketOwners}. */
+  RoutingHints getRoutingHints();
 
   /** Merges what each bucket holds at the time of the call into one run. */
   void compactTable();

@@ -13,6 +13,7 @@ import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
@@ -101,15 +102,18 @@ final class Committer {
       @Nullable String manifestName,
       long heapBytes,
       long assignmentVersion,
-      List<String> bucketOwners) {
+      List<String> bucketOwners,
+      RoutingHints hints) {
     /** It does not keep {@code head}, which the metadata cache can then evict. */
-    PublishedHead(Snapshot head, long assignmentVersion, List<String> bucketOwners) {
+    PublishedHead(
+        Snapshot head, long assignmentVersion, List<String> bucketOwners, RoutingHints hints) {
       this(
           head.getSnapshotId(),
           head.getManifestName(),
           SnapshotLog.estimateHeapBytes(head),
           assignmentVersion,
-          bucketOwners);
+          bucketOwners,
+          hints);
     }
   }
 
@@ -130,7 +134,7 @@ final class Committer {
     scheduler = context.scheduler();
     term = state.term();
     latestState = new AtomicReference<>(state);
-    publishedHead = new PublishedHead(head, 0, List.of());
+    publishedHead = new PublishedHead(head, 0, List.of(), RoutingHints.NONE);
     retryNanos = scheduler.getNanoTime();
     pendingReviewNanos = retryNanos;
     queue = new CommitQueue(retryNanos);
@@ -599,8 +603,7 @@ final class Committer {
     if (manifestName.equals(state.headManifest())) {
       isOrphanFloorHeld = false;
       areOwnersChosen = true;
-      publishedHead =
-          new PublishedHead(snapshot, assignment.getVersion(), assignment.getBucketOwners());
+      publishedHead = describeHead(snapshot);
       for (int index = 0; index < commits.size(); index++) {
         commits
             .get(index)
@@ -627,8 +630,13 @@ final class Committer {
                 .formatted(table.tableName(), reason)));
   }
 
+  private PublishedHead describeHead(Snapshot head) {
+    return new PublishedHead(
+        head, assignment.getVersion(), assignment.getBucketOwners(), assignment.getHints());
+  }
+
   private void publishHead(Snapshot head) {
-    publishedHead = new PublishedHead(head, assignment.getVersion(), assignment.getBucketOwners());
+    publishedHead = describeHead(head);
     sessions.forEach(GatewaySession::answerPoll);
   }
 

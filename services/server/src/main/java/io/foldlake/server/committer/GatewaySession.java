@@ -2,6 +2,7 @@ package io.foldlake.server.committer;
 
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.RoutingHints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +118,7 @@ final class GatewaySession {
         head.manifestName(),
         head.assignmentVersion(),
         head.assignmentVersion() == request.assignmentVersion() ? List.of() : head.bucketOwners(),
+        head.assignmentVersion() == request.assignmentVersion() ? RoutingHints.NONE : head.hints(),
         isClosed);
   }
 

@@ -9,6 +9,7 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
+import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -60,11 +61,15 @@ final class OwnerAssignment {
   private final SilentWorkers silentWorkers = new SilentWorkers();
   private final BucketHandover handover = new BucketHandover();
   private final OwnerBalancer balancer;
+  private final RelayBalancer relayBalancer;
   private final long[] bucketBytes;
   private @Nullable Inputs inputs;
   private Set<String> availableWorkers = Set.of();
   private List<List<String>> bucketReplicas = List.of();
   private List<String> targetOwners = List.of();
+  private List<String> availableGateways = List.of();
+  private RoutingHints hints = RoutingHints.NONE;
+
   private List<String> bucketOwners = List.of();
   private SortedMap<String, BitSet> bucketsByOwner = new TreeMap<>();
   private long version;
@@ -85,6 +90,7 @@ final class OwnerAssignment {
     bucketBytes = new long[table.initialDefinition().bucketCount()];
     nextSizeCheckNanos = context.scheduler().getNanoTime();
     balancer = new OwnerBalancer(nextSizeCheckNanos);
+    relayBalancer = new RelayBalancer(nextSizeCheckNanos);
   }
 
   List<String> getBucketOwners() {
@@ -93,6 +99,10 @@ final class OwnerAssignment {
 
   SortedMap<String, BitSet> getBucketsByOwner() {
     return bucketsByOwner;
+  }
+
+  RoutingHints getHints() {
+    return hints;
   }
 
   long getVersion() {
@@ -147,7 +157,12 @@ final class OwnerAssignment {
             List.copyOf(excludedUntilNanos.keySet()),
             returningWorkers.updateSteps(nowNanos),
             ownerCount);
-    if (balancer.planMoves(bucketOwners, bucketReplicas, nowNanos) || !newInputs.equals(inputs)) {
+    if (balancer.planMoves(bucketOwners, bucketReplicas, relayBalancer::canRelieve, nowNanos)
+        || !newInputs.equals(inputs)) {
+      availableGateways =
+          OwnerPlacement.rankNodes(view, table.tableId(), NodeRole.GATEWAY).stream()
+              .filter(nodeId -> !excludedUntilNanos.containsKey(nodeId))
+              .toList();
       List<String> workers = OwnerPlacement.rankWorkers(view, table.tableId());
       if (inputs != null
           && !workers.equals(OwnerPlacement.rankWorkers(inputs.view(), table.tableId()))) {
@@ -182,6 +197,23 @@ final class OwnerAssignment {
                           || isReserved(bucketOwners.get(bucket))),
               worker -> availableWorkers.contains(worker) || isDraining(view, worker),
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
+    }
+    updateHints(nowNanos);
+  }
+
+  private void updateHints(long nowNanos) {
+    RoutingHints updated =
+        new RoutingHints(
+            CommitGateways.selectGateways(
+                hints.commitGateways(),
+                availableGateways.stream().filter(nodeId -> !isReserved(nodeId)).toList(),
+                balancer.getOwnerNanos()),
+            relayBalancer.updateRelays(
+                availableGateways.stream().filter(bucketsByOwner::containsKey).toList(), nowNanos));
+    if (!updated.equals(hints)) {
+      hints = updated;
+      version++;
+      LOG.debug("table={} has hints={}", table.tableName(), hints);
     }
   }
 
@@ -328,8 +360,10 @@ final class OwnerAssignment {
     }
   }
 
-  void recordOwnerTime(String nodeId, long prepareNanos) {
-    balancer.recordPrepareTime(nodeId, prepareNanos);
+  void recordDelays(NodeDelays delays) {
+    // A gateway serves its fetches before it prepares, so fewer buckets would not speed them up.
+    delays.getOwnerNanos().forEach(balancer::recordPrepareTime);
+    relayBalancer.recordRound(delays.computeNanosByNode());
   }
 
   /** Doubles the number of owners when consecutive prepares are slow. */

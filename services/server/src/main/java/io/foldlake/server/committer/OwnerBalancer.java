@@ -18,9 +18,11 @@ import java.util.function.Predicate;
  */
 final class OwnerBalancer {
   private static final long WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final int MIN_SAMPLE_COUNT = 5;
 
-  /** An owner is slow if its median exceeds the typical owner's by this factor and this time. */
+  /** A window also lasts this many rounds, which under overload or a bulk load take longer. */
+  private static final int MIN_SAMPLE_COUNT = 8;
+
+  /** An owner is slow if its time exceeds the typical owner's by this factor and this time. */
   private static final double SLOW_FACTOR = 1.3;
 
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(75).toNanos();
@@ -34,6 +36,7 @@ final class OwnerBalancer {
   private final SortedMap<String, List<Long>> samples = new TreeMap<>();
   private final SortedMap<Integer, String> chosenOwners = new TreeMap<>();
   private Set<String> previousSlowOwners = Set.of();
+  private Map<String, Long> ownerNanos = Map.of();
   private long windowStartNanos;
 
   OwnerBalancer(long nowNanos) {
@@ -52,6 +55,11 @@ final class OwnerBalancer {
     return List.copyOf(result);
   }
 
+  /** Returns the typical prepare time of each owner in the last window. */
+  Map<String, Long> getOwnerNanos() {
+    return ownerNanos;
+  }
+
   boolean isMoved(int bucket) {
     return chosenOwners.containsKey(bucket);
   }
@@ -63,25 +71,33 @@ final class OwnerBalancer {
   /**
    * At the end of a window, chooses a move for each owner that was slow in it and in the previous
    * one. Returns whether there is any.
+   *
+   * @param canRelieve whether an owner can still be helped at less cost than a move
    */
-  boolean planMoves(List<String> owners, List<List<String>> replicas, long nowNanos) {
-    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+  boolean planMoves(
+      List<String> owners,
+      List<List<String>> replicas,
+      Predicate<String> canRelieve,
+      long nowNanos) {
+    if (nowNanos - windowStartNanos < WINDOW_NANOS
+        || samples.values().stream().allMatch(times -> times.size() < MIN_SAMPLE_COUNT)) {
       return false;
     }
     windowStartNanos = nowNanos;
-    Map<String, Long> medians = new TreeMap<>();
+    Map<String, Long> meanNanos = new TreeMap<>();
     samples.forEach((nodeId, times) -> {
-      if (times.size() >= MIN_SAMPLE_COUNT && owners.contains(nodeId)) {
-        medians.put(nodeId, computeMedian(times));
+      if (times.size() >= MIN_SAMPLE_COUNT / 2 && owners.contains(nodeId)) {
+        meanNanos.put(nodeId, computeTrimmedMean(times));
       }
     });
     samples.clear();
-    long typicalNanos = medians.isEmpty() ? 0 : computeMedian(List.copyOf(medians.values()));
+    ownerNanos = meanNanos;
+    long typicalNanos = meanNanos.isEmpty() ? 0 : NodeDelays.computeMedian(meanNanos.values());
     double slowNanos =
         Math.max(SLOW_FACTOR * typicalNanos, (double) (typicalNanos + SLOW_MARGIN_NANOS));
     List<String> slowOwners =
-        medians.entrySet().stream()
-            .filter(entry -> entry.getValue() > slowNanos)
+        meanNanos.entrySet().stream()
+            .filter(entry -> entry.getValue() > slowNanos && !canRelieve.test(entry.getKey()))
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .map(Map.Entry::getKey)
             .toList();
@@ -95,7 +111,7 @@ final class OwnerBalancer {
     boolean hasMoves = false;
     for (String owner : slowOwners) {
       if (previousSlowOwners.contains(owner) && !busyOwners.contains(owner)) {
-        hasMoves |= planMove(owner, owners, replicas, medians, busyOwners);
+        hasMoves |= planMove(owner, owners, replicas, meanNanos, busyOwners);
       }
     }
     previousSlowOwners = new HashSet<>(slowOwners);
@@ -108,21 +124,21 @@ final class OwnerBalancer {
       String owner,
       List<String> owners,
       List<List<String>> replicas,
-      Map<String, Long> medians,
+      Map<String, Long> meanNanos,
       Set<String> busyOwners) {
     if (Collections.frequency(owners, owner) == 1) {
       return false;
     }
     double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * owners.size() / Set.copyOf(owners).size());
-    double bestNanos = medians.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
+    double bestNanos = meanNanos.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
     Map.Entry<Integer, String> best = null;
     for (int bucket = 0; bucket < owners.size(); bucket++) {
       for (String target :
           owners.get(bucket).equals(owner) ? replicas.get(bucket) : List.<String>of()) {
-        Long medianNanos = medians.get(target);
+        Long targetNanos = meanNanos.get(target);
         int bucketCount = Collections.frequency(owners, target);
-        if (medianNanos != null && !busyOwners.contains(target) && bucketCount < maxBucketCount) {
-          double expectedNanos = medianNanos * (bucketCount + 1.0) / bucketCount;
+        if (targetNanos != null && !busyOwners.contains(target) && bucketCount < maxBucketCount) {
+          double expectedNanos = targetNanos * (bucketCount + 1.0) / bucketCount;
           if (expectedNanos < bestNanos) {
             bestNanos = expectedNanos;
             best = Map.entry(bucket, target);
@@ -137,7 +153,17 @@ final class OwnerBalancer {
     return best != null;
   }
 
-  private static long computeMedian(List<Long> values) {
-    return values.stream().sorted().toList().get((values.size() - 1) / 2);
+  /**
+   * Omits the longest eighth, which are stalls. A median would miss an owner's share of uneven
+   * rounds.
+   */
+  private static long computeTrimmedMean(List<Long> values) {
+    return (long)
+        values.stream()
+            .mapToLong(Long::longValue)
+            .sorted()
+            .limit(values.size() - values.size() / 8)
+            .average()
+            .orElseThrow();
   }
 }

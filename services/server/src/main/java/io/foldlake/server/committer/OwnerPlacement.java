@@ -48,8 +48,12 @@ final class OwnerPlacement {
    * hashing).
    */
   static List<String> rankWorkers(ClusterView view, String tableId) {
+    return rankNodes(view, tableId, NodeRole.WORKER);
+  }
+
+  static List<String> rankNodes(ClusterView view, String tableId, NodeRole role) {
     return view.nodes().values().stream()
-        .filter(node -> node.roles().contains(NodeRole.WORKER) && !node.isDraining())
+        .filter(node -> node.roles().contains(role) && !node.isDraining())
         .map(NodeInfo::nodeId)
         .map(nodeId ->
             Map.entry(

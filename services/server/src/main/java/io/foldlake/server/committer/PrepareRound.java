@@ -60,6 +60,7 @@ final class PrepareRound {
   private final StageGroups stageGroups;
   private final List<SizeSample> samples;
   private final OwnerProtocol.@Nullable LargeCommitRound largeCommit;
+  private final NodeDelays delays = new NodeDelays();
   private final List<OwnerCall> calls = new ArrayList<>();
   private final List<OwnerCall> finishedCalls = new ArrayList<>();
 
@@ -158,8 +159,11 @@ final class PrepareRound {
           if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
             continue;
           }
-          assignment.recordOwnerTime(
-              call.nodeId, context.scheduler().getNanoTime() - call.startNanos);
+          delays.addOwner(
+              call.nodeId,
+              context.scheduler().getNanoTime() - call.startNanos,
+              response.times(),
+              response.fetchMicrosByGateway());
           if (!response.lostStageIds().isEmpty()) {
             return new Result(List.of(), List.of(), response.lostStageIds(), null);
           }
@@ -179,6 +183,7 @@ final class PrepareRound {
         }
       }
     }
+    assignment.recordDelays(delays);
     chargeFailedOwners();
     List<BucketDelta> deltas = new ArrayList<>();
     List<ChangelogFile> changelogFiles = new ArrayList<>();

@@ -4,6 +4,8 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.OwnerProtocol;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Measures the stages of one prepare, from its construction. Its chunks can record concurrently.
@@ -16,6 +18,8 @@ final class PrepareTimer {
 
   /** The disjoint intervals in which any chunk was fetching, relative to {@link #startNanos}. */
   private final Deque<Interval> fetches = new ArrayDeque<>();
+
+  private final Map<String, Long> fetchMicrosByGateway = new TreeMap<>();
 
   private long storeStartNanos;
 
@@ -30,6 +34,16 @@ final class PrepareTimer {
       fromNanos = Math.min(fromNanos, fetches.removeLast().fromNanos());
     }
     fetches.addLast(new Interval(fromNanos, scheduler.getNanoTime() - startNanos));
+  }
+
+  synchronized void recordAnswer(String gatewayNodeId, long fetchStartNanos) {
+    fetchMicrosByGateway.merge(
+        gatewayNodeId, (scheduler.getNanoTime() - fetchStartNanos) / 1000, Math::max);
+  }
+
+  /** Returns the longest fetch from each gateway. */
+  synchronized Map<String, Long> getFetchMicrosByGateway() {
+    return new TreeMap<>(fetchMicrosByGateway);
   }
 
   void startStoring() {

@@ -80,7 +80,8 @@ final class Preparer {
               stageIds,
               isGatewayUnreachable,
               null,
-              OwnerProtocol.StageTimes.NONE);
+              OwnerProtocol.StageTimes.NONE,
+              Map.of());
     }
   }
 
@@ -124,7 +125,8 @@ final class Preparer {
           List.of(),
           false,
           new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()),
-          OwnerProtocol.StageTimes.NONE);
+          OwnerProtocol.StageTimes.NONE,
+          Map.of());
     }
     table.bucketStates().addStates(result.buckets());
     List<BucketDelta> deltas =
@@ -133,7 +135,13 @@ final class Preparer {
                 BucketDelta.computeDelta(requireNonNull(states.get(state.bucket())), state))
             .toList();
     return new OwnerProtocol.PrepareResponse(
-        deltas, result.changelogFiles(), List.of(), false, null, timer.finishStages());
+        deltas,
+        result.changelogFiles(),
+        List.of(),
+        false,
+        null,
+        timer.finishStages(),
+        timer.getFetchMicrosByGateway());
   }
 
   private TableEngine.PrepareResult prepareGroup(
@@ -333,6 +341,10 @@ final class Preparer {
                         group.hasEarlierSchema() ? base.definition().schema() : null),
                     timeout))
             .toList();
+    for (int index = 0; index < responses.size(); index++) {
+      String gatewayNodeId = request.stageGroups().get(index).gatewayNodeId();
+      var _ = responses.get(index).thenRun(() -> timer.recordAnswer(gatewayNodeId, startNanos));
+    }
     List<TableEngine.CommitRows> rows = new ArrayList<>();
     for (int index = 0; index < responses.size(); index++) {
       OwnerProtocol.StageGroup group = request.stageGroups().get(index);

@@ -159,6 +159,7 @@ public final class CommitterProtocol {
    * The outcomes after the requested count, and the published head.
    *
    * @param bucketOwners node ids by bucket; empty if the gateway has {@code assignmentVersion}
+   * @param hints sent with {@code bucketOwners}
    * @param isClosed whether the committer has stopped and no outcome follows
    */
   public record PollResponse(
@@ -167,6 +168,7 @@ public final class CommitterProtocol {
       @Nullable String manifestName,
       long assignmentVersion,
       List<String> bucketOwners,
+      RoutingHints hints,
       boolean isClosed) {}
 
   /** Reports that an owner has a compaction to install. */

@@ -9,6 +9,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.ChangelogFile;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,8 @@ public final class OwnerProtocol {
       List<Long> lostStageIds,
       boolean isGatewayUnreachable,
       @Nullable Refusal refusal,
-      StageTimes times) {}
+      StageTimes times,
+      Map<String, Long> fetchMicrosByGateway) {}
 
   /**
    * Where the time of a prepare went, on the clock of its owner.

@@ -14,15 +14,17 @@ class OwnerBalancerTest {
 
   private final OwnerBalancer balancer = new OwnerBalancer(0);
   private long nowNanos;
+  private int roundCount = 10;
+  private boolean canRelieve;
 
   private List<String> runWindow(
       List<String> owners, List<List<String>> replicas, Map<String, Integer> prepareMillis) {
-    for (int round = 0; round < 10; round++) {
+    for (int round = 0; round < roundCount; round++) {
       prepareMillis.forEach(
           (owner, millis) -> balancer.recordPrepareTime(owner, millis * 1_000_000L));
     }
     nowNanos += 10_000_000_000L;
-    balancer.planMoves(owners, replicas, nowNanos);
+    balancer.planMoves(owners, replicas, _ -> canRelieve, nowNanos);
     return balancer.applyMoves(OWNERS, _ -> true);
   }
 
@@ -36,6 +38,23 @@ class OwnerBalancerTest {
       assertThat(runWindow(owners, REPLICAS, SLOW_A)).isEqualTo(moved);
     }
     assertThat(balancer.applyMoves(OWNERS, owner -> !owner.equals("c"))).isEqualTo(OWNERS);
+  }
+
+  @Test
+  void extendsTheWindowForSlowRounds() {
+    roundCount = 2;
+    for (int window = 0; window < 7; window++) {
+      assertThat(runWindow(OWNERS, REPLICAS, SLOW_A)).isEqualTo(OWNERS);
+    }
+    assertThat(runWindow(OWNERS, REPLICAS, SLOW_A)).startsWith("c", "a");
+  }
+
+  @Test
+  void movesNothingWhileRelaysCanHelp() {
+    canRelieve = true;
+    for (int window = 0; window < 4; window++) {
+      assertThat(runWindow(OWNERS, REPLICAS, SLOW_A)).isEqualTo(OWNERS);
+    }
   }
 
   @Test

@@ -1,0 +1,29 @@
+package io.foldlake.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's own view of its nodes, from the latest answer to a health check. Thread-safe. */
+final class LivenessReports {
+  private record Report(long requestNanos, Set<String> suspectedNodeIds) {}
+
+  private @Nullable Report latest;
+
+  /** Records the {@code reply} of a gateway that reaches the coordinator. */
+  synchronized void addReport(JsonNode reply, long requestNanos) {
+    JsonNode suspected = reply.get("suspected_nodes");
+    if (suspected != null && (latest == null || requestNanos - latest.requestNanos > 0)) {
+      latest = new Report(requestNanos, Set.copyOf(Json.convertList(suspected, String.class)));
+    }
+  }
+
+  /**
+   * Returns whether the latest report is from after {@code sinceNanos}, and finds the node alive.
+   */
+  synchronized boolean isAlive(String nodeId, long sinceNanos) {
+    return latest != null
+        && latest.requestNanos - sinceNanos > 0
+        && !latest.suspectedNodeIds.contains(nodeId);
+  }
+}
