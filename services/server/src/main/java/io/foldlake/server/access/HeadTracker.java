@@ -16,6 +16,7 @@ final class HeadTracker {
   private long snapshotId;
   private @Nullable String manifestName;
   private long changelogFloor;
+ private int readerCount;
 
   private record Waiter(long afterSnapshotId, CompletableFuture<Long> future) {}
 
@@ -36,7 +37,7 @@ final class HeadTracker {
       manifestName = headManifest;
       reached =
           waiters.stream().filter(waiter -> waiter.afterSnapshotId() < headSnapshotId).toList();
-      waiters.removeIf(waiter -> waiter.afterSnapshotId() < headSnapshotId);
+      waiters.removeIf(waiter -> waiter.afterSnapshotId() < headSnapshotId); readerCount = reached.size();
     }
     reached.forEach(waiter -> waiter.future().complete(headSnapshotId));
   }
@@ -65,7 +66,10 @@ final class HeadTracker {
     failed.forEach(waiter -> waiter.future().completeExceptionally(failure));
   }
 
-  synchronized long getSnapshotId() {
+  /** Returns how many readers were waiting for the latest head. */
+ synchronized int getReaderCount() { return readerCount; }
+
+synchronized long getSnapshotId() {
     return snapshotId;
   }
 

@@ -20,6 +20,7 @@ final class GatewaySession {
   private long firstOutcomeNumber;
   private long nextSubmitNumber;
   private long lastPollNanos;
+ private volatile int readerCount;
   private boolean isClosed;
   private @Nullable HeldPoll heldPoll;
 
@@ -35,7 +36,9 @@ final class GatewaySession {
     lastPollNanos = scheduler.getNanoTime();
   }
 
-  String getGatewayNodeId() {
+  int getReaderCount() { return readerCount; }
+
+String getGatewayNodeId() {
     return gatewayNodeId;
   }
 
@@ -63,7 +66,7 @@ final class GatewaySession {
             CommitterProtocol.POLL_HOLD_TIME, () -> response.complete(buildResponse(request)));
     synchronized (this) {
       lastPollNanos = scheduler.getNanoTime();
-      if (request.outcomeCount() > firstOutcomeNumber) {
+      readerCount = request.readerCount(); if (request.outcomeCount() > firstOutcomeNumber) {
         outcomes.subList(0, (int) (request.outcomeCount() - firstOutcomeNumber)).clear();
         firstOutcomeNumber = request.outcomeCount();
       }

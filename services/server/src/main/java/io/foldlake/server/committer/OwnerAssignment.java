@@ -209,7 +209,7 @@ final class OwnerAssignment {
                 availableGateways.stream().filter(nodeId -> !isReserved(nodeId)).toList(),
                 balancer.getOwnerNanos()),
             relayBalancer.updateRelays(
-                availableGateways.stream().filter(bucketsByOwner::containsKey).toList(), nowNanos));
+                availableGateways.stream().filter(nodeId -> bucketsByOwner.containsKey(nodeId)).toList(), nowNanos));
     if (!updated.equals(hints)) {
       hints = updated;
       version++;
@@ -360,7 +360,10 @@ final class OwnerAssignment {
     }
   }
 
-  void recordDelays(NodeDelays delays) {
+  /** Records the most live readers of one gateway. */
+ void recordReaderCount(int readerCount) { relayBalancer.setReaderCount(readerCount); }
+
+void recordDelays(NodeDelays delays) {
     // A gateway serves its fetches before it prepares, so fewer buckets would not speed them up.
     delays.getOwnerNanos().forEach(balancer::recordPrepareTime);
     relayBalancer.recordRound(delays.computeNanosByNode());

@@ -43,12 +43,15 @@ final class RelayBalancer {
   private final Set<String> movedNodes = new HashSet<>();
   private long lastStepNanos;
   private boolean hasNewRound;
+ private int readerCount;
 
   RelayBalancer(long nowNanos) {
     lastStepNanos = nowNanos;
   }
 
-  void recordRound(Map<String, Long> nanosByNode) {
+  void setReaderCount(int count) { readerCount = count; }
+
+void recordRound(Map<String, Long> nanosByNode) {
     hasNewRound = true;
     nanosByNode.forEach((nodeId, nanos) ->
         delayNanos.merge(
@@ -93,6 +96,9 @@ final class RelayBalancer {
   /** Relieves each slow node by one level. A node takes part in at most one move. */
   private void runStep() {
     movedNodes.clear();
+ if (readerCount < READER_LEVEL_COUNT) {
+ // Moves would have no effect, and so would continue until readers arrive and overload the relays.
+ sharesByOwner.clear(); return; }
     List<String> fastestFirst =
         delayNanos.keySet().stream().sorted(Comparator.comparing(this::getDelayNanos)).toList();
     long typicalNanos = NodeDelays.computeMedian(delayNanos.values());

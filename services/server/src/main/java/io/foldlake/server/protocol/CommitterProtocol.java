@@ -144,9 +144,9 @@ public final class CommitterProtocol {
    */
   public record SubmitResponse(int lingerMillis) {}
 
-  /** States what the gateway has already received. */
+  /** States what the gateway has already received, and how many live readers it serves. */
   public record PollRequest(
-      long sessionId, long outcomeCount, long snapshotId, long assignmentVersion) {}
+      long sessionId, long outcomeCount, long snapshotId, long assignmentVersion, int readerCount) {}
 
   /** Either the result of a commit or its error. */
   public record CommitOutcome(

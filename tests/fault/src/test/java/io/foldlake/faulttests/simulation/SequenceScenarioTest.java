@@ -95,7 +95,7 @@ class SequenceScenarioTest {
                           .call(
                               deposed.getAddress(),
                               CommitterProtocol.POLL,
-                              new CommitterProtocol.PollRequest(sessionId, 0, 1, -1),
+                              new CommitterProtocol.PollRequest(sessionId, 0, 1, -1, 0),
                               timeout)
                           .join()
                           .outcomes()));
