@@ -252,7 +252,11 @@ final class CommitterChannel {
     while (true) {
       CommitterProtocol.PollRequest request =
           new CommitterProtocol.PollRequest(
-              current.opened.sessionId(), outcomeCount, head.getSnapshotId(), assignmentVersion, head.getReaderCount());
+              current.opened.sessionId(),
+              outcomeCount,
+              head.getSnapshotId(),
+              assignmentVersion,
+              head.getReaderCount());
       CommitterProtocol.PollResponse response = pollCommitter(current, request);
       outcomeCount += response.outcomes().size();
       assignmentVersion = response.assignmentVersion();

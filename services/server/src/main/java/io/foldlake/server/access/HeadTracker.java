@@ -16,7 +16,7 @@ final class HeadTracker {
   private long snapshotId;
   private @Nullable String manifestName;
   private long changelogFloor;
- private int readerCount;
+  private int readerCount;
 
   private record Waiter(long afterSnapshotId, CompletableFuture<Long> future) {}
 
@@ -37,7 +37,8 @@ final class HeadTracker {
       manifestName = headManifest;
       reached =
           waiters.stream().filter(waiter -> waiter.afterSnapshotId() < headSnapshotId).toList();
-      waiters.removeIf(waiter -> waiter.afterSnapshotId() < headSnapshotId); readerCount = reached.size();
+      waiters.removeIf(waiter -> waiter.afterSnapshotId() < headSnapshotId);
+      readerCount = reached.size();
     }
     reached.forEach(waiter -> waiter.future().complete(headSnapshotId));
   }
@@ -67,9 +68,11 @@ final class HeadTracker {
   }
 
   /** Returns how many readers were waiting for the latest head. */
- synchronized int getReaderCount() { return readerCount; }
+  synchronized int getReaderCount() {
+    return readerCount;
+  }
 
-synchronized long getSnapshotId() {
+  synchronized long getSnapshotId() {
     return snapshotId;
   }
 

@@ -473,7 +473,9 @@ final class Committer {
     PrepareRound.Result result =
         new PrepareRound(context, assignment, getLatestState(), head, group.getCommits(), null)
             .prepareBuckets(buckets, this::isStopping);
-    assignment.recordReaderCount(sessions.stream().mapToInt(GatewaySession::getReaderCount).max().orElse(0)); assignment.recordPrepareTime(scheduler.getNanoTime() - startNanos);
+    assignment.recordReaderCount(
+        sessions.stream().mapToInt(GatewaySession::getReaderCount).max().orElse(0));
+    assignment.recordPrepareTime(scheduler.getNanoTime() - startNanos);
     counters.addCount("prepare_us", (scheduler.getNanoTime() - startNanos) / 1000);
     return result;
   }

@@ -20,7 +20,7 @@ final class GatewaySession {
   private long firstOutcomeNumber;
   private long nextSubmitNumber;
   private long lastPollNanos;
- private volatile int readerCount;
+  private volatile int readerCount;
   private boolean isClosed;
   private @Nullable HeldPoll heldPoll;
 
@@ -36,9 +36,11 @@ final class GatewaySession {
     lastPollNanos = scheduler.getNanoTime();
   }
 
-  int getReaderCount() { return readerCount; }
+  int getReaderCount() {
+    return readerCount;
+  }
 
-String getGatewayNodeId() {
+  String getGatewayNodeId() {
     return gatewayNodeId;
   }
 
@@ -66,7 +68,8 @@ String getGatewayNodeId() {
             CommitterProtocol.POLL_HOLD_TIME, () -> response.complete(buildResponse(request)));
     synchronized (this) {
       lastPollNanos = scheduler.getNanoTime();
-      readerCount = request.readerCount(); if (request.outcomeCount() > firstOutcomeNumber) {
+      readerCount = request.readerCount();
+      if (request.outcomeCount() > firstOutcomeNumber) {
         outcomes.subList(0, (int) (request.outcomeCount() - firstOutcomeNumber)).clear();
         firstOutcomeNumber = request.outcomeCount();
       }

@@ -209,7 +209,10 @@ final class OwnerAssignment {
                 availableGateways.stream().filter(nodeId -> !isReserved(nodeId)).toList(),
                 balancer.getOwnerNanos()),
             relayBalancer.updateRelays(
-                availableGateways.stream().filter(nodeId -> bucketsByOwner.containsKey(nodeId)).toList(), nowNanos));
+                availableGateways.stream()
+                    .filter(nodeId -> bucketsByOwner.containsKey(nodeId))
+                    .toList(),
+                nowNanos));
     if (!updated.equals(hints)) {
       hints = updated;
       version++;
@@ -361,9 +364,11 @@ final class OwnerAssignment {
   }
 
   /** Records the most live readers of one gateway. */
- void recordReaderCount(int readerCount) { relayBalancer.setReaderCount(readerCount); }
+  void recordReaderCount(int readerCount) {
+    relayBalancer.setReaderCount(readerCount);
+  }
 
-void recordDelays(NodeDelays delays) {
+  void recordDelays(NodeDelays delays) {
     // A gateway serves its fetches before it prepares, so fewer buckets would not speed them up.
     delays.getOwnerNanos().forEach(balancer::recordPrepareTime);
     relayBalancer.recordRound(delays.computeNanosByNode());

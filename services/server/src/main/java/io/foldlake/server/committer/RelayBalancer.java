@@ -43,15 +43,17 @@ final class RelayBalancer {
   private final Set<String> movedNodes = new HashSet<>();
   private long lastStepNanos;
   private boolean hasNewRound;
- private int readerCount;
+  private int readerCount;
 
   RelayBalancer(long nowNanos) {
     lastStepNanos = nowNanos;
   }
 
-  void setReaderCount(int count) { readerCount = count; }
+  void setReaderCount(int count) {
+    readerCount = count;
+  }
 
-void recordRound(Map<String, Long> nanosByNode) {
+  void recordRound(Map<String, Long> nanosByNode) {
     hasNewRound = true;
     nanosByNode.forEach((nodeId, nanos) ->
         delayNanos.merge(
@@ -96,11 +98,14 @@ void recordRound(Map<String, Long> nanosByNode) {
   /** Relieves each slow node by one level. A node takes part in at most one move. */
   private void runStep() {
     movedNodes.clear();
- if (readerCount < READER_LEVEL_COUNT) {
- // Moves would have no effect, and so would continue until readers arrive and overload the relays.
- sharesByOwner.clear(); return; }
+    if (readerCount < READER_LEVEL_COUNT) {
+      // Moves would have no effect, and so would continue until readers arrive and overload the
+      // relays.
+      sharesByOwner.clear();
+      return;
+    }
     List<String> fastestFirst =
-        delayNanos.keySet().stream().sorted(Comparator.comparing(this::getDelayNanos)).toList();
+        delayNanos.keySet().stream().sorted(Comparator.comparingLong(this::getDelayNanos)).toList();
     long typicalNanos = NodeDelays.computeMedian(delayNanos.values());
     double slowNanos =
         Math.max(SLOW_FACTOR * (double) typicalNanos, (double) (typicalNanos + SLOW_MARGIN_NANOS));

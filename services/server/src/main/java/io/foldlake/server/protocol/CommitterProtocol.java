@@ -146,7 +146,11 @@ public final class CommitterProtocol {
 
   /** States what the gateway has already received, and how many live readers it serves. */
   public record PollRequest(
-      long sessionId, long outcomeCount, long snapshotId, long assignmentVersion, int readerCount) {}
+      long sessionId,
+      long outcomeCount,
+      long snapshotId,
+      long assignmentVersion,
+      int readerCount) {}
 
   /** Either the result of a commit or its error. */
   public record CommitOutcome(

@@ -14,12 +14,13 @@ class RelayBalancerTest {
 
   private final RelayBalancer balancer = new RelayBalancer(0);
   private long nowNanos;
- private int readerCount = 40;
+  private int readerCount = 40;
 
   private Map<String, Relay> runSteps(int stepCount, long... delayMillis) {
     Map<String, Long> delays = new HashMap<>();
     NODES.forEach(node -> delays.put(node, delayMillis[NODES.indexOf(node)] * 1_000_000));
-    balancer.setReaderCount(readerCount); Map<String, Relay> relays = Map.of();
+    balancer.setReaderCount(readerCount);
+    Map<String, Relay> relays = Map.of();
     for (int step = 0; step < stepCount; step++) {
       for (int round = 0; round < 20; round++) {
         balancer.recordRound(delays);
@@ -66,12 +67,15 @@ class RelayBalancerTest {
         .containsExactly("e", "d");
   }
 
-  @Test void hasNoRelaysWithoutReaders() {
- runSteps(2, 600, 200, 200, 200, 100); readerCount = 1;
- assertThat(runSteps(3, 600, 200, 200, 200, 100)).isEmpty();
- assertThat(balancer.canRelieve("a")).isFalse(); }
+  @Test
+  void hasNoRelaysWithoutReaders() {
+    runSteps(2, 600, 200, 200, 200, 100);
+    readerCount = 1;
+    assertThat(runSteps(3, 600, 200, 200, 200, 100)).isEmpty();
+    assertThat(balancer.canRelieve("a")).isFalse();
+  }
 
- @Test
+  @Test
   void dropsUnavailableRelayAtOnce() {
     runSteps(2, 600, 200, 200, 200, 100);
     assertThat(balancer.updateRelays(NODES.subList(0, 4), nowNanos)).isEmpty();

@@ -302,6 +302,16 @@ final class Scenario {
         Futures.join(simulatedTable.submitCommit(table, WRITER_ID, sequence, List.of(operations))));
   }
 
+  /** Makes one attempt, through {@code gateway}. */
+  CommitResult commitSequence(
+      SimulatedNode gateway, long sequence, History.Operation... operations) {
+    return callTable(
+        gateway,
+        table ->
+            Futures.join(
+                simulatedTable.submitCommit(table, WRITER_ID, sequence, List.of(operations))));
+  }
+
   /**
    * Folds the changelog up to the head, checks each before-image, and returns all changes so far.
    */

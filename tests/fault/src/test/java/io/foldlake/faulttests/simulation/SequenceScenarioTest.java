@@ -63,7 +63,8 @@ class SequenceScenarioTest {
                   false,
                   null);
           scenario.deposeCommitter(deposed);
-          scenario.commitSequence(2, put(1, "b"));
+          // Through the deposed node, this commit would stop its committer before the one below.
+          scenario.commitSequence(scenario.findOtherNode(deposed), 2, put(1, "b"));
 
           // A gateway that has not heard of the new term sends sequence 3, which is a gap only in
           // the stale history.
