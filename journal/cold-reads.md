@@ -63,7 +63,8 @@ Two guesses were wrong. Keeping whole blocks between the search and the before-i
 and the rest were read twice; a row extracted from its block takes about 450 bytes. And direct reads first cost 15 µs in the node, not 4:
 the profile showed the submitting threads spinning on the device queue's lock.
 
-Direct reads give up the operating system's cache, so they are used only when row files are twice the available memory.
+Direct reads give up the operating system's cache, so they are used only when row files are twice the available memory. On one-core owners, which sat at that limit,
+the cached path cost a request to the device for each block and evicted the columns of scans, so the limit is now the available memory. Its own gain was not measured.
 
 ## The cache
 

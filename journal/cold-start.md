@@ -43,4 +43,4 @@ Both are defaults now. The start is still not at full speed: the warm-up compile
 ## The drivers
 
 Warm runs on those machines had a p99 of 1.4 to 1.8 s although rounds took 175 ms. The spikes matched the drivers' ZGC cycles of 3 to 4 s, which took the
-cores of the readers. With G1 and a pre-touched heap in the drivers, the same nodes gave 942 ms.
+cores of the readers. With G1 and a pre-touched heap in the drivers, the same nodes gave 942 ms. These warm runs had [an easier workload](slow-nodes.md#a-flaw-in-the-short-runs) than `dunmore`.

@@ -22,6 +22,7 @@ The gate was switched on and off every 20 s, on 32 two-core machines at 400,000 
 | On | 210 ms | 298 ms |
 
 That is a small gain. The pools and `nice` were not measured by themselves. With both, scans every 2 s instead of every 10 s raised the delivery p99 from 942 to 1,008 ms.
+These were warm runs with [an easier workload](slow-nodes.md#a-flaw-in-the-short-runs) than `dunmore`, which also set the later priorities.
 
 ## Six cores
 

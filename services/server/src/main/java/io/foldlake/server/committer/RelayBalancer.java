@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * Moves clients from the owners that delay snapshots to gateways with time to spare: the readers by
  * quarters, and then the lookups. Such a relay fetches each changelog file once, and forwards
  * lookups in batches. Unlike a bucket, a client moves at once and at almost no cost. See
- * journal/relays.md.
+ * journal/slow-nodes.md.
  */
 final class RelayBalancer {
   /** Longer than readers take to learn of a move. */
