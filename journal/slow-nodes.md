@@ -42,7 +42,7 @@ One overloaded node ran out of heap. The cause was not found. Gateways then stil
 | G1's marking makes the slowest owner | It was marking in 9 to 18% of the rounds, and those were not the longest |
 | Row files on the loop device cost much more | Half the nodes had them on the main disk, with no clear difference |
 | Polling the clients' sockets every 8 ms saves context switches | Idle time was 28.4, 28.5, 24.7 and 27.5%, alternately without and with. Not adopted |
-| Scans cause the long applies | Without them, rounds still took 1.3 s. Without lookups they took 0.7 s |
+| Scans cause the long applies | With repeated keys, rounds still took 1.3 s without scans, and 0.7 s without lookups |
 
 ## Balancing
 
@@ -71,5 +71,5 @@ A one-core node at 400,000 changes/s with all readers and analysts, before packe
 | Other | About 4% | Prepares, with 2,000 reads of row files a second | 15% |
 | Idle | About 20% | Scans, merges and the compiler | 12% |
 
-A byte on the network costs about 13 ns, and a lookup's four packets about 0.3 ms, before any table code runs. Such costs add up to about half of the core. So the roofline of these 64
+By those estimates, a byte on the network costs about 13 ns, and a lookup's four packets about 0.3 ms, before any table code runs. Such costs add up to about half of the core. So the roofline of these 64
 cores is near 800,000 changes/s only with a node that costs nothing, and 400,000/s leaves little room for machines that are twice as slow as the median.
