@@ -5,15 +5,20 @@ DIST_DIRECTORY=$PROJECT_ROOT/dist
 RETAINED_BUILD_COUNT=8
 
 # Prints a checksum of the names and contents of the sources, which a copy of the tree preserves.
+# The arguments are module directories, relative to PROJECT_ROOT.
 compute_source_checksum() {
-  cd "$PROJECT_ROOT"
-  find pom.xml {core/*,services/*,tools/*,client,benchmarks}/{pom.xml,src/main} -type f -exec cksum {} + |
+  find pom.xml "${@/%//pom.xml}" "${@/%//src/main}" -type f -exec cksum {} + |
     LC_ALL=C sort | cksum | tr ' ' -
 }
 
 # Prints the directory of the build of the current sources, which need not exist yet.
 get_build_directory() {
-  echo "$DIST_DIRECTORY/build-$(compute_source_checksum)"
+  echo "$DIST_DIRECTORY/build-$(cd "$PROJECT_ROOT" && compute_source_checksum core/* services/* tools/* client benchmarks)"
+}
+
+# As get_build_directory, for the Flink connector and the billing example.
+get_billing_directory() {
+  echo "$DIST_DIRECTORY/billing-$(cd "$PROJECT_ROOT" && compute_source_checksum core/common client connectors/flink examples/billing)"
 }
 
 # Builds into the directory $1. Each build has its own, because running JVMs open jars lazily.

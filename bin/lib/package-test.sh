@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Defines test_package, which uses the release archive and the Maven artifacts outside the checkout.
-# Needs PROJECT_ROOT, JAVA_HOME, systemd-analyze and promtool.
+# Needs PROJECT_ROOT, JAVA_HOME, select_python, systemd-analyze and promtool.
 
 # Runs Maven with a temporary local repository in front of the user's, which it only reads.
 run_isolated_maven() {
@@ -24,8 +24,40 @@ check_outside_program() {
   [[ $output == "$3" ]] || { echo "$2 printed '$output'; expected '$3'" >&2 && return 1; }
 }
 
+# Prints the code block of the file $1 that contains the text $2.
+extract_code_block() {
+  awk -v text="$2" '/^```/ { if (is_code && index(block, text)) { printf "%s", block; exit }; is_code = !is_code; block = ""; next }
+    { block = block $0 "\n" }' "$1"
+}
+
+# Runs the README's example in the installation, on the test's ports, and then both example jobs on its cluster.
+check_examples() (
+  cd "$root"
+  export FOLDLAKE_ENDPOINT=grpc://127.0.0.1:$base_port
+  extract_code_block README.md "cluster start" | sed "s/cluster start/& --base-port $base_port/" >"$work_directory/readme.sh"
+  bash -e "$work_directory/readme.sh" | tee "$work_directory/readme.log"
+  grep -q "Console: http://127.0.0.1:$((base_port + 3))/" "$work_directory/readme.log"
+  grep -Eq '^\W*lost\W+1\W*$' "$work_directory/readme.log"
+  grep -Eq '\+I\W+.*2\W+lost' "$work_directory/readme.log"
+
+  bin/foldlake cluster start --data-dir data
+  bin/foldlake table drop parcels
+  "$PYTHON" -m pip install -q --no-deps --no-build-isolation --no-index --target "$work_directory/site-packages" ./python
+  extract_code_block docs/python.md "foldlake.connect()" | PYTHONPATH=$work_directory/site-packages "$PYTHON" - | grep delivered
+  printf '%s\n' shipment_id,customer_id,charge,status,carrier,eta,updated_at \
+    1,7,2.50,EXCEPTION,post,2027-01-01T00:00:00,2027-01-02T00:00:00 >shipments.csv
+  bin/foldlake import shipments shipments.csv --primary-key shipment_id
+  PATH=${PYTHON%/*}:$PATH examples/alerting/run.sh --verify
+  examples/billing/run.sh --verify
+  "$JAVA_HOME/bin/jar" -tf flink/foldlake-flink-*-bundle.jar | grep 'META-INF/services/org.apache.flink.table.factories.Factory'
+  bin/foldlake cluster stop --data-dir data
+)
+
 delete_work_directory() {
-  if [[ -f $work_directory/cluster/cluster.json ]]; then "$launcher" cluster stop --data-dir "$work_directory/cluster"; fi
+  local directory
+  for directory in "$work_directory"/{cluster,foldlake-*/data}; do
+    if [[ -f $directory/cluster.json ]]; then "$launcher" cluster stop --data-dir "$directory"; fi
+  done
   rm -rf "$work_directory"
 }
 
@@ -37,6 +69,8 @@ test_package() {
   root=$(echo "$work_directory"/foldlake-*/)
   launcher=${root}bin/foldlake
   version=$("$launcher" --version | cut -d' ' -f2)
+  select_python
+  check_examples
   (cd "$work_directory" && "$launcher" demo)
 
   # systemd-analyze only warns of an unknown setting, so any output is a failure.

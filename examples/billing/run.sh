@@ -4,15 +4,15 @@ set -euo pipefail
 
 EXAMPLE_DIRECTORY=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 PROJECT_ROOT=${EXAMPLE_DIRECTORY%/examples/*}
+# shellcheck source=bin/lib/build.sh
+source "$PROJECT_ROOT/bin/lib/build.sh"
 # shellcheck source=bin/lib/jdk.sh
 source "$PROJECT_ROOT/bin/lib/jdk.sh"
 select_jdk
 
 # Each build has its own directory, because a running job opens its jars lazily.
-checksum=$(cd "$PROJECT_ROOT" &&
-  find pom.xml {core/common,client,connectors/flink,examples/billing}/{pom.xml,src/main} -type f -exec cksum {} + |
-  LC_ALL=C sort | cksum | tr ' ' -)
-build_directory=$PROJECT_ROOT/dist/billing-$checksum
+build_directory=$DIST_DIRECTORY/billing-release
+if [[ -f $PROJECT_ROOT/pom.xml ]]; then build_directory=$(get_billing_directory); fi
 if [[ ! -d $build_directory ]]; then
   mkdir -p "$PROJECT_ROOT/dist"
   (
@@ -28,7 +28,10 @@ if [[ ! -d $build_directory ]]; then
   ) 9>"$PROJECT_ROOT/dist/.lock"
 fi
 
+# In the archive, Flink's jars are in the build directory.
+classpath="$build_directory/*"
+if [[ -f $build_directory/classpath.txt ]]; then classpath+=:$(<"$build_directory/classpath.txt"); fi
 exec "$JAVA_HOME/bin/java" --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
   --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -Dorg.slf4j.simpleLogger.defaultLogLevel=error \
   "-Dbilling.stateDirectory=$PROJECT_ROOT/data/billing" \
-  -cp "$build_directory/*:$(<"$build_directory/classpath.txt")" io.foldlake.examples.billing.BillingCommand "$@"
+  -cp "$classpath" io.foldlake.examples.billing.BillingCommand "$@"
