@@ -121,6 +121,7 @@ public final class Node implements AutoCloseable {
         addComponent(
             ClusterMembership.start(
                 coordinator, localNode, Objects.toString(config.objectStore(), null)));
+    RemovedNodes.startRecording(scheduler, startedMembership, config.dataDirectory());
     var statistics = new NodeStatistics(transport, startedMembership);
     statistics.addCounters(transport::getCounters);
     statistics.addCounters(scheduler::getCounters);

@@ -47,6 +47,7 @@ public record NodeConfig(
     @Nullable S3Location objectStore,
     boolean hasCoordinatorOverride,
     @Nullable Path credentialsDirectory) {
+  public static final int HTTP_PORT_OFFSET = 3;
   public static final int DEFAULT_BASE_PORT = 7400;
   public static final int PORT_COUNT = 10;
 
@@ -274,7 +275,7 @@ public record NodeConfig(
   }
 
   public int getHttpPort() {
-    return basePort + 3;
+    return basePort + HTTP_PORT_OFFSET;
   }
 
   public int getTransportPort() {

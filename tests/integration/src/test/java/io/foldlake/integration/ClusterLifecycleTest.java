@@ -172,6 +172,30 @@ class ClusterLifecycleTest {
   }
 
   @Test
+  void startSkipsRemovedNodeAndPrintsConsoleUrl() throws Exception {
+    cluster.startNodes(3);
+    cluster.sendSignal(0, "KILL");
+    try (FoldlakeClient client = cluster.connectClient()) {
+      ProcessCluster.waitUntil(() -> !client.describeCluster().nodes().getFirst().isAlive());
+      client.removeNode("n0");
+    }
+    cluster.runCommand("cluster", "stop", "--data-dir", cluster.getDataDirectory());
+
+    assertThat(
+            cluster
+                .tryCommand("cluster", "start", "--data-dir", cluster.getDataDirectory())
+                .output())
+        .contains("2 of 2 nodes started")
+        .contains("Console: http://127.0.0.1:" + (cluster.getBasePort() + 13) + "/")
+        .doesNotContain(":" + cluster.getBasePort());
+    try (FoldlakeClient client = cluster.connectClient()) {
+      assertThat(client.describeCluster().nodes())
+          .extracting(ClusterDescription.Node::id)
+          .containsExactly("n1", "n2");
+    }
+  }
+
+  @Test
   void verifyFailsWhenOnlyReplicaIsCorrupt() throws IOException {
     cluster.startNodes(1);
     String tableId;

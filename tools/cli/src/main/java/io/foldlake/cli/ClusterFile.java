@@ -1,8 +1,11 @@
 package io.foldlake.cli;
 
 import io.foldlake.client.ClientOptions;
+import io.foldlake.node.NodeConfig;
+import io.foldlake.node.RemovedNodes;
 import io.foldlake.security.ClusterCredentials;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +92,32 @@ record ClusterFile(
         : options;
   }
 
-  List<String> listEndpoints() {
-    return nodes.stream().map(Node::endpoint).toList();
+  /** Returns whether any node saw {@code node} leave the cluster. */
+  boolean isRemoved(Node node) {
+    return nodes.stream()
+        .anyMatch(observer -> RemovedNodes.hasMarker(Path.of(observer.dataDir()), node.id()));
+  }
+
+  /** Returns the endpoints of the first members, for a client's initial connection. */
+  List<String> listInitialEndpoints() {
+    List<String> endpoints =
+        nodes.stream()
+            .filter(node -> !isRemoved(node))
+            .limit(coordinatorCount)
+            .map(Node::endpoint)
+            .toList();
+    if (endpoints.isEmpty()) {
+      throw new CommandFailure("Every node in cluster.json was removed from the cluster");
+    }
+    return endpoints;
+  }
+
+  String getConsoleUrl() {
+    URI endpoint = URI.create(listInitialEndpoints().getFirst());
+    return "%s://%s:%d/"
+        .formatted(
+            hasCredentials() ? "https" : "http",
+            endpoint.getHost(),
+            endpoint.getPort() + NodeConfig.HTTP_PORT_OFFSET);
   }
 }

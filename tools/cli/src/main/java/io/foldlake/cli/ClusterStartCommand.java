@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     name = "start",
     description = {
       "Start a cluster of processes on this machine, and return when commits work.",
-      "Run again, it keeps the earlier settings and starts only the nodes that are not running."
+      "Run again, it keeps the earlier settings and starts only the nodes that are not running and were not removed."
     })
 final class ClusterStartCommand implements Callable<Integer> {
   private static final int MAX_COORDINATOR_COUNT = 3;
@@ -96,12 +96,13 @@ final class ClusterStartCommand implements Callable<Integer> {
       int startedCount = new ClusterStarter(directory, cluster, timeout).startNodes();
       printer.printResult(
           cluster,
-          "The cluster is ready: %d of %d nodes started, with %s of memory each.\nexport FOLDLAKE_ENDPOINT=%s%s"
+          "The cluster is ready: %d of %d nodes started, with %s of memory each.\nConsole: %s\nexport FOLDLAKE_ENDPOINT=%s%s"
               .formatted(
                   startedCount,
-                  cluster.nodes().size(),
+                  cluster.nodes().stream().filter(node -> !cluster.isRemoved(node)).count(),
                   cluster.memory(),
-                  String.join(",", cluster.listEndpoints().subList(0, cluster.coordinatorCount())),
+                  cluster.getConsoleUrl(),
+                  String.join(",", cluster.listInitialEndpoints()),
                   exports));
     }
     return 0;

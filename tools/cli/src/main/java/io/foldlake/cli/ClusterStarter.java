@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Schema;
 
-/** Starts the nodes of a local cluster that are not running, and waits until a commit works. */
+/** Starts the members of a local cluster that are not running, and waits until a commit works. */
 final class ClusterStarter {
   static final String HOST = "127.0.0.1";
   static final int PORTS_PER_NODE = 10;
@@ -60,7 +60,8 @@ final class ClusterStarter {
   int startNodes() throws IOException, InterruptedException {
     Map<Integer, List<String>> commands = new LinkedHashMap<>();
     for (int index = 0; index < cluster.nodes().size(); index++) {
-      if (cluster.nodes().get(index).findProcess().isEmpty()) {
+      ClusterFile.Node node = cluster.nodes().get(index);
+      if (node.findProcess().isEmpty() && !cluster.isRemoved(node)) {
         commands.put(index, NodeCommand.createCommandLine(createArguments(index)));
         awaitFreePorts(index);
       }
@@ -71,7 +72,7 @@ final class ClusterStarter {
     }
     cluster.writeFile(directory);
     awaitCondition(this::checkStartedGateways);
-    List<String> endpoints = cluster.listEndpoints().subList(0, cluster.coordinatorCount());
+    List<String> endpoints = cluster.listInitialEndpoints();
     try (FoldlakeClient client = connectClient(endpoints, Duration.ofSeconds(3))) {
       awaitCondition(() -> checkCommit(client));
     }
