@@ -37,8 +37,8 @@ check_examples() (
   extract_code_block README.md "cluster start" | sed "s/cluster start/& --base-port $base_port/" >"$work_directory/readme.sh"
   bash -e "$work_directory/readme.sh" | tee "$work_directory/readme.log"
   grep -q "Console: http://127.0.0.1:$((base_port + 3))/" "$work_directory/readme.log"
-  grep -Eq '^\W*lost\W+1\W*$' "$work_directory/readme.log"
-  grep -Eq '\+I\W+.*2\W+lost' "$work_directory/readme.log"
+  grep -Eq '^lost +1 *$' "$work_directory/readme.log"
+  grep -Eq '^2 +lost +\+I ' "$work_directory/readme.log"
 
   bin/foldlake cluster start --data-dir data
   bin/foldlake table drop parcels
