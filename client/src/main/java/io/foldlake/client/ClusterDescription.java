@@ -13,7 +13,10 @@ public record ClusterDescription(
     long underReplicatedCount,
     List<Node> nodes) {
 
-  /** One member of the cluster; {@code endpoint} is the address of its gateway. */
+  /**
+   * One member of the cluster; {@code endpoint} is the address of its gateway. {@code release} and
+   * {@code protocolVersion} are null until the current leader has received its heartbeat.
+   */
   public record Node(
       String id,
       String address,
@@ -25,5 +28,7 @@ public record ClusterDescription(
       long freeBytes,
       long usedBytes,
       long objectCount,
-      long underReplicatedCount) {}
+      long underReplicatedCount,
+      @Nullable String release,
+      @Nullable Integer protocolVersion) {}
 }

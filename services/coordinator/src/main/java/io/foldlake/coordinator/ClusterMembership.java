@@ -11,6 +11,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Limits;
 import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
@@ -176,7 +177,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           client.hasSeenOpenCatalog(),
           client.getScheduler().getCurrentTimeMillis(),
           client.getClock().findInheritedTimeMillis(leader.term()),
-          followsAnswer);
+          followsAnswer,
+          NodeVersion.LOCAL);
     } finally {
       lock.unlock();
     }

@@ -10,6 +10,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -61,6 +62,7 @@ final class ClusterMonitor {
     final LeaderClock.OffsetEstimate clockOffset = new LeaderClock.OffsetEstimate();
     @Nullable HeldHeartbeat heldHeartbeat;
     @Nullable StorageStatus storage;
+    @Nullable NodeVersion version;
   }
 
   private final ReplicatedLog.Leadership leadership;
@@ -123,6 +125,7 @@ final class ClusterMonitor {
       node.hasSentHeartbeat = true;
       node.clockOffset.addSample(heartbeat.wallClockMillis(), clock.getMonotonicMillis());
       node.storage = heartbeat.storage();
+      node.version = heartbeat.nodeVersion();
       if (suspectedNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
       }
@@ -300,13 +303,21 @@ final class ClusterMonitor {
   synchronized ClusterStatus getStatus(String leaderNodeId) {
     loadViewChanges();
     SortedMap<String, StorageStatus> storage = new TreeMap<>();
+    SortedMap<String, NodeVersion> versions = new TreeMap<>();
     nodes.forEach((nodeId, node) -> {
       if (node.storage != null) {
         storage.put(nodeId, node.storage);
       }
+      if (node.version != null) {
+        versions.put(nodeId, node.version);
+      }
     });
     return new ClusterStatus(
-        view.replaceSuspicions(suspectedNodeIds), leaderNodeId, storage, gate.findProblem());
+        view.replaceSuspicions(suspectedNodeIds),
+        leaderNodeId,
+        storage,
+        versions,
+        gate.findProblem());
   }
 
   private void loadViewChanges() {

@@ -6,10 +6,12 @@ import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ final class CoordinatorProtocol {
   static final RpcMethod<Empty, ProbeResponse> FIND_LEADER =
       new RpcMethod<>(
           "coordinator.findLeader", Empty.class, ProbeResponse.class, WorkClass.CONTROL);
+
+  /** Answered by every member with its own version, and by the leader also with the live nodes'. */
+  static final RpcMethod<Empty, VersionList> GET_VERSIONS =
+      new RpcMethod<>(
+          NodeVersion.GET_VERSIONS_METHOD_NAME, Empty.class, VersionList.class, WorkClass.CONTROL);
 
   static final RpcMethod<WriteRequest, WriteResponse> WRITE =
       new RpcMethod<>("coordinator.write", WriteRequest.class, WriteResponse.class);
@@ -91,6 +98,8 @@ final class CoordinatorProtocol {
   /** {@code tokens} is null if the caller's copy is current. */
   record TokenList(long term, long stateVersion, @Nullable List<TokenState> tokens) {}
 
+  record VersionList(Map<String, NodeVersion> versionsByNodeId) {}
+
   record TableIdList(List<String> tableIds) {}
 
   /** {@code check} is null if the leader serves its catalog. */
@@ -116,7 +125,8 @@ final class CoordinatorProtocol {
       boolean hasSeenOpenCatalog,
       long wallClockMillis,
       @Nullable Long inheritedTimeMillis,
-      boolean followsAnswer) {}
+      boolean followsAnswer,
+      NodeVersion nodeVersion) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in

@@ -16,6 +16,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.TableIdList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableList;
 import io.foldlake.coordinator.CoordinatorProtocol.TableResponse;
 import io.foldlake.coordinator.CoordinatorProtocol.TokenList;
+import io.foldlake.coordinator.CoordinatorProtocol.VersionList;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteRequest;
 import io.foldlake.coordinator.CoordinatorProtocol.WriteResponse;
@@ -26,6 +27,7 @@ import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
 import io.foldlake.rpc.Empty;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.ClockSteps;
@@ -36,6 +38,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
@@ -97,6 +100,7 @@ public final class CoordinatorService implements AutoCloseable {
     this.log = log;
     this.checksCatalog = checksCatalog;
     transport.registerAsync(CoordinatorProtocol.FIND_LEADER, _ -> findLeader());
+    transport.register(CoordinatorProtocol.GET_VERSIONS, _ -> listLiveVersions());
     transport.registerAsync(
         CoordinatorProtocol.WRITE,
         request ->
@@ -175,6 +179,18 @@ public final class CoordinatorService implements AutoCloseable {
       confirmedAnswerNanos = scheduler.getNanoTime();
     }
     return current.receiveHeartbeat(heartbeat);
+  }
+
+  private VersionList listLiveVersions() {
+    Map<String, NodeVersion> versions = new TreeMap<>();
+    ClusterMonitor current = monitor;
+    if (current != null && isLeading(current)) {
+      ClusterStatus status = current.getStatus(nodeId);
+      versions.putAll(status.versions());
+      versions.keySet().removeIf(id -> !status.view().isAlive(id));
+    }
+    versions.put(nodeId, NodeVersion.LOCAL);
+    return new VersionList(versions);
   }
 
   private boolean isOtherCoordinator(@Nullable NodeInfo node) {

@@ -9,6 +9,7 @@ import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.LogEntry;
+import io.foldlake.rpc.NodeVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +51,8 @@ class ClusterMonitorTest {
             false,
             0,
             null,
-            false));
+            false,
+            NodeVersion.LOCAL));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -115,7 +117,8 @@ class ClusterMonitorTest {
                   false,
                   wallClockMillis[index],
                   null,
-                  false));
+                  false,
+                  NodeVersion.LOCAL));
       assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }

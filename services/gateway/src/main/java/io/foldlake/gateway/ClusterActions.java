@@ -6,6 +6,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.ClusterStatus;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.server.recovery.RecoveryReport;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -68,6 +69,9 @@ final class ClusterActions {
     reply.put(
         "roles", node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList());
     reply.put("failure_domain", node.failureDomain());
+    NodeVersion version = status.versions().get(node.nodeId());
+    reply.put("release", version == null ? null : version.release());
+    reply.put("protocol_version", version == null ? null : version.protocolVersion());
     reply.put("alive", status.view().isAlive(node.nodeId()));
     reply.put("draining", node.isDraining());
     reply.put("free_bytes", storage.freeBytes());

@@ -9,6 +9,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.ConsumerLag;
@@ -140,7 +141,7 @@ public final class ClusterInspector {
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
-        describeNodes(status.view(), status.storage()),
+        describeNodes(status.view(), status.storage(), status.versions()),
         tableReports,
         Futures.join(activity));
   }
@@ -179,7 +180,7 @@ public final class ClusterInspector {
         getReplicaCount(view),
         false,
         0,
-        describeNodes(probedView, Map.of()),
+        describeNodes(probedView, Map.of(), Map.of()),
         List.of(),
         Futures.join(activity));
   }
@@ -205,7 +206,7 @@ public final class ClusterInspector {
   }
 
   private static List<ClusterReport.Node> describeNodes(
-      ClusterView view, Map<String, StorageStatus> storage) {
+      ClusterView view, Map<String, StorageStatus> storage, Map<String, NodeVersion> versions) {
     return view.nodes().values().stream()
         .map(node ->
             new ClusterReport.Node(
@@ -215,7 +216,8 @@ public final class ClusterInspector {
                 node.failureDomain(),
                 view.isAlive(node.nodeId()),
                 node.isDraining(),
-                storage.get(node.nodeId())))
+                storage.get(node.nodeId()),
+                versions.get(node.nodeId())))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package io.foldlake.monitoring;
 
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.rpc.NodeVersion;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableAudit;
@@ -37,7 +38,10 @@ record ClusterReport(
     List<Table> tables,
     Activity activity) {
 
-  /** {@code storage} is null for a node that has reported none to the current leader. */
+  /**
+   * {@code storage} and {@code version} are null for a node that has reported none to the current
+   * leader.
+   */
   record Node(
       String id,
       String address,
@@ -45,7 +49,8 @@ record ClusterReport(
       String failureDomain,
       boolean isAlive,
       boolean isDraining,
-      @Nullable StorageStatus storage) {}
+      @Nullable StorageStatus storage,
+      @Nullable NodeVersion version) {}
 
   /** Has either {@code content}, or the {@code error} that prevented reading it. */
   record Table(

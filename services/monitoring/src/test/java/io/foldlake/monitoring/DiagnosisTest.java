@@ -43,7 +43,8 @@ class DiagnosisTest {
         "rack",
         isAlive,
         isDraining,
-        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0));
+        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0),
+        null);
   }
 
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
@@ -72,7 +73,8 @@ class DiagnosisTest {
   @Test
   void estimatesWhenAFillingDiskReachesItsReserve() {
     var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4);
-    nodes.add(new ClusterReport.Node("n3", "host:3", List.of(), "rack", true, false, storage));
+    nodes.add(
+        new ClusterReport.Node("n3", "host:3", List.of(), "rack", true, false, storage, null));
 
     assertThat(DiskUsage.computeUsage(createReport()).nodes())
         .extracting(DiskUsage.NodeDisk::fullInMillis)
@@ -140,6 +142,7 @@ class DiagnosisTest {
             "rack",
             true,
             false,
+            null,
             null));
     assertThat(findProblems()).isEmpty();
   }
@@ -175,7 +178,7 @@ class DiagnosisTest {
     var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0);
     nodes.add(
         new ClusterReport.Node(
-            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage));
+            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage, null));
     assertThat(findCodes()).containsExactly(Code.UNDER_REPLICATED);
   }
 

@@ -6,6 +6,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorServer;
+import io.foldlake.coordinator.VersionCheck;
 import io.foldlake.gateway.FlightGateway;
 import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.iceberg.IcebergHandler;
@@ -57,12 +58,11 @@ public final class Node implements AutoCloseable {
 
   private final ClusterMembership membership;
   private @Nullable GatewaySecurity security;
+  private Runnable versionCheck = () -> {};
   private Runnable heapGovernorStart = () -> {};
   private volatile boolean isAloneInProcess;
 
-  /**
-   * Starts the node without waiting for other nodes. Releases everything if a part fails to start.
-   */
+  /** Starts the node, also if no other node runs. Releases everything if a part fails to start. */
   public Node(NodeConfig config) {
     this.config = config;
     try {
@@ -84,6 +84,12 @@ public final class Node implements AutoCloseable {
                 config.getTransportPort(),
                 scheduler,
                 credentials == null ? null : credentials.getTransportTls()));
+    versionCheck =
+        () ->
+            VersionCheck.checkRunningNodes(
+                transport, config.nodeId(), config.coordinatorAddresses());
+    // A refused node must not have upgraded its stored files.
+    versionCheck.run();
     BooleanSupplier hasRecovered = () -> true;
     if (hasRole(NodeRole.COORDINATOR)) {
       CoordinatorServer server =
@@ -276,10 +282,14 @@ public final class Node implements AutoCloseable {
 
   /**
    * Returns whether the coordinator has registered the node within {@code timeout}. Throws if it
-   * refused the node.
+   * refused the node, or a running node has an incompatible version.
    */
   public boolean awaitRegistration(Duration timeout) {
-    return membership.awaitRegistration(timeout);
+    boolean isRegistered = membership.awaitRegistration(timeout);
+    if (!isRegistered) {
+      versionCheck.run();
+    }
+    return isRegistered;
   }
 
   public ClusterView getView() {

@@ -8,6 +8,7 @@ import java.util.zip.CRC32C;
 
 /** The header of a frame, which carries a part of a message. See docs/formats/transport.md. */
 record FrameHeader(
+    int protocolVersion,
     OutboundMessage.Kind kind,
     WorkClass workClass,
     int lane,
@@ -19,14 +20,13 @@ record FrameHeader(
 
   private static final int CHECKSUM_OFFSET = SIZE_BYTES - Integer.BYTES;
   private static final byte MAGIC = (byte) 0xF1;
-  private static final byte VERSION = 2;
   private static final int CLASS_SHIFT = 4;
   private static final List<WorkClass> CLASSES = List.of(WorkClass.values());
   private static final List<OutboundMessage.Kind> KINDS = List.of(OutboundMessage.Kind.values());
 
   /** Writes the header at index 0 of {@code output}, whose position is 0. */
   void encodeTo(ByteBuffer output) {
-    output.put(MAGIC).put(VERSION).put((byte) KINDS.indexOf(kind));
+    output.put(MAGIC).put((byte) protocolVersion).put((byte) KINDS.indexOf(kind));
     output.put((byte) (CLASSES.indexOf(workClass) << CLASS_SHIFT | lane)).putLong(callId);
     output.putInt(messageBytes).putInt(payloadBytes).putInt(payloadChecksum);
     output.putInt(computeChecksum(output.slice(0, CHECKSUM_OFFSET)));
@@ -35,11 +35,10 @@ record FrameHeader(
   static FrameHeader decodeHeader(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     byte magic = input.get();
-    byte version = input.get();
-    if (magic != MAGIC || version != VERSION) {
+    int protocolVersion = Byte.toUnsignedInt(input.get());
+    if (magic != MAGIC) {
       throw new CorruptedFrameException(
-          "unsupported frame: magic=0x%02x version=%d; expected magic=0x%02x version=%d"
-              .formatted(magic, version, MAGIC, VERSION));
+          "unsupported frame: magic=0x%02x; expected magic=0x%02x".formatted(magic, MAGIC));
     }
     if (input.getInt(CHECKSUM_OFFSET) != computeChecksum(input.slice(0, CHECKSUM_OFFSET))) {
       throw new CorruptedFrameException("frame header checksum mismatch");
@@ -54,6 +53,7 @@ record FrameHeader(
     }
     var header =
         new FrameHeader(
+            protocolVersion,
             kind,
             CLASSES.get(classIndex),
             lane,

@@ -61,7 +61,15 @@ final class OutboundMessage {
       }
     }
     int checksum = FrameHeader.computeChecksum(payload.flip());
-    new FrameHeader(kind, workClass, lane, callId, sizeBytes, payloadBytes, checksum)
+    new FrameHeader(
+            NodeVersion.LOCAL.protocolVersion(),
+            kind,
+            workClass,
+            lane,
+            callId,
+            sizeBytes,
+            payloadBytes,
+            checksum)
         .encodeTo(frame);
     output.writerIndex(output.writerIndex() + FrameHeader.SIZE_BYTES + payloadBytes);
     remainingBytes -= payloadBytes;

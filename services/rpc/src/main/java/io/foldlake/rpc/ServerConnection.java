@@ -95,11 +95,18 @@ final class ServerConnection extends Connection {
       enqueueMessage(new OutboundMessage(Kind.PONG, callId, List.of()));
       return;
     }
+    String methodName = MessageCodec.decodeMethodName(message);
+    if (!NodeVersion.LOCAL.isCompatibleWith(header.protocolVersion())
+        && !methodName.equals(NodeVersion.GET_VERSIONS_METHOD_NAME)) {
+      // Without an error code, the caller treats this node as unreachable.
+      String detail =
+          "the caller has protocol_version=%d and cannot run with %s"
+              .formatted(header.protocolVersion(), NodeVersion.LOCAL);
+      sendAnswer(encodeFailure(callId, new Failure(null, detail)));
+      return;
+    }
     handlers
-        .invokeHandler(
-            MessageCodec.decodeMethodName(message),
-            workClass,
-            type -> MessageCodec.decodeMessage(message, type))
+        .invokeHandler(methodName, workClass, type -> MessageCodec.decodeMessage(message, type))
         .thenApply(response ->
             new OutboundMessage(Kind.RESPONSE, callId, MessageCodec.encodeMessage("", response)))
         .exceptionally(

@@ -250,7 +250,15 @@ class NettyTransportTest {
   void releasesTheQuotaOfTruncatedMessages() {
     var quota = new ReceiveQuota(100_000);
     ByteBuffer header = ByteBuffer.allocate(FrameHeader.SIZE_BYTES);
-    new FrameHeader(OutboundMessage.Kind.REQUEST, WorkClass.COMMIT, 1, 1, 60_000, 60_000, 0)
+    new FrameHeader(
+            NodeVersion.PROTOCOL_VERSION,
+            OutboundMessage.Kind.REQUEST,
+            WorkClass.COMMIT,
+            1,
+            1,
+            60_000,
+            60_000,
+            0)
         .encodeTo(header);
     var first = new FrameReader(quota, (_, _) -> {});
     first.readFrames(Unpooled.wrappedBuffer(header.array()));

@@ -174,10 +174,10 @@ class ClusterLifecycleTest {
   @Test
   void startSkipsRemovedNodeAndPrintsConsoleUrl() throws Exception {
     cluster.startNodes(3);
-    cluster.sendSignal(0, "KILL");
+    cluster.sendSignal(1, "KILL");
     try (FoldlakeClient client = cluster.connectClient()) {
-      ProcessCluster.waitUntil(() -> !client.describeCluster().nodes().getFirst().isAlive());
-      client.removeNode("n0");
+      ProcessCluster.waitUntil(() -> !client.describeCluster().nodes().get(1).isAlive());
+      client.removeNode("n1");
     }
     cluster.runCommand("cluster", "stop", "--data-dir", cluster.getDataDirectory());
 
@@ -186,13 +186,42 @@ class ClusterLifecycleTest {
                 .tryCommand("cluster", "start", "--data-dir", cluster.getDataDirectory())
                 .output())
         .contains("2 of 2 nodes started")
-        .contains("Console: http://127.0.0.1:" + (cluster.getBasePort() + 13) + "/")
-        .doesNotContain(":" + cluster.getBasePort());
+        .contains("Console: http://127.0.0.1:" + (cluster.getBasePort() + 3) + "/")
+        .doesNotContain(cluster.getEndpoint(1));
     try (FoldlakeClient client = cluster.connectClient()) {
       assertThat(client.describeCluster().nodes())
           .extracting(ClusterDescription.Node::id)
-          .containsExactly("n1", "n2");
+          .containsExactly("n0", "n2");
     }
+  }
+
+  private void startNodes(int nodeCount, int protocolVersion) {
+    cluster.environment.put(
+        "FOLDLAKE_JAVA_OPTIONS", "-Dfoldlake.protocolVersion=" + protocolVersion);
+    cluster.startNodes(nodeCount);
+  }
+
+  @Test
+  void runsAdjacentProtocolVersionsAndRefusesOthers() throws Exception {
+    startNodes(1, 3);
+    startNodes(2, 2);
+    assertThat(cluster.tryCommand("cluster", "status").output())
+        .containsPattern("n0 .*\\(protocol 3\\)")
+        .containsPattern("n1 .*\\(protocol 2\\)");
+
+    // Version 4 is adjacent to the coordinator's, but not to that of n1.
+    assertThatThrownBy(() -> startNodes(3, 4))
+        .hasMessageFindingMatch(
+            "protocol_version=4 and cannot run with node=n1, .*protocol_version=2");
+    assertThat(Path.of(cluster.getDataDirectory(), "n2", "storage")).doesNotExist();
+
+    cluster.sendSignal(1, "KILL");
+    try (FoldlakeClient client = cluster.connectClient()) {
+      ProcessCluster.waitUntil(() -> !client.describeCluster().nodes().get(1).isAlive());
+    }
+    startNodes(3, 4);
+    assertThat(cluster.runJsonCommand("cluster", "status").findValuesAsText("protocol_version"))
+        .containsExactly("3", "4", "4");
   }
 
   @Test

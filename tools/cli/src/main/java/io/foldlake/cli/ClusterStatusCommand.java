@@ -77,6 +77,7 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
             List.of(
                 "node",
                 "state",
+                "version",
                 "endpoint",
                 "roles",
                 "failure_domain",
@@ -93,6 +94,9 @@ final class ClusterStatusCommand extends ClusterCommand.AdminCommand {
           List.of(
               node.id(),
               (node.isAlive() ? "up" : "down") + (node.isDraining() ? ",draining" : ""),
+              node.release() == null
+                  ? "-"
+                  : "%s (protocol %d)".formatted(node.release(), node.protocolVersion()),
               Objects.requireNonNullElse(node.endpoint(), "-"),
               node.roles(),
               node.failureDomain(),
