@@ -323,6 +323,98 @@ test("keeps the focus and a click on a link across an update", () =>
     await page.waitForURL(/#table=expiring/);
   }));
 
+test("names the bucket with the most runs, and its owner", () =>
+  checkPage("worst-bucket", {}, async (page) => {
+    await page.goto(`/console/#${new URLSearchParams({ table: HOSTILE_TABLE })}`);
+    await waitForText(page, "#worst-bucket", /^Most runs: bucket \d+, 1 sorted run, owner n\d$/);
+    const detail = await (
+      await page.request.get(`/console/api/table?${new URLSearchParams({ name: HOSTILE_TABLE })}`)
+    ).json();
+    detail.sorted_run_counts[700] = 30;
+    detail.bucket_owners[700] = "n9";
+    await page.route("**/api/table*", (route) => route.fulfill({ json: detail }));
+    await waitForText(page, "#worst-bucket", "bucket 700, 30 sorted runs, owner n9");
+  }));
+
+test("reports an unknown table in the address instead of showing another", () =>
+  checkPage("unknown-table", {}, async (page) => {
+    await page.goto("/console/#table=absent");
+    await waitForText(page, "#detail", "No table has this name");
+    assert.equal(await page.locator("#detail h2").textContent(), "absent");
+    assert.equal(await page.locator("#tables .selected").count(), 0);
+    assert.equal(await page.locator(".detail-grid").isVisible(), false);
+    await page.locator("#tables a", { hasText: "expiring" }).click();
+    await waitForText(page, "#detail", "committer n");
+  }));
+
+test("shows long names whole in a narrow window", () =>
+  checkPage("narrow", {}, async (page) => {
+    await page.setViewportSize({ width: 420, height: 900 });
+    await page.goto(`/console/#${new URLSearchParams({ table: HOSTILE_TABLE })}`);
+    await waitForText(page, "#detail td", HOSTILE_COLUMN);
+    const clippedNames = await page
+      .locator(".name")
+      .evaluateAll((names) =>
+        names
+          .filter((name) => name.scrollWidth > name.clientWidth + 1)
+          .map((name) => name.textContent),
+      );
+    assert.deepEqual(clippedNames, []);
+    const { x, width } = await page.locator("#tables .name", { hasText: "onerror" }).boundingBox();
+    assert.ok(x + width < 420);
+  }));
+
+test("shows the next step only while there is no table", () =>
+  checkPage("empty", {}, async (page) => {
+    const { cluster: report } = await serveFixedReply(page);
+    const tables = report.tables.splice(0);
+    await page.goto("/");
+    await waitForText(page, "#first-steps code", "foldlake import");
+    report.tables = tables;
+    await page.locator("#first-steps").waitFor({ state: "hidden" });
+  }));
+
+test("shows each node's version", () =>
+  checkPage("versions", {}, async (page) => {
+    const release = (await cluster.runCommand("--version")).stdout.trim().split(" ")[1];
+    await page.goto("/");
+    for (const nodeId of ["n0", "n1", "n2"]) {
+      await waitForText(page, `#nodes [data-key="${nodeId}"]`, `${release} (protocol `);
+    }
+  }));
+
+test("explains a low disk, a full disk and backpressure", () =>
+  checkPage("disks", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    const { nodes, activity, time_millis } = reply.cluster;
+    nodes[0].storage.free_bytes = nodes[0].storage.reserve_bytes - 1;
+    nodes[1].storage.free_bytes = nodes[1].storage.reserve_bytes + 1;
+    nodes[2].storage.free_bytes = nodes[2].storage.capacity_bytes;
+    for (const { storage } of nodes) {
+      storage.growth_bytes_per_second = 0;
+    }
+    activity.points = [{ time_millis, backpressure_count: 17 }];
+    reply.problems = await cluster.diagnoseReport(reply.cluster);
+    await page.goto("/");
+    await waitForText(
+      page,
+      "#problems tr",
+      /^criticalNode n0 is out of disk space.*Add storage nodes/,
+    );
+    await waitForText(
+      page,
+      "#problems tr",
+      /^warningNode n1 is low on disk space.*Add storage nodes/,
+    );
+    await waitForText(
+      page,
+      "#problems tr",
+      /^warningCalls refused with BACKPRESSURE.*: 17\..*write rate/,
+    );
+    await waitForText(page, "#verdict .critical", "problems");
+    await waitForText(page, "#nodes tbody tr:first-child", /^n0.*disk full/);
+  }));
+
 test("withdraws the verdict while a request is still unanswered", () =>
   checkPage("unanswered", {}, async (page) => {
     const reply = await serveFixedReply(page);

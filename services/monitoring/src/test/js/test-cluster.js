@@ -2,7 +2,7 @@
 import { execFile } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -10,6 +10,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../../bin/foldlake", import.meta.url));
+const DIAGNOSIS_SCRIPT = fileURLToPath(new URL("diagnose-report.sh", import.meta.url));
 const NODE_COUNT = 3;
 const PORTS_PER_NODE = 10;
 const HTTP_PORT_OFFSET = 3;
@@ -68,6 +69,14 @@ export async function createTestCluster() {
       const file = join(directory, `${name}.token`);
       await runCommand("token", "create", name, `--monitor=${pattern}`, `--output=${file}`);
       return (await readFile(file, "utf8")).trim();
+    },
+
+    /** Returns the problems that a gateway finds in `report`, a reply's `cluster`. */
+    async diagnoseReport(report) {
+      const file = join(directory, "report.json");
+      await writeFile(file, JSON.stringify(report));
+      const { stdout } = await promisify(execFile)(DIAGNOSIS_SCRIPT, [file, directory]);
+      return JSON.parse(stdout);
     },
 
     async killNode(nodeIndex) {

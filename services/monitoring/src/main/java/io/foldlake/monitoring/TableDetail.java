@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What the console shows of the selected table.
  *
  * @param sortedRunCounts by bucket
+ * @param bucketOwners node ids by bucket; empty if unknown
  * @param snapshots the latest ones, newest first
  * @param tags snapshot ids by tag name
  * @param rounds with wall-clock times; null if the committer does not answer
@@ -27,6 +28,7 @@ record TableDetail(
     int pacedSortedRunCount,
     int sortedRunLimit,
     int[] sortedRunCounts,
+    List<String> bucketOwners,
     List<RecentSnapshot> snapshots,
     Map<String, Long> tags,
     RoundHistory.@Nullable Summary rounds) {
@@ -52,6 +54,7 @@ record TableDetail(
         definition.options().getPacedSortedRuns(),
         definition.options().maxSortedRuns(),
         head.snapshot().getBuckets().stream().mapToInt(bucket -> bucket.runs().size()).toArray(),
+        table.getBucketOwners(),
         readRecentSnapshots(table, head),
         head.state().tags(),
         rounds == null ? null : convertToWallTime(table, rounds));

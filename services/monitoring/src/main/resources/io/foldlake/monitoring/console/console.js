@@ -39,19 +39,26 @@ async function fetchJson(path, timeoutMillis) {
 async function showSelectedTable() {
   const name = new URLSearchParams(location.hash.slice(1)).get("table");
   const table =
-    latestCluster.tables.find((candidate) => candidate.name === name) ??
-    sortTables(latestCluster.tables)[0];
+    name === null
+      ? sortTables(latestCluster.tables)[0]
+      : latestCluster.tables.find((candidate) => candidate.name === name);
   setTables(latestCluster, table?.name);
-  if (pendingDetail && pendingDetail.name === table?.name) {
+  if (!table) {
+    pendingDetail = undefined;
+    const isUnknown = name !== null && latestCluster.leader && !latestCluster.catalog_problem;
+    setDetail(isUnknown ? { name } : undefined, {
+      error: "No table has this name, or the token has no right on it",
+    });
     return;
   }
-  const request = { name: table?.name };
+  if (pendingDetail?.name === table.name) {
+    return;
+  }
+  const request = { name: table.name };
   pendingDetail = request;
-  const detail =
-    table &&
-    (await fetchJson(`api/table?${new URLSearchParams(request)}`, MAX_AGE_MILLIS).catch(
-      (error) => ({ error: error.message }),
-    ));
+  const detail = await fetchJson(`api/table?${new URLSearchParams(request)}`, MAX_AGE_MILLIS).catch(
+    (error) => ({ error: error.message }),
+  );
   if (request === pendingDetail) {
     pendingDetail = undefined;
     setDetail(table, detail);
@@ -76,6 +83,11 @@ async function refreshPage() {
   // Without a leader, the tables are unknown rather than absent.
   getElement("tables").hidden = !cluster.leader;
   getElement("consumers").hidden = !cluster.leader;
+  getElement("first-steps").hidden =
+    !cluster.leader ||
+    cluster.tables.length > 0 ||
+    Boolean(cluster.catalog_problem) ||
+    cluster.has_lost_cluster;
   for (const setCluster of clusterViews) {
     setCluster(cluster);
   }

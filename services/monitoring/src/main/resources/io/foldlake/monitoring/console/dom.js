@@ -20,7 +20,7 @@ export function createSvgElement(tag, attributes = {}, ...children) {
   );
 }
 
-/** Shortens a user's name to its column; the tooltip has all of it. */
+/** Fits a user's name to its column: wrapped in a narrow window, else shortened, with a tooltip. */
 export function createName(name) {
   return createElement("span", { class: "name", title: name }, name);
 }

@@ -67,6 +67,11 @@ const COLUMNS = [
     formatBytes(storage.free_bytes),
     createMeter(storage.free_bytes / storage.capacity_bytes, "info"),
   ]),
+  {
+    title: "Version",
+    renderCell: ({ version }) =>
+      version ? `${version.release} (protocol ${version.protocol_version})` : MISSING_VALUE,
+  },
 ];
 
 function createNodeMap(nodes) {
@@ -86,7 +91,14 @@ export function createNodePanel(section, setUsage) {
     columns: COLUMNS,
     getKey: (node) => node.id,
     getSearchText: (node) =>
-      [node.id, node.state.name, node.address, node.failure_domain, ...node.roles].join(" "),
+      [
+        node.id,
+        node.state.name,
+        node.version?.release,
+        node.address,
+        node.failure_domain,
+        ...node.roles,
+      ].join(" "),
   });
   const collator = new Intl.Collator("en", { numeric: true });
   let latestCluster;

@@ -47,6 +47,20 @@ function listLevels({ paced_sorted_run_count: pacedCount, sorted_run_limit: limi
     .filter(({ first, last }) => first <= last);
 }
 
+function describeBucket({ sorted_run_counts: runCounts, bucket_owners: owners }, bucket) {
+  return `${bucket}, ${formatCount(runCounts[bucket], "sorted run")}, owner ${owners[bucket] ?? "unknown"}`;
+}
+
+function createWorstBucketNote(detail) {
+  const runCounts = detail.sorted_run_counts;
+  const bucket = runCounts.indexOf(Math.max(...runCounts));
+  return createElement(
+    "p",
+    { id: "worst-bucket" },
+    runCounts[bucket] > 0 ? `Most runs: bucket ${describeBucket(detail, bucket)}` : "",
+  );
+}
+
 function createHeatMap(detail) {
   const runCounts = detail.sorted_run_counts;
   const levels = listLevels(detail);
@@ -58,7 +72,7 @@ function createHeatMap(detail) {
         "span",
         {
           class: levels.findLast(({ first }) => first <= runCount).className,
-          title: `Bucket ${bucket}: ${formatCount(runCount, "sorted run")}`,
+          title: `Bucket ${describeBucket(detail, bucket)}`,
         },
         runCounts.length <= MAX_LABELLED_BUCKET_COUNT ? String(runCount) : "",
       ),
@@ -123,7 +137,16 @@ export function createDetailPanel(section) {
     if (!detail.error) {
       updateContent(roundStages, createRoundStages(detail.rounds));
       updateContent(slowRounds, createSlowRounds(detail.rounds));
-      updateContent(heatMap, createHeatMap(detail), createPairs("Tags", detail.tags));
+      updateContent(
+        heatMap,
+        createHeatMap(detail),
+        createElement(
+          "div",
+          { class: "legend" },
+          createWorstBucketNote(detail),
+          createPairs("Tags", detail.tags),
+        ),
+      );
       updateContent(
         snapshots,
         createTable(SNAPSHOT_COLUMNS, detail.snapshots, ({ id }) => id),
