@@ -73,7 +73,7 @@ public final class TableServer implements AutoCloseable {
     counts.putAll(registry.getMetadata().getCounters());
     counts.put("spill_used_bytes", stagingArea.getSpilledBytes());
     if (committers != null) {
-      counts.put("active_table_count", (long) committers.getActiveTableCount());
+      counts.put("active_tables", (long) committers.getActiveTableCount());
     }
     return counts;
   }

@@ -26,7 +26,7 @@ class IdleTableScenarioTest {
         () ->
             scenario.readState().committerNodeId() == null
                 && scenario.cluster.getNodes().stream()
-                    .allMatch(node -> node.getCounter("active_table_count") == 0));
+                    .allMatch(node -> node.getCounter("active_tables") == 0));
   }
 
   private static List<String> listObjects(Scenario scenario) {
