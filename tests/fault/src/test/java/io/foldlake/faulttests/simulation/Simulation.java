@@ -165,8 +165,12 @@ final class Simulation {
     }
     var coordinatorLoss = new CoordinatorLoss(cluster, FAULT_DURATION);
     faults.injectFaults(FAULT_DURATION);
-    if (loop.drawChance(0.2) && faults.awaitDrainedNodes().isEmpty()) {
-      if (random.nextBoolean()) {
+    // The draws alone can leave either path out of 40 seeds, after any change of the schedule.
+    boolean isLossForced = seed % 11 == 0;
+    boolean isRevertForced = seed % 11 == 1;
+    if ((loop.drawChance(0.2) || isLossForced || isRevertForced)
+        && faults.awaitDrainedNodes().isEmpty()) {
+      if ((random.nextBoolean() || isLossForced) && !isRevertForced) {
         coordinatorLoss.loseAndRecover();
         coordinatorLossCount++;
       } else {
