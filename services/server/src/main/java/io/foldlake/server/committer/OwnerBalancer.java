@@ -30,6 +30,9 @@ final class OwnerBalancer {
   /** Bounds a fast owner's share, since its memory and disk are no larger than the others'. */
   private static final double MAX_SHARE_FACTOR = 1.25;
 
+  /** Much of a node's delay is independent of its buckets, so giving away more does not help it. */
+  private static final double MIN_SHARE_FACTOR = 0.5;
+
   /** A move must promise at most this fraction of the slow owner's time. */
   private static final double MAX_TIME_FRACTION = 0.85;
 
@@ -126,10 +129,12 @@ final class OwnerBalancer {
       List<List<String>> replicas,
       Map<String, Long> meanNanos,
       Set<String> busyOwners) {
-    if (Collections.frequency(owners, owner) == 1) {
+    double evenBucketCount = (double) owners.size() / Set.copyOf(owners).size();
+    if (Collections.frequency(owners, owner)
+        <= Math.max(1, Math.round(MIN_SHARE_FACTOR * evenBucketCount))) {
       return false;
     }
-    double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * owners.size() / Set.copyOf(owners).size());
+    double maxBucketCount = Math.ceil(MAX_SHARE_FACTOR * evenBucketCount);
     double bestNanos = meanNanos.getOrDefault(owner, 0L) * MAX_TIME_FRACTION;
     Map.Entry<Integer, String> best = null;
     for (int bucket = 0; bucket < owners.size(); bucket++) {

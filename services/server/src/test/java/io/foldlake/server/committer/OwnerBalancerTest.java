@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class OwnerBalancerTest {
@@ -47,6 +48,28 @@ class OwnerBalancerTest {
       assertThat(runWindow(OWNERS, REPLICAS, SLOW_A)).isEqualTo(OWNERS);
     }
     assertThat(runWindow(OWNERS, REPLICAS, SLOW_A)).startsWith("c", "a");
+  }
+
+  @Test
+  void leavesSlowOwnerHalfOfAnEvenShare() {
+    List<String> initial =
+        List.of("a", "a", "a", "a", "b", "b", "b", "b", "c", "c", "c", "c", "d", "d", "d", "d");
+    List<String> owners = initial;
+    for (int window = 0; window < 10; window++) {
+      for (int round = 0; round < 10; round++) {
+        Set.copyOf(initial)
+            .forEach(owner ->
+                balancer.recordPrepareTime(owner, owner.equals("a") ? 900_000_000 : 100_000_000));
+      }
+      nowNanos += 10_000_000_000L;
+      balancer.planMoves(
+          owners,
+          Collections.nCopies(initial.size(), List.of("a", "b", "c", "d")),
+          _ -> false,
+          nowNanos);
+      owners = balancer.applyMoves(initial, _ -> true);
+    }
+    assertThat(Collections.frequency(owners, "a")).isEqualTo(2);
   }
 
   @Test
