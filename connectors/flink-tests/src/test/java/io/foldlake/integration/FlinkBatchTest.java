@@ -49,22 +49,22 @@ class FlinkBatchTest {
 
   @Test
   void readsAndWritesTimesAndUuids() throws Exception {
-    for (String name : List.of("events", "events_copy")) {
+    for (String name : List.of("openings", "openings_copy")) {
       createTable(name, "opening TIME(3)", "");
       cluster.client.openTable(name).alterTable(List.of(TableChange.addColumn("event", "uuid")));
     }
     UUID event = UUID.fromString("855a3104-b672-4349-add2-e4a75d76247a");
     LocalTime opening = LocalTime.parse("23:59:59.999");
-    cluster.commitRows("events", List.of(1L, opening, event), Arrays.asList(2L, null, null));
+    cluster.commitRows("openings", List.of(1L, opening, event), Arrays.asList(2L, null, null));
 
-    tables.executeSql("INSERT INTO events_copy SELECT * FROM events").await();
+    tables.executeSql("INSERT INTO openings_copy SELECT * FROM openings").await();
 
-    assertThat(cluster.scanRows("events_copy"))
+    assertThat(cluster.scanRows("openings_copy"))
         .containsExactlyInAnyOrder(List.of(1L, opening, event), Arrays.asList(2L, null, null));
-    assertThat(runQuery("SELECT opening, event FROM events WHERE event <> 'no uuid'"))
+    assertThat(runQuery("SELECT opening, event FROM openings WHERE event <> 'no uuid'"))
         .containsExactly(Row.of(opening, event.toString()));
-    cluster.commitRows("events", List.of(3L, opening.plusNanos(1000), event));
-    assertThatThrownBy(() -> runQuery("SELECT * FROM events"))
+    cluster.commitRows("openings", List.of(3L, opening.plusNanos(1000), event));
+    assertThatThrownBy(() -> runQuery("SELECT * FROM openings"))
         .hasStackTraceContaining("whose microseconds Flink's TIME cannot hold");
   }
 
@@ -258,8 +258,8 @@ class FlinkBatchTest {
   void refusesDefinitionsThatItCannotHonour() {
     assertThatThrownBy(() -> tables.executeSql("CREATE TABLE keyless (id INT)"))
         .hasStackTraceContaining("table=keyless needs a PRIMARY KEY");
-    assertThatThrownBy(() -> createTable("nested", "tags ARRAY<INT>", ""))
-        .hasStackTraceContaining("column=tags has type=ARRAY<INT>");
+    assertThatThrownBy(() -> createTable("unsupported_type", "tags MULTISET<INT>", ""))
+        .hasStackTraceContaining("column=tags has type=MULTISET<INT>, which Foldlake cannot store");
     createTable("declared", "weight INT", "");
     tables.executeSql(
         """

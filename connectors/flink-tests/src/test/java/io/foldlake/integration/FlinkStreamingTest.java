@@ -111,7 +111,7 @@ class FlinkStreamingTest {
                 readChanges(changes, 1);
               }
             })
-        .hasStackTraceContaining("can be of a dropped table");
+        .hasStackTraceContaining("snapshot_id=1 can be of a dropped or renamed table=successor");
     try (var changes =
         tables
             .executeSql(query + ", 'scan.table-id' = '" + table.getTableId() + "') */")
