@@ -30,7 +30,7 @@ Only a run with new keys says anything about the target.
 | Each slow lookup caused a health check every 350 ms on the node that was slow | Actions in the profiles of all nodes | That check comes after 1.5 s |
 | Peers replaced a connection after 1 s of silence | Transport handshakes in the slowest node's profile | 8 s, while the kernel acknowledges. Never replacing it failed the test with a stalled proxy |
 | Heartbeats waited behind all other tasks | After a restart, 9 owners were suspected in the first round, which took a minute | A priority for each class. The next start had no suspicion in its first two minutes |
-| The first round read the dictionaries of 850 files on each node | Not profiled; it took 9 s | They are preloaded with the row files |
+| The first round read the dictionaries of 850 files on each node | A guess. That round took 9 s | They are preloaded with the row files. After the next load it took 19 s, so either the guess is wrong or the load evicts them |
 
 One overloaded node ran out of heap. The cause was not found. Gateways then still read the files themselves when an owner refused a lookup, and an owner's queue had no bound.
 

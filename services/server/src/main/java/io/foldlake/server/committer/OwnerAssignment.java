@@ -140,6 +140,7 @@ final class OwnerAssignment {
         returningWorkers.recordReturn(nodeId, nowNanos);
       }
     }
+    boolean areHintsDue = false;
     if (nowNanos - nextSizeCheckNanos >= 0) {
       nextSizeCheckNanos = nowNanos + SIZE_CHECK_INTERVAL_NANOS;
       Arrays.setAll(
@@ -150,6 +151,7 @@ final class OwnerAssignment {
                   .mapToLong(Slice::decodedBytes)
                   .sum());
       addOwners(Arrays.stream(bucketBytes).sum());
+      areHintsDue = true;
     }
     Inputs newInputs =
         new Inputs(
@@ -169,6 +171,7 @@ final class OwnerAssignment {
         balancer.clearMoves();
       }
       inputs = newInputs;
+      areHintsDue = true;
       availableWorkers = new HashSet<>(workers);
       availableWorkers.removeAll(excludedUntilNanos.keySet());
       bucketReplicas =
@@ -198,7 +201,9 @@ final class OwnerAssignment {
               worker -> availableWorkers.contains(worker) || isDraining(view, worker),
               (worker, buckets) -> preloadBuckets(worker, head, buckets)));
     }
-    updateHints(nowNanos);
+    if (areHintsDue) {
+      updateHints(nowNanos);
+    }
   }
 
   private void updateHints(long nowNanos) {
