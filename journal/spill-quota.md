@@ -27,3 +27,9 @@ A commit that has spilled flushes its rows and waits. One that has not is refuse
 
 In the scenario, a large commit is published every 0.29 s from the first to the last, 1.07 times the necessary rows are sent, and all 60 small commits of
 the other table are acknowledged in time. Free space stayed above 1.2 MB of 4.2, with a reserve of 0.5. It was not repeated on real processes.
+
+## Space that expiry frees
+
+After other changes, the scenario sent 1.21 times the necessary rows. No commit was published for 3 s: the remaining ones waited only for a signal from
+another commit, and did not notice free space. They now also check the disk every 100 ms, which removed that gap and gave 1.17. Most of the rest are repetitions by
+the simulated client, whose calls time out after 12 s.

@@ -22,6 +22,9 @@ final class SpillQuota {
   /** A commit is refused once no other has been submitted or released for this long. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Expiry and the deletion of row files free space too, without a signal. */
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private static final int FREE_BYTES_PER_SPILLED_BYTE = 3;
 
   private final Scheduler scheduler;
@@ -69,6 +72,7 @@ final class SpillQuota {
 
   /** As {@link #tryReserveSpace}, but waits while other commits progress. Throws BACKPRESSURE. */
   void reserveSpace(long stageId, long totalBytes) {
+    long progressNanos = scheduler.getNanoTime();
     while (true) {
       CompletableFuture<Void> awaited;
       boolean isAlone;
@@ -82,8 +86,13 @@ final class SpillQuota {
         return;
       }
       // The largest commit outlasts the others, whose refusal frees their space.
-      if (isAlone || !scheduler.await(awaited, PROGRESS_TIMEOUT.multipliedBy(isLargest ? 2 : 1))) {
+      if (isAlone
+          || scheduler.getNanoTime() - progressNanos
+              >= PROGRESS_TIMEOUT.multipliedBy(isLargest ? 2 : 1).toNanos()) {
         throw createRefusal(totalBytes);
+      }
+      if (scheduler.await(awaited, DISK_CHECK_INTERVAL)) {
+        progressNanos = scheduler.getNanoTime();
       }
     }
   }
