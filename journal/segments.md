@@ -64,6 +64,22 @@ restarting a cluster with 2.5 million objects: it did not finish in a node of 1 
 heap, because the serial collector grows before it collects. With a periodic collection it idles at 123 MB, without TLS, and has up to 411 MB
 while it lists or deletes everything. The table, with 2.2 million objects left, was freed 58 s after its drop. A recovery after the loss of all coordinators still holds a table's names.
 
+## Torn or damaged
+
+The first recovery dropped every invalid body in a segment's last batch as torn. With a bit flipped in all three copies of the latest manifest
+and the coordinators lost, `cluster recover` then reported the previous snapshot without an error. With a file for each object it had refused,
+because a file got its name only after its sync.
+
+| Option | Result |
+|---|---|
+| Keep every invalid body as damaged | A power loss of all nodes can tear one unacknowledged manifest or catalog copy on two nodes. That cannot be told from a lost acknowledged one, so the restart would need an operator |
+| A marker after each sync | Exact only with a second sync. Without one, the same power loss drops the marker |
+| Decide by the content | Chosen. An append that is cut off leaves a short file or zeroed sectors. A block with a wrong checksum and no such zeros was written, and is damaged |
+
+The first two were not built. A last byte of zero is not enough to call a body torn: one checksum in 256 ends that way, on all replicas alike, so the other
+bytes of the checksum are compared. Truncation or zeroing of an acknowledged last batch still passes for a torn write, and so does damage in a
+block whose content has 512 consecutive zeros. A file system that exposes stale blocks after a power loss errs the other way, towards a damaged copy.
+
 ## Crash test
 
 `PackedStoreCrashTest` passed 1,000 seeds. Its 45 default seeds catch six of eight removed safeguards. They miss the removal of the deletion of

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.segment.BodyState;
 import io.foldlake.storage.segment.PackedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -329,8 +330,8 @@ final class LocalObjects {
 
   private final class PackedObjects implements PackedStore.Owner {
     @Override
-    public boolean isIntact(String name, ByteBuffer body) {
-      return ObjectFormat.isIntactFile(name, body);
+    public BodyState classifyBody(String name, ByteBuffer body) {
+      return BodyClassifier.classifyBody(name, body);
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class StoredCopies {
         ranges.put(name, new CopyRange(path, 0, (int) disk.getFileSizeBytes(path)));
       }
     }
-    for (var entry : PackedStore.readLocations(disk, ObjectFormat::isIntactFile)) {
+    for (var entry : PackedStore.readLocations(disk, BodyClassifier::classifyBody)) {
       var location = entry.getValue();
       ranges.put(
           entry.getKey(),

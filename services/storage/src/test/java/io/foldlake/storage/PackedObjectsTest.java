@@ -199,6 +199,72 @@ class PackedObjectsTest {
   }
 
   @Test
+  void keepsADamagedCopyOfTheLastBatch() throws IOException {
+    String name = putObjects(1, "a").getFirst();
+    Path segment = listFiles(".segment").getFirst();
+    int bodyOffset = StoredCopies.locateCopies(disk).get(name).offset();
+    for (int offset : List.of(bodyOffset, bodyOffset + 99, (int) Files.size(segment) - 1)) {
+      flipBit(segment, offset);
+      reopenObjects(disk);
+
+      assertThat(TestNode.listAllNames(objects)).containsExactly(name);
+      assertThat(objects.getDamagedNames()).containsExactly(name);
+      flipBit(segment, offset);
+    }
+  }
+
+  @Test
+  void keepsADamagedCopyWhoseChecksumEndsWithZero() throws IOException {
+    for (int index = 0; ; index++) {
+      String name = "t/" + index + "/a";
+      putObject(name);
+      Path segment = listFiles(".segment").getFirst();
+      byte[] content = Files.readAllBytes(segment);
+      if (content[content.length - 1] == 0) {
+        flipBit(segment, content.length - 99);
+        reopenObjects(disk);
+
+        assertThat(objects.getDamagedNames()).containsExactly(name);
+        return;
+      }
+    }
+  }
+
+  @Test
+  void dropsATornCopyOfTheLastBatch() throws IOException {
+    List<String> names = putObjects(2, "a");
+    Path segment = listFiles(".segment").getFirst();
+    byte[] content = Files.readAllBytes(segment);
+    int length = content.length;
+    byte[] contentWithHole = content.clone();
+    Arrays.fill(contentWithHole, length - 1200, length - 1200 + 512, (byte) 0);
+    for (byte[] tornContent :
+        List.of(
+            contentWithHole,
+            Arrays.copyOf(content, length - 1),
+            Arrays.copyOf(Arrays.copyOf(content, length - 2), length),
+            Arrays.copyOf(Arrays.copyOf(content, length - 2000), length))) {
+      Files.write(segment, tornContent);
+      reopenObjects(disk);
+
+      assertObjects(names.subList(0, 1));
+    }
+  }
+
+  @Test
+  void prefersAnEarlierCopyToADamagedOneOfTheLastBatch() throws IOException {
+    List<String> names = putObjects(1, "a");
+    putObject(names.getFirst());
+    Path segment = listFiles(".segment").getFirst();
+    flipBit(segment, (int) Files.size(segment) - 99);
+
+    reopenObjects(disk);
+
+    assertObjects(names);
+    assertThat(objects.getDamagedNames()).isEmpty();
+  }
+
+  @Test
   void findsTheObjectsOfADirectoryThatWasMissingForOneRun() throws IOException {
     List<String> names = putObjects(10, "a");
     objects.runMaintenance(Long.MAX_VALUE, rateLimiter);

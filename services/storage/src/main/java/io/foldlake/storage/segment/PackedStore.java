@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,8 @@ public final class PackedStore {
 
   /** What the store needs to know of its bodies, and what it reports of them. */
   public interface Owner {
-    /** Returns whether {@code body} is complete and passes its checksums. */
-    boolean isIntact(String name, ByteBuffer body);
+    /** Returns {@code INTACT} only if {@code body} is complete and passes its checksums. */
+    BodyState classifyBody(String name, ByteBuffer body);
 
     /** Returns whether the body is expected to outlive those that are put at the same time. */
     boolean isLongLived(String name);
@@ -92,8 +93,8 @@ public final class PackedStore {
 
   /** Returns what a store that is opened on {@code disk} would hold, and changes nothing. */
   public static List<Map.Entry<String, Location>> readLocations(
-      Disk disk, BiPredicate<String, ByteBuffer> isIntact) throws IOException {
-    return new SegmentRecovery(disk, isIntact, _ -> {}, true)
+      Disk disk, BiFunction<String, ByteBuffer, BodyState> classifyBody) throws IOException {
+    return new SegmentRecovery(disk, classifyBody, _ -> {}, true)
         .recoverCatalog()
         .getIndex()
         .listEntries("", "", Integer.MAX_VALUE);
@@ -263,7 +264,7 @@ public final class PackedStore {
           continue;
         }
         ByteBuffer body = record.readBody(file);
-        if (!owner.isIntact(record.name(), body)) {
+        if (owner.classifyBody(record.name(), body) != BodyState.INTACT) {
           owner.handleDamagedBody(record.name());
           continue;
         }
@@ -313,7 +314,7 @@ public final class PackedStore {
   }
 
   private SegmentRecovery createRecovery() throws IOException {
-    return new SegmentRecovery(disk, owner::isIntact, owner::handleDamagedBody, false);
+    return new SegmentRecovery(disk, owner::classifyBody, owner::handleDamagedBody, false);
   }
 
   private SegmentLog openLog(SegmentCatalog catalog) {

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,21 +28,24 @@ final class SegmentRecovery {
   private static final int PAGE_ENTRY_COUNT = 4096;
 
   private final Disk disk;
-  private final BiPredicate<String, ByteBuffer> isIntact;
+  private final BiFunction<String, ByteBuffer, BodyState> classifyBody;
   private final Consumer<String> damageListener;
   private final boolean isReadOnly;
   private final NavigableSet<Long> storedSegmentIds;
   private final NavigableSet<Long> storedRunIds;
 
-  /** {@code damageListener} gets the names whose records a truncation has cut. */
+  /** The records of last batches whose bodies are damaged. */
+  private final Set<SegmentRecord> damagedRecords = new LinkedHashSet<>();
+
+  /** {@code damageListener} gets the names whose live records are found truncated or damaged. */
   SegmentRecovery(
       Disk disk,
-      BiPredicate<String, ByteBuffer> isIntact,
+      BiFunction<String, ByteBuffer, BodyState> classifyBody,
       Consumer<String> damageListener,
       boolean isReadOnly)
       throws IOException {
     this.disk = disk;
-    this.isIntact = isIntact;
+    this.classifyBody = classifyBody;
     this.damageListener = damageListener;
     this.isReadOnly = isReadOnly;
     List<String> entries = disk.list(SegmentPaths.DIRECTORY);
@@ -113,24 +118,35 @@ final class SegmentRecovery {
     while (!records.isEmpty()) {
       applyRecord(catalog, records.remove());
     }
+    for (SegmentRecord record : damagedRecords) {
+      if (record.location().equals(catalog.getIndex().findLocation(record.name()))) {
+        damageListener.accept(record.name());
+      }
+    }
     catalog.listSegments().stream()
         .filter(Segment::isOpen)
         .forEach(segment -> catalog.closeSegment(segment.segmentId()));
   }
 
-  private static void applyRecord(SegmentCatalog catalog, SegmentRecord record) throws IOException {
+  private void applyRecord(SegmentCatalog catalog, SegmentRecord record) throws IOException {
     Location location = record.location();
+    Location previousLocation = catalog.getIndex().findLocation(record.name());
+    if (damagedRecords.contains(record)
+        && previousLocation != null
+        && storedSegmentIds.contains(previousLocation.segmentId())) {
+      // The earlier copy can be intact, and also shows that the object exists.
+      return;
+    }
     var change =
         new Change(
-            record.name(),
-            catalog.getIndex().findLocation(record.name()),
-            record.isDeletion() ? Location.TOMBSTONE : location);
+            record.name(), previousLocation, record.isDeletion() ? Location.TOMBSTONE : location);
     catalog.applyRecords(location.segmentId(), location.getEndOffset(), List.of(change));
   }
 
   /**
    * Drops the torn records. Only the last batch can have any, so an invalid body in an earlier one
-   * is a damaged copy, which the scrubber reports.
+   * is a damaged copy, which the scrubber reports. A damaged record stays, since an acknowledged
+   * object must not appear absent.
    */
   private List<SegmentRecord> readCompleteRecords(long segmentId, int offset) throws IOException {
     String path = SegmentPaths.getSegmentPath(segmentId);
@@ -142,8 +158,11 @@ final class SegmentRecovery {
       List<SegmentRecord> records = SegmentRecord.scanRecords(file, segmentId, offset);
       for (int index = records.size() - 1; index >= 0; index--) {
         SegmentRecord record = records.get(index);
-        if (!record.isDeletion() && !isIntact.test(record.name(), record.readBody(file))) {
+        BodyState state = record.isDeletion() ? BodyState.INTACT : readBodyState(record, file);
+        if (state == BodyState.TORN) {
           records.remove(index);
+        } else if (state == BodyState.DAMAGED) {
+          damagedRecords.add(record);
         }
         if (record.startsBatch()) {
           break;
@@ -151,6 +170,13 @@ final class SegmentRecovery {
       }
       return records;
     }
+  }
+
+  private BodyState readBodyState(SegmentRecord record, Disk.InputFile file) throws IOException {
+    ByteBuffer body = record.readBody(file);
+    return body.remaining() < record.location().sizeBytes()
+        ? BodyState.TORN
+        : classifyBody.apply(record.name(), body);
   }
 
   /** Removes the entries of lost segments, and reports those beyond the end of their files. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.runtime.WorkClass;
+import io.foldlake.storage.segment.BodyState;
 import io.foldlake.storage.segment.PackedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -288,7 +289,11 @@ class PackedStoreCrashTest {
     }
 
     @Override
-    public boolean isIntact(String name, ByteBuffer body) {
+    public BodyState classifyBody(String name, ByteBuffer body) {
+      return isIntact(name, body) ? BodyState.INTACT : BodyState.TORN;
+    }
+
+    private boolean isIntact(String name, ByteBuffer body) {
       return body.remaining() >= Integer.BYTES && body.equals(createBody(name, body.getInt(0)));
     }
 

@@ -302,6 +302,35 @@ class RecoveryScenarioTest {
         });
   }
 
+  @Test
+  void refusesADamagedHeadThatWasWrittenJustBeforeAPowerLoss() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(2);
+          String name = commitAndDamageManifest(scenario);
+          scenario.cluster.replaceCoordinators();
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContaining("an object is unavailable");
+          assertThat(recoverTables(scenario, true).getFirst().error())
+              .contains("DATA_UNAVAILABLE", name);
+
+          scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
+          assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
+        });
+  }
+
+  /** Returns the name of an acknowledged commit's manifest, of which every copy is damaged. */
+  private static String commitAndDamageManifest(Scenario scenario) {
+    scenario.commitRows(put(0, "second"));
+    String name = scenario.readState().headManifest();
+    scenario.cluster.getClient().sleep(Duration.ofMillis(100));
+    assertThat(scenario.cluster.getNodes().stream().filter(node -> node.damageCopy(name)))
+        .hasSize(3);
+    return name;
+  }
+
   /** Leaves a manifest with only {@code copyCount} damaged copies, and returns its name. */
   private static String storeDamagedManifest(Scenario scenario, int copyCount) {
     String name = scenario.readState().tableId() + "/7/0-00000000000000ab.manifest";
