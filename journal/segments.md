@@ -80,6 +80,10 @@ The first two were not built. A last byte of zero is not enough to call a body t
 bytes of the checksum are compared. Truncation or zeroing of an acknowledged last batch still passes for a torn write, and so does damage in a
 block whose content has 512 consecutive zeros. A file system that exposes stale blocks after a power loss errs the other way, towards a damaged copy.
 
+The catalog check had a related, older defect: it ignored every unreadable manifest, so that one table could not block the others, and reverted
+coordinators then served the previous snapshot. It now ignores only a manifest that has too few copies to have been acknowledged, or that the head
+names. Refusing only the one table would need a new table state in the coordinator, and is not built.
+
 ## Crash test
 
 `PackedStoreCrashTest` passed 1,000 seeds. Its 45 default seeds catch six of eight removed safeguards. They miss the removal of the deletion of

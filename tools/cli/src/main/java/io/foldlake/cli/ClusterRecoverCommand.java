@@ -20,7 +20,7 @@ final class ClusterRecoverCommand extends ClientCommand {
   @Option(
       names = "--allow-missing-nodes",
       description =
-          "Recover although storage nodes are missing. Commits that only they hold are lost.")
+          "Recover although storage nodes are missing or manifests are unreadable. Commits that only they hold are lost.")
   boolean allowsMissingNodes;
 
   @Override

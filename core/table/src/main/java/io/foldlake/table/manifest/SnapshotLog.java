@@ -147,6 +147,11 @@ public final class SnapshotLog {
     return Manifest.readFrom(store.readObject(parseManifestName(manifestName))).summary();
   }
 
+  /** Reads the manifests between a manifest and its checkpoint, without reading those. */
+  public List<ObjectRef> readAncestors(String manifestName) {
+    return Manifest.readFrom(store.readObject(parseManifestName(manifestName))).ancestors();
+  }
+
   static ObjectRef parseManifestName(String manifestName) {
     return ObjectRef.parseName(manifestName)
         .orElseThrow(() -> new IllegalArgumentException("invalid manifestName=" + manifestName));

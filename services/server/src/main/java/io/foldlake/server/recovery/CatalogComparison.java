@@ -143,9 +143,23 @@ final class CatalogComparison {
             isOld.set(true);
           } else {
             recovery.adoptLastManifest().ifPresent(state -> addRestoredTable(recovery, state));
+            if (recovery.hasNotes()) {
+              addReport(recovery, restoredTables.getOrDefault(table.tableName(), table));
+            }
           }
         });
     return !isOld.get();
+  }
+
+  /** A damaged head fails its own table's report, and not the check. */
+  private void addReport(TableRecovery recovery, TableState state) {
+    try {
+      findNewestCopy()
+          .ifPresent(copy ->
+              reports.put(state.tableName(), recovery.createReport(state, copy, List.of())));
+    } catch (FoldlakeException e) {
+      reports.put(state.tableName(), RecoveryReport.createFailure(state.tableName(), e, 0));
+    }
   }
 
   private void addRestoredTable(TableRecovery recovery, TableState state) {

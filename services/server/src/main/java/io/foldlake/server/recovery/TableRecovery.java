@@ -15,7 +15,6 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteAttempt;
 import io.foldlake.table.retention.GarbageCollector;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +22,11 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +58,7 @@ final class TableRecovery {
   private final ListedObjects objects;
   private final SnapshotLog log;
   private final GarbageCollector collector;
-  private final List<String> notes = new ArrayList<>();
+  private final List<String> notes = new CopyOnWriteArrayList<>();
   private @Nullable List<Candidate> intactCandidates;
 
   /** Prepares {@link #computeState}. */
@@ -70,14 +72,17 @@ final class TableRecovery {
     this.quorum = quorum;
     this.copy = copy;
     objects = new ListedObjects(context.store(), quorum.requireComplete(listing));
-    log =
-        new SnapshotLog(
-            copy.tableId(),
-            TableDefinition.decodeDefinition(copy.definition()),
-            copy.createdAtMillis(),
-            objects,
-            context.scheduler());
+    log = createLog(objects);
     collector = new GarbageCollector(copy.tableId(), log, objects);
+  }
+
+  private SnapshotLog createLog(ObjectStore store) {
+    return new SnapshotLog(
+        copy.tableId(),
+        TableDefinition.decodeDefinition(copy.definition()),
+        copy.createdAtMillis(),
+        store,
+        context.scheduler());
   }
 
   /**
@@ -97,7 +102,11 @@ final class TableRecovery {
   long getTimestampMillis(TableState state) {
     return state.headManifest() == null
         ? state.createdAtMillis()
-        : log.readSummary(state.headManifest()).timestampMillis();
+        : createLog(context.store()).readSummary(state.headManifest()).timestampMillis();
+  }
+
+  boolean hasNotes() {
+    return !notes.isEmpty();
   }
 
   RecoveryReport createReport(
@@ -169,10 +178,7 @@ final class TableRecovery {
     return intactCandidates;
   }
 
-  /**
-   * Returns null for a manifest that stays unreadable while the storage nodes answer. Nothing could
-   * be recovered from it, and it must not keep the other tables unavailable.
-   */
+  /** Returns null for a manifest that stays unreadable, unless that can hide a later head. */
   private @Nullable WriteAttempt readIntactAttempt(String manifestName) {
     for (boolean isRepeated = false; ; isRepeated = true) {
       try {
@@ -181,12 +187,62 @@ final class TableRecovery {
         if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
           throw e;
         }
-        var _ = quorum.requireComplete(context.store().listWithNodes(CatalogCopy.NAMESPACE));
+        ObjectStore.Listing listing =
+            context.store().listWithNodes(copy.tableId(), manifestName::equals);
+        boolean isListed = !quorum.requireComplete(listing).isEmpty();
         if (isRepeated) {
+          if (isListed
+              && !quorum.isDamagedLeftover(listing, manifestName)
+              && !isInCopiedHistory(manifestName)) {
+            reportPossibleLoss(e);
+          }
           LOG.warn("Ignoring a manifest of table={}: {}", copy.tableName(), e.getMessage());
           return null;
         }
       }
+    }
+  }
+
+  /** Throws TEMPORARILY_REFUSED, unless the operator accepts the loss. */
+  private void reportPossibleLoss(FoldlakeException readFailure) {
+    String description =
+        "an unreadable manifest of table=%s can hold acknowledged commits after snapshot_id=%d (%s)"
+            .formatted(copy.tableName(), copy.headSnapshotId(), readFailure.getDetail());
+    if (!quorum.equals(StorageQuorum.NONE)) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          description
+              + "; start a node with an intact copy, or accept that loss with cluster recover --allow-missing-nodes");
+    }
+    notes.add(description);
+  }
+
+  /** Returns whether the copy's head shows that a manifest is its own or an earlier snapshot's. */
+  private boolean isInCopiedHistory(String manifestName) {
+    String headName = copy.headManifest();
+    if (headName == null || headName.equals(manifestName)) {
+      return headName != null;
+    }
+    // The listing of a catalog check lacks the objects below the orphan floor.
+    SnapshotLog fullLog = createLog(context.store());
+    Predicate<ObjectRef> hasName = object -> object.getName(copy.tableId()).equals(manifestName);
+    try {
+      // The head cannot be loaded without its ancestors.
+      if (fullLog.readAncestors(headName).stream().anyMatch(hasName)) {
+        return true;
+      }
+      var isFound = new AtomicBoolean();
+      fullLog.visitEntries(
+          fullLog.loadSnapshot(headName),
+          copy.changelogFloor() + 1,
+          copy.headSnapshotId(),
+          entry -> isFound.compareAndSet(false, hasName.test(entry.manifest())));
+      return isFound.get();
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -321,6 +321,52 @@ class RecoveryScenarioTest {
         });
   }
 
+  @Test
+  void revertedCoordinatorsRefuseADamagedManifestAfterTheirHead() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(2);
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitAndDamageManifest(scenario);
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(5);
+
+          SimulatedNode gateway = scenario.cluster.chooseNode();
+          assertThatThrownBy(() -> scenario.callTable(gateway, table -> table.readHead()))
+              .hasMessageContainingAll("TEMPORARILY_REFUSED", name, "--allow-missing-nodes");
+          assertThat(recoverTables(scenario, true).getFirst().notes())
+              .anyMatch(note -> note.contains(name));
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "first"));
+          scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void damagedManifestUpToTheHeadDoesNotBlockOtherTables(int laterCommitCount) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, "healthy");
+          scenario.commitRows(put(0, "first"));
+          String name = scenario.readState().headManifest();
+          for (int key = 1; key <= laterCommitCount; key++) {
+            scenario.commitRows(put(key, "later"));
+          }
+          scenario.sleepSeconds(1);
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(5);
+
+          assertThat(scanTable(scenario, "healthy")).isEqualTo(Map.of(1L, "healthy"));
+          // A second flip restores the bit, for the final checks of the scenario.
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.cutPower();
+        });
+  }
+
   /** Returns the name of an acknowledged commit's manifest, of which every copy is damaged. */
   private static String commitAndDamageManifest(Scenario scenario) {
     scenario.commitRows(put(0, "second"));
