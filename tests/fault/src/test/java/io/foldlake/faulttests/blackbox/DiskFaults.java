@@ -6,6 +6,7 @@ import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.storage.StoredCopies;
+import io.foldlake.storage.StoredCopies.CopyRange;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -24,6 +26,32 @@ final class DiskFaults {
   private static final int BLOCK_BYTES = 4096;
 
   private DiskFaults() {}
+
+  /** Damages each copy and each storage file of a node, which can be running. */
+  static void corruptStorage(Path dataDirectory, SplittableRandom random) throws IOException {
+    // A copy at offset 0 has a file of its own, which corruptFiles damages.
+    List<CopyRange> packedCopies =
+        locateCopies(List.of(dataDirectory)).values().stream()
+            .filter(copy -> copy.offset() > 0)
+            .toList();
+    assertThat(packedCopies).isNotEmpty();
+    for (CopyRange copy : packedCopies) {
+      flipBit(getCopyFile(dataDirectory, copy), copy.offset() + random.nextInt(copy.sizeBytes()));
+    }
+    corruptFiles(listStorageFiles(dataDirectory), random);
+  }
+
+  private static void flipBit(Path path, int offset) throws IOException {
+    try (FileChannel file =
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      ByteBuffer content = ByteBuffer.allocate(1);
+      if (file.read(content, offset) == 1) {
+        file.write(ByteBuffer.wrap(new byte[] {(byte) (content.get(0) ^ 16)}), offset);
+      }
+    } catch (NoSuchFileException _) {
+      // The node has deleted the segment since the inspection.
+    }
+  }
 
   /** Gives each file, in turn, one of five kinds of damage. Files can disappear meanwhile. */
   static void corruptFiles(List<Path> files, SplittableRandom random) throws IOException {
@@ -56,6 +84,21 @@ final class DiskFaults {
   }
 
   static Set<String> listObjects(List<Path> dataDirectories) throws IOException {
+    return locateCopies(dataDirectories).keySet();
+  }
+
+  /** Returns whether {@code dataDirectory}, one of a node's {@code dataDirectories}, has a copy. */
+  static boolean containsCopy(Path dataDirectory, List<Path> dataDirectories) throws IOException {
+    return locateCopies(dataDirectories).values().stream()
+        .anyMatch(copy -> Files.exists(getCopyFile(dataDirectory, copy)));
+  }
+
+  private static Path getCopyFile(Path dataDirectory, CopyRange copy) {
+    return dataDirectory.resolve("storage", copy.path());
+  }
+
+  private static Map<String, CopyRange> locateCopies(List<Path> dataDirectories)
+      throws IOException {
     Disk disk =
         SpannedDisk.spanRoots(
             dataDirectories.stream()
@@ -65,7 +108,7 @@ final class DiskFaults {
                 .toList());
     while (true) {
       try {
-        return StoredCopies.locateCopies(disk).keySet();
+        return StoredCopies.locateCopies(disk);
       } catch (NoSuchFileException _) {
         // The node has deleted a file during the inspection.
       }
@@ -73,7 +116,7 @@ final class DiskFaults {
   }
 
   /** Returns the object files, segments and index files of a node, which can be running. */
-  static List<Path> listStorageFiles(Path dataDirectory) throws IOException {
+  private static List<Path> listStorageFiles(Path dataDirectory) throws IOException {
     var disk = new LocalDisk(dataDirectory.resolve("storage"));
     List<String> directories = new ArrayList<>(List.of("segments"));
     disk.list("objects").forEach(namespace -> directories.add("objects/" + namespace));

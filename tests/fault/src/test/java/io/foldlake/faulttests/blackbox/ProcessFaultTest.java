@@ -75,7 +75,7 @@ class ProcessFaultTest {
       restartAfterCommits(nodes, workload, leader);
 
       recordFault("corrupt-all-files+kill-all");
-      DiskFaults.corruptFiles(DiskFaults.listStorageFiles(nodes.getDataDirectory(1)), random);
+      DiskFaults.corruptStorage(nodes.getDataDirectory(1), random);
       awaitCommits(workload);
       IntStream.range(0, INITIAL_NODE_COUNT).forEach(nodes::killNode);
       DiskFaults.corruptFiles(
@@ -134,8 +134,9 @@ class ProcessFaultTest {
       }
       awaitRecovery(nodes, workload);
 
-      for (Path emptied : List.of(nodes.getSecondDirectory(1), nodes.getDataDirectory(1))) {
-        waitUntil("an object in " + emptied, () -> !DiskFaults.listStorageFiles(emptied).isEmpty());
+      List<Path> nodeDirectories = List.of(nodes.getDataDirectory(1), nodes.getSecondDirectory(1));
+      for (Path emptied : nodeDirectories.reversed()) {
+        waitUntil("a copy in " + emptied, () -> DiskFaults.containsCopy(emptied, nodeDirectories));
         recordFault("kill+empty-" + emptied.getFileName());
         nodes.killNode(1);
         DiskFaults.deleteTree(emptied);

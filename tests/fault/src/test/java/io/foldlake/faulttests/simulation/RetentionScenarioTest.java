@@ -302,9 +302,18 @@ class RetentionScenarioTest {
           scenario.sleepSeconds(10);
           checker.checkTable(SimulatedTable.NAME);
 
+          String tableId = scenario.readState().tableId();
+          List<String> liveNames =
+              scenario.cluster.getNodes().stream()
+                  .flatMap(node -> node.hashDurableObjects(tableId).keySet().stream())
+                  .toList();
+
           // The restart makes the other nodes forget which objects they deleted.
           scenario.cluster.getNodes().forEach(node -> node.crashNode(true, Duration.ofSeconds(1)));
           oldDisk.corruptFiles(1);
+          assertThat(new DurableFiles(List.of(oldDisk)).locateCopies().keySet())
+              .as("the damaged orphans")
+              .anyMatch(name -> name.startsWith(tableId + "/") && !liveNames.contains(name));
           drained.replaceDisk(oldDisk);
           checker.checkTable(SimulatedTable.NAME);
         });

@@ -1,7 +1,9 @@
 package io.foldlake.faulttests.simulation;
 
 import io.foldlake.runtime.Disk;
+import io.foldlake.storage.StoredCopies.CopyRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -119,8 +121,21 @@ final class SimulatedDisk {
     return copy;
   }
 
-  /** Flips a bit in, or truncates, each file with the given probability. */
+  /**
+   * Flips a bit in each copy in a segment, and then flips a bit in, or truncates, each file. Each
+   * damage has the given {@code probability}.
+   */
   void corruptFiles(double probability) {
+    for (CopyRange copy : listCopies()) {
+      // A copy at offset 0 has a file of its own.
+      if (copy.offset() > 0 && loop.drawChance(probability)) {
+        int offset = copy.offset() + loop.getRandom().nextInt(copy.sizeBytes());
+        // The segment can be truncated already, or be on another disk of the node.
+        if (files.containsKey(copy.path()) && offset < files.get(copy.path()).bytes.length) {
+          flipBit(copy.path(), offset);
+        }
+      }
+    }
     for (FileContent file : files.values()) {
       if (file.bytes.length > 0 && loop.drawChance(probability)) {
         int offset = loop.getRandom().nextInt(file.bytes.length);
@@ -128,6 +143,15 @@ final class SimulatedDisk {
         file.bytes = loop.drawChance(0.3) ? Arrays.copyOf(file.bytes, offset) : file.bytes;
         file.syncedLength = Math.min(file.syncedLength, file.bytes.length);
       }
+    }
+  }
+
+  /** Returns no copies if an earlier corruption has left the index unreadable. */
+  private List<CopyRange> listCopies() {
+    try {
+      return List.copyOf(new DurableFiles(List.of(this)).locateCopies().values());
+    } catch (UncheckedIOException _) {
+      return List.of();
     }
   }
 

@@ -153,19 +153,30 @@ final class SimulatedWriter {
     }
   }
 
-  /**
-   * Sends a new commit of one row, and returns whether it was acknowledged. For a writer without an
-   * id.
-   */
-  boolean commitOnce() {
+  /** Sends a new commit of 1 to 150 rows, as {@link #sendNewCommit} does. */
+  boolean commitRandomRows() {
+    return sendNewCommit(drawOperationCount());
+  }
+
+  /** Sends a new commit of one row, as {@link #sendNewCommit} does. */
+  boolean commitSingleRow() {
+    return sendNewCommit(0);
+  }
+
+  /** Sends a commit once, and returns whether it was acknowledged. For a writer without an id. */
+  private boolean sendNewCommit(int operationCount) {
     unansweredCommits.clear();
-    unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount, 0));
+    unansweredCommits.add(generateCommit(writerIndex + "-" + ++commitCount, operationCount));
     sendCommits();
     return unansweredCommits.isEmpty();
   }
 
   private History.Commit generateCommit(String name) {
-    return generateCommit(name, random.nextInt(random.nextInt(10) == 0 ? 150 : 8));
+    return generateCommit(name, drawOperationCount());
+  }
+
+  private int drawOperationCount() {
+    return random.nextInt(random.nextInt(10) == 0 ? 150 : 8);
   }
 
   /** Returns a commit of {@code operationCount} random operations and one that identifies it. */

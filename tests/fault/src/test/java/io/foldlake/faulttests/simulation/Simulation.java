@@ -180,15 +180,30 @@ final class Simulation {
     }
     isStopping = true;
     cluster.waitUntil("every node runs", cluster::isEveryNodeRunning);
+    // The two progress checks run concurrently, so that neither extends the other's timeout.
+    var progressWriter =
+        new SimulatedWriter(cluster, simulatedTable, history, WRITER_COUNT, false, keyCount);
+    CompletableFuture<?> progressCheck =
+        cluster.startTask(() ->
+            cluster.waitUntil(
+                "a new commit is acknowledged",
+                RECOVERY_TIMEOUT,
+                progressWriter::commitRandomRows));
     recoveryTime =
         new OpenLoopLoad(
                 cluster,
                 GOODPUT_INTERVAL,
                 index ->
                     new SimulatedWriter(
-                            cluster, simulatedTable, history, WRITER_COUNT + index, false, keyCount)
-                        .commitOnce())
+                            cluster,
+                            simulatedTable,
+                            history,
+                            WRITER_COUNT + 1 + index,
+                            false,
+                            keyCount)
+                        .commitSingleRow())
             .measureRecoveryTime(GOODPUT_COMMIT_COUNT, RECOVERY_TIMEOUT);
+    progressCheck.join();
     cluster.waitUntil(
         "every commit with a writer id is acknowledged",
         () -> tasks.stream().allMatch(CompletableFuture::isDone));
