@@ -73,3 +73,22 @@ A one-core node at 400,000 changes/s with all readers and analysts, before packe
 
 By those estimates, a byte on the network costs about 13 ns, and a lookup's four packets about 0.3 ms, before any table code runs. Such costs add up to about half of the core. So the roofline of these 64
 cores is near 800,000 changes/s only with a node that costs nothing, and 400,000/s leaves little room for machines that are twice as slow as the median.
+
+## Result
+
+One run of 30 minutes directly after a load, with the unpatched driver, relays, packed delivery and segments. [docs/scale.md](../docs/scale.md#dunmore) has its figures. It verified, at 388,767 changes/s
+and a delivery p99 of 96 s. The previous build took about 170,000/s on these machines, and 405,956/s on the first cluster, so the two clusters cannot be compared.
+
+The nodes were 73 to 77% busy, and the slowest owner now differed from round to round. That changes two of the findings above:
+
+- With no node saturated throughout, overlapping the rounds should gain after all.
+- After a load, the slowest owner was marking in 39% of the rounds, not 9 to 18%. The likely cause is that the caches are full of the load's content.
+
+Relays also landed on slow nodes that had one bucket left. The balancer now leaves every owner a minimum share, which has not run on a cluster.
+
+The delivery target has now survived two attempts, so the next step is a change of design:
+
+1. Send round N+1 to an owner as soon as its own result of round N is in. `BucketStateCache.findOwnedBuckets` must then not serve unpublished rows, and `CommitGroup` needs the writers' sequences of the open round.
+2. Keep a load's content out of the caches.
+3. Find the cause of the first round's 19 s, and of the slow first minutes, in which the hot keys are read from row files.
+4. Write less: 1,116 bytes a change reach the disks.
