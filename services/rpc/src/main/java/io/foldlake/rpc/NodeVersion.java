@@ -11,7 +11,7 @@ public record NodeVersion(String release, int protocolVersion) {
   /**
    * Increases by 1 in each release that changes a message. Version 1 has no compatible successor.
    */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 4;
 
   /** The only method that a node answers for callers of any version. Its messages never change. */
   public static final String GET_VERSIONS_METHOD_NAME = "coordinator.getVersions";

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorState {
   private static final RecordEnvelope<Image> ENVELOPE =
-      new RecordEnvelope<>("FLCS", 3, Image.class);
+      new RecordEnvelope<>("FLCS", 4, Image.class);
 
   /** Exceeds the number of entries that can follow the last stored catalog. */
   private static final long RESTORE_VERSION_GAP = 1_000_000_000;
