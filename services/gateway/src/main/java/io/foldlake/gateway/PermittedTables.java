@@ -25,6 +25,12 @@ record PermittedTables(TableService tables, Caller caller, Right right) implemen
   }
 
   @Override
+  public TableHandle openTable(TableState state) {
+    caller.checkRight(right, state.tableName());
+    return tables.openTable(state);
+  }
+
+  @Override
   public ClockSteps getClockSteps() {
     return tables.getCoordinator().getClusterStatus().view().clockSteps();
   }

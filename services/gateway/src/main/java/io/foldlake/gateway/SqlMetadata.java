@@ -138,7 +138,7 @@ final class SqlMetadata {
 
   private Schema describeColumns(TableState table) {
     return new Schema(
-        tables.openTable(table.tableName(), null).getDefinition().schema().columns().stream()
+        tables.openTable(table).getDefinition().schema().columns().stream()
             .map(column -> {
               var metadata =
                   new FlightSqlColumnMetadata.Builder()

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
@@ -30,7 +31,7 @@ final class ObjectResolver {
       Pattern.compile("([0-9a-f]{16})/(0|[1-9][0-9]{0,17})/([a-z0-9.-]{1,40})");
   private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{16})(\\.parquet|\\.puffin)");
 
-  /** The time after which the gateway checks again that a table exists and retains a snapshot. */
+  /** The time after which the gateway checks again that a table retains a snapshot. */
   private static final Duration VALIDATION_INTERVAL = Duration.ofSeconds(30);
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -40,13 +41,11 @@ final class ObjectResolver {
   /** The content of an object, and the time of its snapshot. */
   record ResolvedObject(long sizeBytes, RangeReader content, long timestampMillis) {}
 
-  private record NamedSnapshot(TableHandle table, ExportedSnapshot snapshot) {}
-
   private record VectorKey(SnapshotLocation location, long fileId) {}
 
   private final TableService tables;
   private final Scheduler scheduler;
-  private final Cache<SnapshotLocation, NamedSnapshot> snapshots;
+  private final Cache<SnapshotLocation, ExportedSnapshot> snapshots;
   private final Cache<SnapshotLocation, Map<String, byte[]>> manifests;
   private final Cache<VectorKey, PuffinFile> vectors;
 
@@ -56,10 +55,8 @@ final class ObjectResolver {
     snapshots =
         configureCache(
                 cacheBytes / 2,
-                (NamedSnapshot named) ->
-                    named.snapshot().getFiles().stream()
-                            .mapToLong(file -> file.slices().size())
-                            .sum()
+                (ExportedSnapshot snapshot) ->
+                    snapshot.getFiles().stream().mapToLong(file -> file.slices().size()).sum()
                         * SLICE_BYTES)
             .expireAfterWrite(VALIDATION_INTERVAL)
             .build();
@@ -88,12 +85,13 @@ final class ObjectResolver {
     if (!keyParts.matches()) {
       return Optional.empty();
     }
-    NamedSnapshot named =
+    // A node's view of the table can be behind a rename or a drop.
+    TableState state = tables.getCoordinator().getTable(keyParts.group(1));
+    checkReadRight(state.tableName(), state.tableId());
+    ExportedSnapshot snapshot =
         snapshots.get(
-            new SnapshotLocation(keyParts.group(1), Long.parseLong(keyParts.group(2))),
-            this::loadSnapshot);
-    checkReadRight(named.table().getTableName(), keyParts.group(1));
-    ExportedSnapshot snapshot = named.snapshot();
+            new SnapshotLocation(state.tableId(), Long.parseLong(keyParts.group(2))),
+            location -> loadSnapshot(tables.openTable(state), location));
     String name = keyParts.group(3);
     Matcher nameParts = FILE_NAME.matcher(name);
     if (nameParts.matches()) {
@@ -118,13 +116,9 @@ final class ObjectResolver {
   }
 
   /** Holds no pin of its own: the lease that loading the table took keeps the files. */
-  private NamedSnapshot loadSnapshot(SnapshotLocation location) {
-    String tableName = tables.getCoordinator().getTable(location.tableId()).tableName();
-    checkReadRight(tableName, location.tableId());
-    TableHandle table = tables.openTable(tableName, location.tableId());
+  private static ExportedSnapshot loadSnapshot(TableHandle table, SnapshotLocation location) {
     try (SnapshotReader reader = table.openSnapshot(location.snapshotId())) {
-      return new NamedSnapshot(
-          table, ExportedSnapshot.collectFiles(location, reader, table.getClockSteps()));
+      return ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());
     }
   }
 

@@ -55,7 +55,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableHandle createTable(
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
-    return getHandle(
+    return openTable(
         context
             .coordinator()
             .createTable(tableName, tableId, definition.encodeDefinition(), isRestored));
@@ -70,10 +70,11 @@ public final class ClusterTableService implements TableService, AutoCloseable {
           "table=%s with table_id=%s does not exist; the name now has table_id=%s"
               .formatted(tableName, tableId, state.tableId()));
     }
-    return getHandle(state);
+    return openTable(state);
   }
 
-  private TableHandle getHandle(TableState state) {
+  @Override
+  public TableHandle openTable(TableState state) {
     LocalTable table = registry.getTable(state);
     ClusterTable handle =
         tables.computeIfAbsent(

@@ -13,6 +13,9 @@ public interface TableCatalog {
    */
   TableHandle openTable(String tableName, @Nullable String tableId);
 
+  /** Returns a table of {@link #listTables}, whatever its name is now. */
+  TableHandle openTable(TableState state);
+
   List<TableState> listTables();
 
   /** Returns the conversion of the cluster times in {@link #listTables} into wall-clock times. */

@@ -31,6 +31,9 @@ public interface TableService {
    */
   TableHandle openTable(String tableName, @Nullable String tableId);
 
+  /** Returns the table of a state that the coordinator has returned, whatever its name is now. */
+  TableHandle openTable(TableState state);
+
   /**
    * Asks a table's committer for its last comparison of the table with the store, which each orphan
    * collection makes. With {@code isRefreshed}, it first makes another if that takes little time.
