@@ -59,8 +59,7 @@ Progress means 32 KiB, since otherwise a byte a second holds memory for ever. A 
 
 A plain limit turns a flood into an outage: the flood holds the slots. So a connection is pending until its first authenticated request, and a new one displaces the oldest pending one of
 the host that has the most. The JDK's HTTP server gives a connection a thread from its first byte and has no hook to close one; interrupting that thread closes its channel. `HttpRequestExecutor`
-does so only before authentication and inside a socket write, because an interrupt anywhere else could close a shared file. It does not see a write of response headers
-alone, so pipelined `HEAD` requests with a valid token can still hold a slot until the response timeout of 15 minutes.
+does so only before authentication and inside a socket write, because an interrupt anywhere else could close a shared file. [bug-unread-headers.md](bug-unread-headers.md) extends that to response headers.
 
 ## A test that tested nothing
 

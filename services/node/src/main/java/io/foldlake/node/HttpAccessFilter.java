@@ -62,11 +62,11 @@ final class HttpAccessFilter extends Filter {
       sendRefusal(exchange, e);
       return;
     }
-    exchange.setStreams(null, executor.watchWrites(exchange.getResponseBody()));
+    var watched = new WatchedHttpExchange(exchange, executor);
     caller
         .bindAsCurrent()
         .call(() -> {
-          chain.doFilter(exchange);
+          chain.doFilter(watched);
           return true;
         });
   }

@@ -28,7 +28,7 @@ final class HttpRequestExecutor implements Executor {
 
   private static final Duration STALL_DURATION = Duration.ofSeconds(5);
 
-  private interface SocketWrite {
+  interface SocketWrite {
     void writeBytes() throws IOException;
   }
 
@@ -101,7 +101,8 @@ final class HttpRequestExecutor implements Executor {
     };
   }
 
-  private void runWrite(SocketWrite write) throws IOException {
+  /** Runs a write that fails if too many clients do not read. */
+  void runWrite(SocketWrite write) throws IOException {
     beginWrite();
     try {
       write.writeBytes();
