@@ -113,7 +113,7 @@ final class AggregateRewriter {
       return true;
     }
     // A window is computed from the groups.
-    if (!hasClass(node, "WINDOW") && !scope.isPlainNode(node)) {
+    if (hasClass(node, "WINDOW") ? SyntaxTrees.isQualifiedCall(node) : !scope.isPlainNode(node)) {
       return false;
     }
     roundTimestamp(node);
@@ -165,7 +165,7 @@ final class AggregateRewriter {
   private boolean rewriteAggregate(ObjectNode call) {
     // An aggregate of an outer query's columns belongs to that query.
     if (call.path("export_state").asBoolean()
-        || !call.path("schema").asText().isEmpty()
+        || SyntaxTrees.isQualifiedCall(call)
         || !call.valueStream().allMatch(scope::isRowExpression)) {
       return false;
     }

@@ -1,16 +1,22 @@
 package io.foldlake.sql;
 
+import static java.math.RoundingMode.CEILING;
+import static java.math.RoundingMode.FLOOR;
+import static java.math.RoundingMode.UNNECESSARY;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * 12:00'} to a date, so such a string gets a cast to a type that holds it.
  */
 final class ComparedStrings {
+  private static final String DIGITS = "(?:\\d[\\d_]*+)";
   private static final String NUMBER_WITH_FRACTION =
-      "[-+]?(?:\\d*+\\.\\d++|\\d++(?:\\.\\d*+)?(?=[eE]))(?:[eE][-+]?\\d{1,4})?";
-  private static final String DATE_WITH_TIME =
-      "-?\\d++[-/]\\d\\d?[-/]\\d\\d?[T ]\\s*+(?<time>\\d++:[\\d:]*+)(?:\\.(?<fraction>\\d*?)0*+(?!\\d))?[^'$]*+";
+      "[-+]?(?:%1$s?+\\.%1$s|%1$s(?:\\.%1$s?+)?(?=[eE]))(?:[eE][-+]?\\d{1,4})?".formatted(DIGITS);
+  private static final String TIME_WITH_OPTIONAL_DATE =
+      "(?:-?\\d++[-/ \\\\]\\d\\d?[-/ \\\\]\\d\\d?(?: \\(BC\\))?[T\\s]\\s*+)?"
+          + "(?<time>\\d++:[\\d:]*+)(?:\\.(?<fraction>\\d*?)0*+(?!\\d))?[^'$]*+";
   private static final String VALUE =
-      "\\s*+(?:(?<number>" + NUMBER_WITH_FRACTION + ")|" + DATE_WITH_TIME + ")\\s*+";
+      "\\s*+(?:(?<number>" + NUMBER_WITH_FRACTION + ")|" + TIME_WITH_OPTIONAL_DATE + ")\\s*+";
   private static final Pattern ROUNDABLE_VALUE = Pattern.compile(VALUE);
   private static final Pattern ROUNDABLE_LITERAL = Pattern.compile("['$]" + VALUE + "['$]");
   private static final int MICROSECOND_SCALE = 6;
@@ -36,21 +44,40 @@ final class ComparedStrings {
   private static final Pattern LOCATION = Pattern.compile("\"query_location\\w*\":\\d+");
   private static final int NO_COMPARISON = -1;
 
-  /** Equal comparisons share their operands, since {@code GROUP BY} matches expressions. */
-  private record Operand(int comparisonIndex, String text) {}
+  /** The functions that compare an argument with another, or with its elements or keys. */
+  private static final Pattern COMPARING_FUNCTION =
+      Pattern.compile(
+          "nullif|contains|element_at|map_(contains|extract)\\w*|(list|array|struct)_(contains|has|position|indexof)");
 
-  private final Map<String, QueryParameter> parametersByName =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  /** The expressions, by type or function name, whose result is or holds one of their operands. */
+  private static final Set<String> SELECTING_EXPRESSIONS =
+      Set.of(
+          "ARRAY_CONSTRUCTOR",
+          "CASE_EXPR",
+          "OPERATOR_COALESCE",
+          "greatest",
+          "if",
+          "least",
+          "list_value");
+
+  /**
+   * Equal comparisons share their operands, since {@code GROUP BY} matches expressions.
+   *
+   * @param rounding the direction in which the value can be rounded with the same result
+   */
+  private record Operand(int comparisonIndex, String text, RoundingMode rounding) {}
+
+  private final Map<String, QueryParameter> parametersByName;
   private final Map<String, Integer> indexesByComparison = new HashMap<>();
   private final Map<Operand, String> namesByOperand = new HashMap<>();
   private final Map<TokenSpan, Operand> operandsBySpan = new HashMap<>();
 
-  /**
-   * Makes each operand a parameter, whose type DuckDB infers, and each other parameter a literal.
-   */
+  /** Replaces each parameter of the statement with its value, in the probes for types. */
   private final Map<TokenSpan, UnaryOperator<String>> probeReplacements = new HashMap<>();
 
-  private ComparedStrings() {}
+  private ComparedStrings(Map<String, QueryParameter> parametersByName) {
+    this.parametersByName = parametersByName;
+  }
 
   /** Returns the admitted {@code statement} with those casts. Throws INVALID_ARGUMENT. */
   static String addCasts(Session session, String statement, List<QueryParameter> parameters) {
@@ -60,13 +87,10 @@ final class ComparedStrings {
             .noneMatch(ROUNDABLE_VALUE.asMatchPredicate())) {
       return statement;
     }
-    var strings = new ComparedStrings();
-    List<String> names = session.getParameterNames(statement);
-    for (int index = 0; index < Math.min(names.size(), parameters.size()); index++) {
-      strings.parametersByName.put(names.get(index), parameters.get(index));
-    }
+    var strings = new ComparedStrings(session.mapParameters(statement, parameters));
     String query = StatementGuard.removeExplain(statement);
-    strings.collectOperands(StatementGuard.parseQueries(session, query), NO_COMPARISON);
+    strings.collectOperands(
+        StatementGuard.parseQueries(session, query), MissingNode.getInstance(), NO_COMPARISON);
     return statement.substring(0, statement.length() - query.length())
         + strings.castOperands(session, query);
   }
@@ -76,11 +100,12 @@ final class ComparedStrings {
     return text != null && parameter.typeName().equals("VARCHAR") ? text : "";
   }
 
-  private void collectOperands(JsonNode node, int comparisonIndex) {
+  private void collectOperands(JsonNode node, JsonNode parent, int comparisonIndex) {
     boolean isParameter = node.path("class").asText().equals("PARAMETER");
     if (!isParameter && !node.at("/literal/kind").asText().equals("STRING")) {
-      int childIndex = node.has("class") ? findComparisonIndex(node) : comparisonIndex;
-      node.forEach(child -> collectOperands(child, childIndex));
+      int childIndex =
+          node.has("type") ? findComparisonIndex(node, comparisonIndex) : comparisonIndex;
+      node.forEach(child -> collectOperands(child, node, childIndex));
       return;
     }
     TokenSpan span = TokenSpan.locateNode(node);
@@ -89,11 +114,11 @@ final class ComparedStrings {
             node.path("identifier").asText(), QueryParameter.UNTYPED_NULL);
     String text = isParameter ? getString(parameter) : node.at("/literal/text").asText();
     if (comparisonIndex != NO_COMPARISON && ROUNDABLE_VALUE.matcher(text).matches()) {
-      var operand = new Operand(comparisonIndex, text);
+      var operand = new Operand(comparisonIndex, text, findRounding(parent, node));
       namesByOperand.putIfAbsent(operand, Integer.toString(namesByOperand.size() + 1));
       operandsBySpan.put(span, operand);
-      probeReplacements.put(span, _ -> "$" + namesByOperand.get(operand));
-    } else if (isParameter) {
+    }
+    if (isParameter) {
       probeReplacements.put(span, _ -> formatLiteral(parameter));
     }
   }
@@ -111,10 +136,27 @@ final class ComparedStrings {
         : "CAST(" + literal + " AS " + parameter.typeName() + ")";
   }
 
-  private int findComparisonIndex(JsonNode expression) {
-    if (!expression.path("type").asText().startsWith("COMPARE_")
-        && !expression.path("function_name").asText().equals("nullif")) {
-      return NO_COMPARISON;
+  private static RoundingMode findRounding(JsonNode comparison, JsonNode operand) {
+    boolean isRight = operand.equals(comparison.get("right"));
+    return switch (comparison.path("comparison_type").asText(comparison.path("type").asText())) {
+      case "COMPARE_LESSTHAN", "COMPARE_GREATERTHANOREQUALTO" -> isRight ? CEILING : FLOOR;
+      case "COMPARE_GREATERTHAN", "COMPARE_LESSTHANOREQUALTO" -> isRight ? FLOOR : CEILING;
+      default ->
+          operand.equals(comparison.get("lower"))
+              ? CEILING
+              : operand.equals(comparison.get("upper")) ? FLOOR : UNNECESSARY;
+    };
+  }
+
+  /** Returns the index of the comparison that the operands of {@code expression} are part of. */
+  private int findComparisonIndex(JsonNode expression, int enclosingIndex) {
+    String type = expression.path("type").asText();
+    String name = type.equals("FUNCTION") ? SyntaxTrees.getFunctionName(expression) : type;
+    if (!type.startsWith("COMPARE_")
+        && !type.equals("ARRAY_EXTRACT")
+        && !expression.path("subquery_type").asText().equals("ANY")
+        && !COMPARING_FUNCTION.matcher(name).matches()) {
+      return SELECTING_EXPRESSIONS.contains(name) ? enclosingIndex : NO_COMPARISON;
     }
     return indexesByComparison.computeIfAbsent(
         LOCATION.matcher(expression.toString()).replaceAll(""), _ -> indexesByComparison.size());
@@ -124,33 +166,94 @@ final class ComparedStrings {
     if (operandsBySpan.isEmpty()) {
       return query;
     }
-    String probe = TokenSpan.replaceSpans(query, probeReplacements);
-    Iterator<ParameterUse> uses = ParameterInference.inferUses(session, probe).iterator();
-    Map<String, ColumnType> typesByName = new HashMap<>();
-    session.getParameterNames(probe).forEach(name -> typesByName.put(name, uses.next().type()));
-    Map<TokenSpan, UnaryOperator<String>> casts = new HashMap<>();
-    operandsBySpan.forEach((span, operand) -> {
-      ColumnType type =
-          findWiderType(
-              typesByName.getOrDefault(namesByOperand.get(operand), SqlTypes.STRING),
-              operand.text());
-      if (type != null) {
-        casts.put(span, token -> "CAST(" + token + " AS " + SqlTypes.getTypeName(type) + ")");
+    Map<String, String> typeNames = inferTypes(session, query, _ -> true);
+    Map<Operand, UnaryOperator<String>> castsByOperand = new HashMap<>();
+    namesByOperand.forEach((operand, name) -> {
+      // After a parameter without a type, DuckDB infers none for the others.
+      String typeName =
+          typeNames.containsKey(name)
+              ? typeNames.get(name)
+              : inferTypes(session, query, operand::equals).get(name);
+      UnaryOperator<String> cast = typeName == null ? null : findCast(typeName, operand);
+      if (cast != null) {
+        castsByOperand.put(operand, cast);
       }
     });
+    Map<TokenSpan, UnaryOperator<String>> casts = new HashMap<>();
+    operandsBySpan.forEach(
+        (span, operand) -> casts.computeIfAbsent(span, _ -> castsByOperand.get(operand)));
     return TokenSpan.replaceSpans(query, casts);
   }
 
-  /** Returns null if {@code type} holds the value, or is not a type that rounds such a value. */
-  private static @Nullable ColumnType findWiderType(ColumnType type, String text) {
-    Matcher value = ROUNDABLE_VALUE.matcher(text);
+  /** Makes the selected operands parameters, and returns the types that DuckDB infers by name. */
+  private Map<String, String> inferTypes(
+      Session session, String query, Predicate<Operand> isSelected) {
+    Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>(probeReplacements);
+    operandsBySpan.forEach((span, operand) -> {
+      if (isSelected.test(operand)) {
+        replacements.put(span, _ -> "$" + namesByOperand.get(operand));
+      }
+    });
+    return ParameterInference.tryBind(session, TokenSpan.replaceSpans(query, replacements))
+        .orElse(Map.of());
+  }
+
+  /** Returns null if the type holds the value, or is not a type that rounds such a value. */
+  private static @Nullable UnaryOperator<String> findCast(String typeName, Operand operand) {
+    Matcher value = ROUNDABLE_VALUE.matcher(operand.text());
     if (!value.matches()) {
       return null;
     }
+    ColumnType type =
+        SqlTypes.isInteger(typeName) || typeName.equals("BIGNUM")
+            ? SqlTypes.BIGINT
+            : SqlTypes.parseTypeName(typeName);
+    if (value.group("time") != null && typeName.matches("TIME(_NS| WITH TIME ZONE)?")) {
+      return findTimeCast(typeName, value, operand.rounding());
+    }
+    ColumnType widerType = findWiderType(type, value);
+    return widerType == null
+        ? null
+        : token -> "CAST(" + token + " AS " + SqlTypes.getTypeName(widerType) + ")";
+  }
+
+  /** DuckDB truncates a time of day, and compares TIME with TIME_NS only for equality. */
+  private static @Nullable UnaryOperator<String> findTimeCast(
+      String typeName, Matcher value, RoundingMode rounding) {
+    if (getScale(value) <= (typeName.equals("TIME_NS") ? NANOSECOND_SCALE : MICROSECOND_SCALE)
+        || rounding == FLOOR) {
+      return null;
+    }
+    checkScale(value, typeName, typeName.endsWith("ZONE") ? MICROSECOND_SCALE : NANOSECOND_SCALE);
+    // The successor of a day's last microsecond wraps to 00:00.
+    return rounding == CEILING
+        ? token ->
+            "CAST(regexp_replace(CAST(CAST("
+                + token
+                + " AS TIME) + INTERVAL 1 MICROSECOND AS VARCHAR), '^00:00:00$', '24:00:00') AS TIME)"
+        : token -> "CAST(" + token + " AS TIME_NS)";
+  }
+
+  /** Returns the number of fractional digits of a time, without trailing zeros. */
+  private static int getScale(Matcher value) {
+    return value.group("fraction") == null ? 0 : value.group("fraction").length();
+  }
+
+  private static void checkScale(Matcher value, String typeName, int maxScale) {
+    if (getScale(value) > maxScale) {
+      throw FoldlakeException.invalidArgument(
+          "value='%.100s' has %d fractional digits, but a comparison with type=%s keeps only %d",
+          value.group(), getScale(value), typeName, maxScale);
+    }
+  }
+
+  private static @Nullable ColumnType findWiderType(ColumnType type, Matcher value) {
     if (value.group("number") != null) {
-      BigDecimal number = new BigDecimal(value.group("number")).stripTrailingZeros();
+      BigDecimal number =
+          new BigDecimal(value.group("number").replace("_", "")).stripTrailingZeros();
       // DuckDB needs room for the digits before it applies an exponent.
-      int precision = Math.min(ArrowTypes.MAX_DECIMAL_PRECISION, text.length() + number.scale());
+      int precision =
+          Math.min(ArrowTypes.MAX_DECIMAL_PRECISION, value.group().length() + number.scale());
       return switch (type.kind()) {
         case INT8, INT16, INT32, INT64, DECIMAL ->
             number.scale() <= type.scale()
@@ -159,7 +262,7 @@ final class ComparedStrings {
         default -> null;
       };
     }
-    int scale = value.group("fraction") == null ? 0 : value.group("fraction").length();
+    int scale = getScale(value);
     boolean isRounded =
         type.kind() == Kind.DATE
             ? scale > 0 || !value.group("time").matches("[0:]*")
@@ -168,12 +271,10 @@ final class ComparedStrings {
       return null;
     }
     // DuckDB does not compare TIMESTAMPTZ with TIMESTAMPTZ_NS.
-    int maxScale = type.timeZone() == null ? NANOSECOND_SCALE : type.scale();
-    if (scale > maxScale) {
-      throw FoldlakeException.invalidArgument(
-          "value='%.100s' has %d fractional digits, but a comparison with type=%s keeps only %d",
-          text, scale, SqlTypes.getTypeName(type), maxScale);
-    }
+    checkScale(
+        value,
+        SqlTypes.getTypeName(type),
+        type.timeZone() == null ? NANOSECOND_SCALE : type.scale());
     return new ColumnType(
         Kind.TIMESTAMP,
         0,

@@ -137,7 +137,10 @@ final class Execution {
         parameters == null ? ParameterInference.inferUses(opened, statement) : List.of();
     List<QueryParameter> values =
         parameters == null
-            ? uses.stream().map(use -> QueryParameter.createParameter(use.type(), null)).toList()
+            ? uses.stream()
+                .map(use ->
+                    QueryParameter.createParameter(SqlTypes.parseTypeName(use.typeName()), null))
+                .toList()
             : parameters;
     String exactStatement = ComparedStrings.addCasts(opened, statement, values);
     try (Session.Result result = startStatement(opened, exactStatement, values)) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of DuckDB's functions that a {@link Reduction} depends on, by name in lower case. */
@@ -13,9 +12,25 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
   private static final Set<String> SCALAR_MACROS =
       Set.of("ago", "date_add", "if", "nullif", "split_part");
 
-  /** These see the names of their arguments. */
-  private static final Pattern NAMING_FUNCTION =
-      Pattern.compile("alias|stats|struct_.*|union_value");
+  /**
+   * A function that takes any type can also see the names or the form of its arguments, as {@code
+   * alias} and {@code struct_pack} do. These see only types and values.
+   */
+  private static final Set<String> GENERIC_SCALARS =
+      Set.of(
+          "||",
+          "cardinality",
+          "concat",
+          "concat_ws",
+          "contains",
+          "format",
+          "greatest",
+          "hash",
+          "least",
+          "printf",
+          "row",
+          "to_json",
+          "typeof");
 
   private static volatile @Nullable FunctionKinds loaded;
 
@@ -27,12 +42,13 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
           "SELECT lower(function_name), bool_and(function_type = 'aggregate') FROM duckdb_functions()"
               + " WHERE function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
               + " HAVING bool_and(function_type = 'aggregate')"
-              + " OR bool_and(function_type = 'scalar' AND stability != 'VOLATILE')";
+              + " OR bool_and(function_type = 'scalar' AND stability != 'VOLATILE'"
+              + " AND NOT list_contains(list_append(parameter_types, varargs), 'ANY'))";
       for (List<String> row : session.readTextRows(sql, List.of())) {
         (Boolean.parseBoolean(row.getLast()) ? kinds.aggregates : kinds.pureScalars)
             .add(row.getFirst());
       }
-      kinds.pureScalars.removeIf(NAMING_FUNCTION.asMatchPredicate());
+      kinds.pureScalars.addAll(GENERIC_SCALARS);
       loaded = kinds;
     }
     return kinds;

@@ -35,10 +35,12 @@ final class OwnerPushdown {
   private final Execution execution;
   private final SyntaxTrees trees;
   private final FunctionKinds functions;
+  private final RangeBounds bounds;
   private final Set<String> commonTableNames = new HashSet<>();
   private boolean hasReduction;
 
-  private OwnerPushdown(Execution execution, Session session) {
+  private OwnerPushdown(Execution execution, Session session, RangeBounds bounds) {
+    this.bounds = bounds;
     this.execution = execution;
     trees = new SyntaxTrees(session);
     functions = FunctionKinds.getKinds(session);
@@ -51,7 +53,8 @@ final class OwnerPushdown {
       return null;
     }
     try {
-      String rewritten = new OwnerPushdown(execution, session).rewriteSelects(query);
+      var bounds = new RangeBounds(session.mapParameters(query, parameters));
+      String rewritten = new OwnerPushdown(execution, session, bounds).rewriteSelects(query);
       if (rewritten == null
           || !session.getParameterNames(rewritten).equals(session.getParameterNames(query))) {
         return null;
@@ -99,7 +102,9 @@ final class OwnerPushdown {
         new TableScope(trees, functions, call.alias(), execution.readColumns(call.getTableName()));
     ObjectNode select = original.deepCopy();
     JsonNode predicate = select.path("where_clause");
-    if (!scope.hasDistinctNames() || !scope.isRowExpression(predicate)) {
+    if (!scope.hasDistinctNames()
+        || TableScope.hasReservedName(select)
+        || !scope.isRowExpression(predicate)) {
       return;
     }
     var aggregates = new AggregateRewriter(trees, functions, scope, execution.isUtc());
@@ -108,7 +113,7 @@ final class OwnerPushdown {
     if (isAggregating ? !aggregates.rewriteSelect(select) : topN == null) {
       return;
     }
-    scope.rewriteFilter(predicate);
+    scope.rewriteFilter(predicate, bounds);
     select.set(
         "from_table", createSource(call, execution.addReduction(scope.createReduction(topN))));
     if (!isAggregating) {

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY) // A statement handle holds thousands of them.
 public record ParameterDeclaration(
-    String typeName, boolean isSentAsDouble, boolean isCompared, boolean isDecimalOperand) {
+    String typeName,
+    boolean isSentAsDouble,
+    boolean isCompared,
+    boolean isDecimalOperand,
+    ParameterAmbiguity ambiguity) {
   private static final ColumnType DOUBLE = ColumnType.of(Kind.DOUBLE);
 
   /** Every decimal number of this many digits is the shortest decimal of its nearest double. */
@@ -35,21 +39,24 @@ public record ParameterDeclaration(
    * and keeps a fraction, unless a double cannot hold the values that the parameter must match.
    */
   static ParameterDeclaration declareParameter(ParameterUse use, LargeValueProbe probe) {
-    ColumnType type = use.type();
+    ColumnType type = SqlTypes.parseTypeName(use.typeName());
     boolean isNumber =
         switch (type.kind()) {
           case BOOLEAN, STRING, BINARY, DATE, TIMESTAMP, TIME, UUID -> false;
           default -> true;
         };
+    boolean hasLargeValues =
+        exceedsDouble(type) && (use.role() == Role.CAST || probe.hasLargeValues(use.columnNames()));
+    // Arrow has no integer of 128 bits, and the driver would wrap such a value into one of 64.
+    boolean isHugeInteger = use.typeName().equals("HUGEINT");
     return new ParameterDeclaration(
         SqlTypes.getTypeName(type),
-        isNumber
-            && (!exceedsDouble(type)
-                || (use.role() != Role.CAST && !probe.hasLargeValues(use.columnNames()))),
-        use.role() == Role.COMPARISON || use.role() == Role.ROW_COUNT,
+        isNumber && (isHugeInteger || !hasLargeValues),
+        !hasLargeValues && (use.role() == Role.COMPARISON || use.role() == Role.ROW_COUNT),
         isNumber
             && use.role() == Role.OTHER
-            && (type.kind() == Kind.DECIMAL || probe.hasDecimalColumn(use.columnNames())));
+            && (type.kind() == Kind.DECIMAL || probe.hasDecimalColumn(use.columnNames())),
+        use.ambiguity());
   }
 
   /** Returns the type in the parameter schema. */
@@ -82,7 +89,8 @@ public record ParameterDeclaration(
 
   /**
    * Returns the parameter for a {@code ColumnValues} object of {@link #createTransferType}. Throws
-   * INVALID_ARGUMENT if the client may have rounded it in a way that changes the result.
+   * INVALID_ARGUMENT if the client may have rounded it in a way that changes the result, or if the
+   * value can stand for literals with different results.
    */
   public QueryParameter convertValue(String name, @Nullable Object value) {
     ColumnType inferredType = SqlTypes.parseTypeName(typeName);
@@ -90,6 +98,7 @@ public record ParameterDeclaration(
     if (value == null) {
       return QueryParameter.createParameter(inferredType, null);
     }
+    ambiguity.checkValue(name, value);
     if (transferType.kind() == Kind.TIMESTAMP) {
       var literalType =
           new ColumnType(
@@ -124,7 +133,7 @@ public record ParameterDeclaration(
           limit.toPlainString(),
           inferredType.kind() == Kind.DECIMAL
               ? "DECIMAL(38," + inferredType.scale() + ")"
-              : "BIGINT");
+              : Math.abs(number) < 0x1p63 ? "BIGINT" : "DECIMAL(38,0)");
     }
   }
 

@@ -3,19 +3,19 @@ package io.foldlake.sql;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.ColumnType;
 import io.foldlake.sql.ParameterUse.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link ParameterUse} of each parameter of a statement. DuckDB infers no type for an
@@ -23,12 +23,44 @@ import java.util.stream.Stream;
  * it binds later, so each such parameter is bound again with nulls in place of the others.
  */
 final class ParameterInference {
+  private static final String INTEGER = "INTEGER";
+  private static final String INSTANT = SqlTypes.getTypeName(SqlTypes.INSTANT);
+
   /** Tried in order for a parameter whose type DuckDB does not infer. */
-  private static final List<ColumnType> CANDIDATE_TYPES =
-      List.of(SqlTypes.STRING, ColumnType.of(ColumnType.Kind.INT32), SqlTypes.INSTANT);
+  private static final List<String> CANDIDATE_TYPES = List.of("VARCHAR", INTEGER, INSTANT);
+
+  private static final Set<String> EQUALITY_OPERATORS = Set.of("=", "==", "!=", "<>");
+
+  /**
+   * What the enclosing expressions do with a value.
+   *
+   * @param isDivisionOperand whether it is part of an operand of {@code //}, without a cast
+   * @param isSourceArgument whether it is part of a row count or of a table function's argument
+   * @param isPosition whether it is part of a position in a table's history
+   */
+  private record Context(boolean isDivisionOperand, boolean isSourceArgument, boolean isPosition) {
+    static final Context SELECT = new Context(false, false, false);
+
+    Context enterNode(JsonNode node) {
+      String type = node.path("type").asText();
+      String function = SyntaxTrees.getFunctionName(node);
+      return type.equals("SELECT_NODE")
+          ? SELECT
+          : new Context(
+              function.equals("//")
+                  || function.equals("divide")
+                  || (isDivisionOperand
+                      && !type.equals("OPERATOR_CAST")
+                      && !type.startsWith("COMPARE_")),
+              isSourceArgument || type.equals("TABLE_FUNCTION") || type.equals("LIMIT_MODIFIER"),
+              isPosition
+                  || function.equals(TableFunction.AT_TIME.getSqlName())
+                  || function.equals(TableFunction.CHANGES.getSqlName()));
+    }
+  }
 
   /** A parameter's token, and the node of the syntax tree that contains it. */
-  private record Occurrence(String name, TokenSpan span, JsonNode parent) {
+  private record Occurrence(String name, TokenSpan span, JsonNode parent, Context context) {
     Role getRole() {
       String type = parent.path("type").asText();
       if (type.startsWith("COMPARE_")) {
@@ -66,7 +98,7 @@ final class ParameterInference {
 
   private List<ParameterUse> inferUses(List<String> names) {
     JsonNode tree = StatementGuard.parseQueries(session, query);
-    collectOccurrences(tree, tree);
+    collectOccurrences(tree, tree, Context.SELECT);
     Map<String, List<Occurrence>> occurrencesByName =
         occurrencesByOffset.values().stream()
             .collect(
@@ -74,28 +106,35 @@ final class ParameterInference {
                     Occurrence::name,
                     () -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER),
                     Collectors.toList()));
-    Map<String, ColumnType> inferredTypes = tryBind(query).orElse(Map.of());
+    Map<String, String> inferredTypes = tryBind(query).orElse(Map.of());
 
     List<ParameterUse> uses = new ArrayList<>();
     for (String name : names) {
       List<Occurrence> occurrences = occurrencesByName.getOrDefault(name, List.of());
+      String inferredType =
+          inferredTypes.containsKey(name)
+              ? inferredTypes.get(name)
+              : inferIsolatedType(occurrences);
+      String typeName = inferredType == null ? findCandidateType(occurrences) : inferredType;
       uses.add(
           new ParameterUse(
-              Objects.requireNonNullElseGet(
-                  inferredTypes.get(name), () -> inferIsolatedType(occurrences)),
+              typeName,
               combineRoles(occurrences),
-              occurrences.stream().flatMap(Occurrence::listColumnNames).distinct().toList()));
+              occurrences.stream().flatMap(Occurrence::listColumnNames).distinct().toList(),
+              findAmbiguity(occurrences, typeName, inferredType == null)));
     }
     return uses;
   }
 
-  private void collectOccurrences(JsonNode node, JsonNode parent) {
+  private void collectOccurrences(JsonNode node, JsonNode parent, Context context) {
     if (node.path("class").asText().equals("PARAMETER")) {
       TokenSpan span = TokenSpan.locateNode(node);
       occurrencesByOffset.put(
-          span.offset(), new Occurrence(node.path("identifier").asText(), span, parent));
+          span.offset(), new Occurrence(node.path("identifier").asText(), span, parent, context));
     } else {
-      node.forEach(child -> collectOccurrences(child, node.has("type") ? node : parent));
+      Context childContext = context.enterNode(node);
+      node.forEach(
+          child -> collectOccurrences(child, node.has("type") ? node : parent, childContext));
     }
   }
 
@@ -108,20 +147,65 @@ final class ParameterInference {
         : Role.OTHER;
   }
 
-  private ColumnType inferIsolatedType(List<Occurrence> occurrences) {
+  private @Nullable String inferIsolatedType(List<Occurrence> occurrences) {
     for (Occurrence occurrence : occurrences) {
-      ColumnType type =
-          tryBind(replaceParameters(List.of(occurrence), "$1")).orElse(Map.of()).get("1");
+      String type = tryBind(replaceParameters(List.of(occurrence), "$1")).orElse(Map.of()).get("1");
       if (type != null) {
         return type;
       }
     }
+    return null;
+  }
+
+  private String findCandidateType(List<Occurrence> occurrences) {
     return CANDIDATE_TYPES.stream()
-        .filter(type ->
-            tryBind(replaceParameters(occurrences, "(NULL::" + SqlTypes.getTypeName(type) + ")"))
-                .isPresent())
+        .filter(typeName -> tryBind(createProbe(occurrences, typeName)).isPresent())
         .findFirst()
-        .orElse(SqlTypes.STRING);
+        .orElse(CANDIDATE_TYPES.getFirst());
+  }
+
+  private ParameterAmbiguity findAmbiguity(
+      List<Occurrence> occurrences, String typeName, boolean isCandidate) {
+    List<Context> contexts = occurrences.stream().map(Occurrence::context).toList();
+    if (SqlTypes.isInteger(typeName) && contexts.stream().anyMatch(Context::isDivisionOperand)) {
+      return ParameterAmbiguity.INTEGER_OR_DECIMAL;
+    }
+    if (isCandidate
+        && typeName.equals(INTEGER)
+        && contexts.stream().noneMatch(Context::isSourceArgument)
+        && acceptsTemporalType(occurrences)) {
+      return ParameterAmbiguity.NUMBER_OR_TEMPORAL;
+    }
+    return isCandidate
+            && typeName.equals(INSTANT)
+            && !Execution.getCurrentExecution().isUtc()
+            && contexts.stream().noneMatch(Context::isPosition)
+        ? ParameterAmbiguity.LOCAL_OR_INSTANT
+        : ParameterAmbiguity.NONE;
+  }
+
+  /** DuckDB binds an equality of any two types, so the probes have an inequality in its place. */
+  private boolean acceptsTemporalType(List<Occurrence> occurrences) {
+    List<String> probes =
+        Stream.of("DATE", "TIMESTAMP", "TIME")
+            .map(typeName -> createProbe(occurrences, typeName))
+            .filter(probe -> tryBind(probe).isPresent())
+            .toList();
+    return !probes.isEmpty()
+        && (probes.stream().anyMatch(this::bindsWithoutEqualities)
+            || !bindsWithoutEqualities(createProbe(occurrences, INTEGER)));
+  }
+
+  private boolean bindsWithoutEqualities(String probe) {
+    return tryBind(
+            session.splitTokens(probe).stream()
+                .map(token -> EQUALITY_OPERATORS.contains(token.strip()) ? " < " : token)
+                .collect(Collectors.joining()))
+        .isPresent();
+  }
+
+  private String createProbe(List<Occurrence> occurrences, String typeName) {
+    return replaceParameters(occurrences, "(NULL::" + typeName + ")");
   }
 
   /** Returns the query with {@code expression} for {@code selected}, and nulls for the others. */
@@ -134,8 +218,12 @@ final class ParameterInference {
     return TokenSpan.replaceSpans(query, replacements);
   }
 
-  /** Returns the inferred types by parameter name, or nothing if {@code sql} does not bind. */
-  private Optional<Map<String, ColumnType>> tryBind(String sql) {
+  private Optional<Map<String, String>> tryBind(String sql) {
+    return tryBind(session, sql);
+  }
+
+  /** Returns the inferred type names by parameter name, or nothing if {@code sql} does not bind. */
+  static Optional<Map<String, String>> tryBind(Session session, String sql) {
     try {
       return Optional.of(session.inferParameterTypes(sql));
     } catch (FoldlakeException e) {

@@ -1,15 +1,15 @@
 package io.foldlake.sql;
 
-import io.foldlake.format.ColumnType;
 import java.util.List;
 
 /**
  * How a statement uses one of its parameters.
  *
- * @param type the type that DuckDB converts the value to
+ * @param typeName the type that DuckDB converts the value to
  * @param columnNames the columns in the expressions that have the parameter as an operand
  */
-record ParameterUse(ColumnType type, Role role, List<String> columnNames) {
+record ParameterUse(
+    String typeName, Role role, List<String> columnNames, ParameterAmbiguity ambiguity) {
   enum Role {
     /** The only use is as an operand of a comparison, {@code BETWEEN} or {@code IN}. */
     COMPARISON,

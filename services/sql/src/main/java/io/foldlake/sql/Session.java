@@ -5,7 +5,6 @@ import static io.foldlake.sql.DuckDb.createHandle;
 import static io.foldlake.sql.DuckDb.getLong;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.ColumnType;
 import io.foldlake.sql.DuckDb.Handle;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.c.ArrowArray;
@@ -56,11 +56,13 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** Binds {@code sql}, and returns the types of the parameters for which DuckDB infers one. */
-  Map<String, ColumnType> inferParameterTypes(String sql) {
+  /**
+   * Binds {@code sql}, and returns the type names of the parameters for which DuckDB infers one.
+   */
+  Map<String, String> inferParameterTypes(String sql) {
     try (Arena arena = Arena.ofConfined();
         Handle statement = parseStatement(sql)) {
-      Map<String, ColumnType> types = new HashMap<>();
+      Map<String, String> types = new HashMap<>();
       MemorySegment output = arena.allocate(ValueLayout.JAVA_LONG, 2);
       try (Handle parameters =
           createHandle(
@@ -70,9 +72,7 @@ final class Session implements AutoCloseable {
           long type = getLong("schema_get_field", parameters.address(), index, output.address());
           String typeName = DuckDb.formatType(type);
           if (!UNRESOLVED_TYPE_NAMES.contains(typeName)) {
-            types.put(
-                new String(DuckDb.copyView(output), StandardCharsets.UTF_8),
-                SqlTypes.parseTypeName(typeName));
+            types.put(new String(DuckDb.copyView(output), StandardCharsets.UTF_8), typeName);
           }
         }
       }
@@ -84,6 +84,16 @@ final class Session implements AutoCloseable {
     try (Handle statement = parseStatement(sql)) {
       return getParameterNames(statement);
     }
+  }
+
+  /** Returns {@code parameters} by their names in {@code sql}, which ignore case. */
+  Map<String, QueryParameter> mapParameters(String sql, List<QueryParameter> parameters) {
+    List<String> names = parameters.isEmpty() ? List.of() : getParameterNames(sql);
+    Map<String, QueryParameter> parametersByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (int index = 0; index < Math.min(names.size(), parameters.size()); index++) {
+      parametersByName.put(names.get(index), parameters.get(index));
+    }
+    return parametersByName;
   }
 
   private static List<String> getParameterNames(Handle statement) {

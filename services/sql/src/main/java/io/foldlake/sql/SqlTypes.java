@@ -30,7 +30,13 @@ final class SqlTypes {
   static final ColumnType INSTANT = new ColumnType(Kind.TIMESTAMP, 0, 6, "UTC");
   private static final Pattern DECIMAL_NAME = Pattern.compile("DECIMAL\\((\\d\\d?), ?(\\d\\d?)\\)");
 
+  private static final Pattern INTEGER_NAME = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?");
+
   private SqlTypes() {}
+
+  static boolean isInteger(String typeName) {
+    return INTEGER_NAME.matcher(typeName).matches();
+  }
 
   /** Returns the name that DuckDB gives the corresponding type. */
   static String getTypeName(ColumnType type) {
@@ -156,6 +162,7 @@ final class SqlTypes {
 
   /**
    * Returns the text that DuckDB casts to a {@link ColumnValues} object. A year has no plus sign.
+   * An instant has an offset, since DuckDB reads other text in the time zone of the session.
    */
   static String formatValue(ColumnType type, Object value) {
     return switch (type.kind()) {
@@ -171,9 +178,10 @@ final class SqlTypes {
         int nanos =
             (int) (Math.floorMod((Long) value, unitsPerSecond) * (1_000_000_000 / unitsPerSecond));
         yield LocalDateTime.ofEpochSecond(
-                Math.floorDiv((Long) value, unitsPerSecond), nanos, ZoneOffset.UTC)
-            .format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME)
-            .replace("+", "");
+                    Math.floorDiv((Long) value, unitsPerSecond), nanos, ZoneOffset.UTC)
+                .format(java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+                .replace("+", "")
+            + (type.timeZone() == null ? "" : "Z");
       }
       default -> value.toString();
     };

@@ -42,8 +42,7 @@ final class StatementGuard {
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private static final Pattern PLAIN_CONSTANT = Pattern.compile("(?:[0-9]++|'[\\w :.@-]*+')\\s*+");
-  private static final Pattern AFTER_CONSTANT = Pattern.compile("[,);]|(?i:AND|OR|LIMIT)\\s");
+  private static final Pattern INTEGER_TOKEN = Pattern.compile("[0-9]++\\s*+");
 
   /** The check takes as long as planning, and lookups differ only in their constants. */
   private static final Cache<String, Boolean> ADMITTED_SHAPES = createStatementCache();
@@ -85,18 +84,11 @@ final class StatementGuard {
     return statement;
   }
 
-  /** Replaces each plain constant that is not called like a function with a NUL character. */
+  /** Replaces each integer with a NUL character. A string stays, since it can name a table. */
   private static String removeConstants(List<String> tokens) {
-    var shape = new StringBuilder();
-    for (int index = 0; index < tokens.size(); index++) {
-      String token = tokens.get(index);
-      boolean isConstant =
-          PLAIN_CONSTANT.matcher(token).matches()
-              && (index + 1 == tokens.size()
-                  || AFTER_CONSTANT.matcher(tokens.get(index + 1)).lookingAt());
-      shape.append(isConstant ? "\0" : token);
-    }
-    return shape.toString();
+    return tokens.stream()
+        .map(token -> INTEGER_TOKEN.matcher(token).matches() ? "\0" : token)
+        .collect(Collectors.joining());
   }
 
   private static void checkNestingDepth(List<String> tokens) {

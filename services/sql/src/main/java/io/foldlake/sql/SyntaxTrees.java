@@ -106,6 +106,11 @@ final class SyntaxTrees {
     return foldCase(call.path("function_name").asText());
   }
 
+  /** In a chained call such as {@code address.city.upper()}, the qualifier is an argument. */
+  static boolean isQualifiedCall(JsonNode call) {
+    return !call.path("schema").asText().isEmpty();
+  }
+
   static boolean hasClass(JsonNode node, String className) {
     return node.path("class").asText().equals(className);
   }

@@ -24,19 +24,27 @@ import org.jspecify.annotations.Nullable;
  * The names of a {@code SELECT} on one table, and the columns that a rewrite adds to that table.
  */
 final class TableScope {
-  private static final Set<String> PLAIN_CLASSES =
+  /** The types of expression that see only the values of their operands, with all comparisons. */
+  private static final Set<String> PLAIN_TYPES =
       Set.of(
-          "",
-          "BETWEEN",
-          "CASE",
-          "CAST",
+          "ARRAY_CONSTRUCTOR",
+          "ARRAY_EXTRACT",
+          "ARRAY_SLICE",
+          "CASE_EXPR",
           "COLLATE",
-          "COMPARISON",
-          "CONJUNCTION",
-          "CONSTANT",
-          "OPERATOR",
-          "PARAMETER",
-          "TYPE");
+          "CONJUNCTION_AND",
+          "CONJUNCTION_OR",
+          "GROUPING_FUNCTION",
+          "OPERATOR_CAST",
+          "OPERATOR_COALESCE",
+          "OPERATOR_IS_NOT_NULL",
+          "OPERATOR_IS_NULL",
+          "OPERATOR_NOT",
+          "OPERATOR_TRY",
+          "STRUCT_EXTRACT",
+          "TYPE",
+          "VALUE_CONSTANT",
+          "VALUE_PARAMETER");
 
   /** The parser takes these for columns. */
   private static final Set<String> VALUE_FUNCTIONS =
@@ -91,11 +99,22 @@ final class TableScope {
       return findColumn(node) >= 0 || !foldCase(node.at("/column_names/0").asText()).equals(alias);
     }
     if (hasClass(node, "FUNCTION")) {
-      // In column.function(), the schema is an argument.
-      return functions.isPureScalar(node)
-          && !foldedNames.contains(foldCase(node.path("schema").asText()));
+      return functions.isPureScalar(node) && !SyntaxTrees.isQualifiedCall(node);
     }
-    return PLAIN_CLASSES.contains(node.path("class").asText());
+    String type = node.path("type").asText();
+    return !node.has("class") || type.startsWith("COMPARE_") || PLAIN_TYPES.contains(type);
+  }
+
+  /**
+   * Returns whether {@code select} has a name that an added column could hide, or an alias that
+   * hides a value such as {@code current_date}.
+   */
+  static boolean hasReservedName(JsonNode select) {
+    return containsNode(select, node -> node.at("/column_names/0").asText().startsWith("_"))
+        || select
+            .path("select_list")
+            .valueStream()
+            .anyMatch(item -> VALUE_FUNCTIONS.contains(foldCase(item.path("alias").asText())));
   }
 
   /** Returns whether an expression depends only on constants and the columns of the table's row. */
@@ -134,11 +153,13 @@ final class TableScope {
    * column of its own: DuckDB would join it with a lower bound into a range that does not tell
    * whether its bounds are strict.
    */
-  void rewriteFilter(JsonNode predicate) {
+  void rewriteFilter(JsonNode predicate, RangeBounds bounds) {
     visitObjects(
         predicate,
         node -> {
-          if (hasClass(node, "BETWEEN") && findColumn(node.path("input")) >= 0) {
+          if (hasClass(node, "BETWEEN")
+              && findColumn(node.path("input")) >= 0
+              && bounds.canSplitRange(node)) {
             replaceNode(
                 node,
                 trees.createExpression(

@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -310,5 +312,88 @@ class SqlEngineTest {
       }
       assertThat(sink.values.size()).isLessThanOrEqualTo(8192);
     }
+  }
+
+  @Test
+  void refusesCatalogViewAfterStatementOfTheSameShape() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      String sql = "WITH items AS (SELECT 1) SELECT * FROM '%s'";
+      assertThat(runQuery(engine, sql.formatted("items"))).containsExactly("1");
+      assertThatThrownBy(() -> runQuery(engine, sql.formatted("pg_settings")))
+          .hasMessageContaining("DuckDB's own catalog");
+    }
+  }
+
+  @Test
+  void keepsInstantOfParameterInEveryTimeZone() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String zone : List.of("UTC", "America/New_York", "Asia/Kolkata")) {
+        for (int scale : List.of(0, 3, 6, 9)) {
+          var type = new ColumnType(ColumnType.Kind.TIMESTAMP, 0, scale, "Europe/Berlin");
+          var parameter =
+              QueryParameter.createParameter(type, 1_796_101_200L * Math.powExact(10L, scale));
+          String sql =
+              "SET TimeZone = '%s'; SELECT ? = '2026-12-01 05:00:00Z'::%s"
+                  .formatted(zone, parameter.typeName());
+          assertThat(runQuery(engine, sql, parameter)).as(sql).containsExactly("true");
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsDigitsOfStringsInEveryKindOfComparison() {
+    String source =
+        " FROM (SELECT 2 q, [2, 7] zones, MAP {2: 1} rates, {'1.5': 2} fields, TIME '04:30' cutoff, DATE '2027-01-01' due)";
+    var assertions = new SoftAssertions();
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String predicate :
+          List.of(
+              "cutoff = '04:30:00.0000004'",
+              "cutoff IN ('04:30:00.0000004', '05:00')",
+              "cutoff >= '04:30:00.0000004'",
+              "cutoff >= '23:59:59.9999999'",
+              "'04:30:00.0000004' <= cutoff",
+              "'04:30:00.0000004' <= ALL (SELECT cutoff)",
+              "NOT cutoff < '04:30:00.0000004'",
+              "NOT cutoff <= '23:59:59.999999999'",
+              "cutoff BETWEEN '04:30:00.0000004' AND '05:00'",
+              "cutoff NOT BETWEEN '04:29:59.9999999' AND '04:30:00.0000004'",
+              "'1.5' IN (SELECT q)",
+              "'2027-01-01 12:00' IN (SELECT due)",
+              "'1.5' = ANY(zones)",
+              "'1.5' >= ALL (SELECT q)",
+              "'1.5' IN zones",
+              "q IN [7, '1.5']",
+              "zones.list_has('1.5')",
+              "list_position(zones, '1.5') IS NOT NULL",
+              "map_contains(rates, '1.5')",
+              "rates['1.5'] IS NOT NULL",
+              "fields['1.5'] = '1.5'",
+              "q = coalesce('1.5', q)",
+              "q = least('1.5', q)",
+              "q = CASE WHEN q > 0 THEN '1.5' ELSE q END",
+              "q::UINTEGER = '1.5'",
+              "q::UHUGEINT = '1.5'",
+              "q = '0_1.5'",
+              "NOT contains('a1.50', '1.50')",
+              "'1.50' NOT IN (SELECT '1.50')")) {
+        assertions
+            .assertThatCode(() ->
+                assertThat(runQuery(engine, "SELECT " + predicate + source))
+                    .containsExactly("false"))
+            .as(predicate)
+            .doesNotThrowAnyException();
+      }
+      assertions
+          .assertThat(
+              runQuery(
+                  engine,
+                  "SELECT ? IN zones OR cutoff >= ?" + source,
+                  new QueryParameter("VARCHAR", "1.5"),
+                  new QueryParameter("VARCHAR", "04:30:00.0000004")))
+          .containsExactly("false");
+    }
+    assertions.assertAll();
   }
 }

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TimeZone;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Parameter and result values on their way through the stock Flight SQL JDBC driver. */
 @Timeout(300)
@@ -336,6 +338,100 @@ class SqlValuesTest {
     assertThatThrownBy(() -> runQuery("FROM at_snapshot('numbers', ?)", 1.5))
         .hasStackTraceContaining("at_snapshot");
     assertThatThrownBy(() -> runQuery("SELECT ?::TINYINT", 300)).hasStackTraceContaining("300");
+  }
+
+  @Test
+  void refusesValuesThatCanStandForSeveralLiterals() throws SQLException {
+    Date date = Date.valueOf("2027-01-01");
+    assertThatThrownBy(() -> runQuery("SELECT max(day - ?) FROM times", date))
+        .hasStackTraceContaining("?::DATE");
+    assertThatThrownBy(() -> runQuery("SELECT ? + 30", date)).hasStackTraceContaining("?::DATE");
+    assertThatThrownBy(() -> runQuery("SELECT i32 * ? // 4 FROM numbers", 2.0))
+        .hasStackTraceContaining("?::DOUBLE");
+    for (String expression : List.of("max(?::HUGEINT)", "sum(large_id) > ?")) {
+      assertThatThrownBy(() ->
+              runQuery(
+                  "SELECT " + expression + " FROM numbers", new BigDecimal("18446744073709551617")))
+          .hasStackTraceContaining("?::DECIMAL(38,0)");
+    }
+    var assertions = new SoftAssertions();
+    compareWithLiterals(
+        assertions, "SELECT max(day - ?::DATE), max(day - ?::INTEGER) FROM times", date, 3);
+    compareWithLiterals(assertions, "SELECT day FROM times WHERE day > DATE '2027-01-03' - ?", 2);
+    compareWithLiterals(assertions, "SELECT day FROM times WHERE day = DATE '2027-01-03' - ?", 2);
+    compareWithLiterals(
+        assertions, "SELECT i32 + ? FROM numbers WHERE i32 = ? + 1 LIMIT ? + 1", 0.5, 1, 1);
+    compareWithLiterals(
+        assertions,
+        "SELECT sum(i32 // ?::BIGINT), sum(i32 // ?), sum(large_id) > ? FROM numbers",
+        2,
+        0.5,
+        7);
+    assertions.assertAll();
+  }
+
+  @Test
+  void comparesTimestampParametersInTheStatementsTimeZone() throws SQLException {
+    String prefix = "SET TimeZone = 'America/New_York'; SELECT day FROM times WHERE ";
+    Timestamp midnight = parseTimestamp("2027-01-02T00:00:00Z");
+    for (String predicate :
+        List.of(
+            "zoned_second = ?",
+            "local_second = ?",
+            "local_microsecond = ?::TIMESTAMP - INTERVAL 0 DAY")) {
+      assertThat(runQuery(prefix + predicate, midnight))
+          .as(predicate)
+          .containsExactly("2027-01-02");
+    }
+    assertThatThrownBy(() -> runQuery(prefix + "local_microsecond = ? - INTERVAL 0 DAY", midnight))
+        .hasStackTraceContaining("?::TIMESTAMPTZ");
+  }
+
+  /** The property {@code timeZone} defaults to the time zone of the JVM. */
+  @Test
+  @ExpectedToFail(
+      value = "K9: the JDBC driver adds the offset of its time zone",
+      withExceptions = AssertionError.class)
+  void keepsInstantOfClientOutsideUtc() throws SQLException {
+    var properties = new Properties();
+    properties.setProperty("timeZone", "Europe/Berlin");
+    try (Connection zoned =
+            DriverManager.getConnection(
+                SqlTest.formatJdbcUrl(cluster.getEndpoints().getFirst()), properties);
+        PreparedStatement statement =
+            zoned.prepareStatement("SELECT day FROM times WHERE zoned_second = ?")) {
+      statement.setTimestamp(1, parseTimestamp("2027-01-02T00:00:00Z"));
+      assertThat(SqlTest.readRows(statement.executeQuery())).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K10: the JDBC driver sends milliseconds",
+      withExceptions = AssertionError.class)
+  void keepsMicrosecondsOfTimestampParameter() throws SQLException {
+    assertThat(
+            runQuery(
+                "FROM times WHERE zoned_microsecond = ?",
+                parseTimestamp("2027-01-02T00:00:00.0004Z")))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K10: the JDBC driver converts with longValue",
+      withExceptions = AssertionError.class)
+  void keepsFractionOfParameterThatIsDeclaredBigint() throws SQLException {
+    assertThat(runQuery("FROM numbers WHERE large_id = ?", 1.5)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K10: the JDBC driver converts with doubleValue",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfDecimalParameterBeyondDouble() throws SQLException {
+    assertThat(runQuery("FROM numbers WHERE n12 = ?", new BigDecimal("1.50000000000000000001")))
+        .isEmpty();
   }
 
   private String readObject(String sql) throws SQLException {

@@ -1,0 +1,21 @@
+# WRONG-24: some comparisons still rounded a string
+
+An independent test of SQL matched the integer 2 with `'1.5' IN (SELECT ...)`, `'1.5' = ANY(zones)`, `'1.5' IN zones` and
+`quantity::UINTEGER = '1.5'`, and 04:30 with `'04:30:00.0000004'`.
+
+## Cause
+
+`ComparedStrings` took only direct operands of comparison operators, had no pattern for a time of day, and took unsigned types for strings.
+
+## Fix
+
+It also takes subqueries, searches in lists and maps, and strings that reach a comparison through `coalesce`, `CASE`, `least`, `greatest` or a
+list literal. Trying those showed that `rates['1.5']` and `'1_0.5'` were rounded too. A string whose type is not inferred is now probed with the
+other strings left in place, since a null in place of a field name made the whole probe fail.
+
+A cast to `TIME_NS` was the first attempt for times. DuckDB compares that with `TIME` only for equality, so it would have refused
+`cutoff <= '23:59:59.999999999'`, which was right. An inequality instead rounds the string in the direction that keeps its result.
+
+## Test
+
+`SqlEngineTest.keepsDigitsOfStringsInEveryKindOfComparison`.
