@@ -20,11 +20,19 @@ CONSUMER_INTERVAL_SECONDS = 5
 
 @dataclass(frozen=True)
 class Position:
-    """The state of the source that the alerts reflect. `scanned_row_count` is set during the initial scan."""
+    """The state of the source that the alerts reflect.
+
+    `scanned_row_count` is set during the initial scan. After that, `schema_snapshot_id` is the scanned
+    snapshot, whose columns the job follows.
+    """
 
     table_id: str
     snapshot_id: int
     scanned_row_count: int | None = None
+    schema_snapshot_id: int | None = None
+
+    def get_snapshot_id(self) -> foldlake.SnapshotId:
+        return foldlake.SnapshotId(self.snapshot_id, self.table_id)
 
     def encode_text(self) -> str:
         return json.dumps(asdict(self))
@@ -76,7 +84,9 @@ class AlertingJob:
         if committed_row_count is not None:
             row_count = 0
             alerts = []
-            for batch in self.source.scan_rows(COLUMNS, snapshot_id=self.position.snapshot_id).read_batches():
+            for batch in self.source.scan_rows(
+                COLUMNS, snapshot_id=self.position.get_snapshot_id()
+            ).read_batches():
                 new_rows = batch.slice(min(max(0, committed_row_count - row_count), len(batch)))
                 alerts.append(pa.table(new_rows).filter(IS_LATE))
                 row_count += len(batch)
@@ -91,9 +101,17 @@ class AlertingJob:
         alerts = []
         latest_snapshot_id = 0
         consumer_deadline = 0.0
-        start = foldlake.SnapshotId(self.position.snapshot_id, self.position.table_id)
+        start = self.position.get_snapshot_id()
         # In the current schema, a column that was dropped and added again would have null before-images.
-        for snapshot in self.source.read_changes(start, columns=COLUMNS, schema_snapshot_id=start):
+        if self.position.schema_snapshot_id is None:
+            self.position = replace(self.position, schema_snapshot_id=start)
+        for snapshot in self.source.read_changes(
+            start, columns=COLUMNS, schema_snapshot_id=self.position.schema_snapshot_id
+        ):
+            if (names := snapshot.rows.column_names[: len(COLUMNS)]) != COLUMNS:
+                raise foldlake.SchemaChangedError(
+                    f"columns={COLUMNS} were renamed to {names}; drop the alerts table to compute it again"
+                )
             alerts.append(convert_changes(snapshot.rows))
             if (
                 snapshot.snapshot_id < latest_snapshot_id

@@ -170,3 +170,16 @@ def test_refuses_a_column_that_was_replaced_after_its_position(example: Example)
     example.source.alter_table(foldlake.drop_column("status"), foldlake.add_column("status", "string"))
 
     assert "SCHEMA_CHANGED" in example.start_job().communicate(timeout=30)[0]
+
+
+@pytest.mark.parametrize(
+    "change", [foldlake.drop_column("status"), foldlake.rename_column("status", "former")]
+)
+def test_refuses_a_column_that_was_replaced_while_it_ran(example: Example, change: dict[str, str]) -> None:
+    job = example.start_job()
+    wait_until(lambda: example.read_position().get("scanned_row_count", 0) is None)
+    example.source.alter_table(change, foldlake.add_column("status", "string"))
+    example.source.upsert_rows([])
+
+    assert "SCHEMA_CHANGED" in job.communicate(timeout=TIMEOUT_SECONDS)[0]
+    assert "SCHEMA_CHANGED" in example.start_job().communicate(timeout=60)[0]
