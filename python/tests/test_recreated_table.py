@@ -111,3 +111,22 @@ def test_refuses_commands_without_the_table_id(run_command, table, successor):
     run_command("consumer", "set", successor.name, "job", f"{successor.table_id}:2").check_returncode()
     result = run_command("changes", successor.name, "--consumer", "job", "--format", "json")
     assert [row["id"] for row in json.loads(result.stdout)] == [13, 14]
+
+
+def test_refuses_a_snapshot_id_of_a_dropped_table_in_every_call(table, successor):
+    calls = [
+        lambda snapshot_id: successor.scan_rows(snapshot_id=snapshot_id),
+        lambda snapshot_id: successor.get_row(11, snapshot_id=snapshot_id),
+        lambda snapshot_id: successor.create_tag("saved", snapshot_id),
+        lambda snapshot_id: successor.pin_snapshot("job", snapshot_id),
+        lambda snapshot_id: successor.restore_table(snapshot_id=snapshot_id),
+    ]
+    foreign_id = foldlake.SnapshotId(3, table.table_id)
+    with pytest.raises(foldlake.TableNotFoundError):
+        successor.read_changes(0, foreign_id)
+    for call in calls:
+        for snapshot_id in (2, foreign_id, foreign_id.format_position()):
+            with pytest.raises(foldlake.TableNotFoundError):
+                call(snapshot_id)
+        call(f"{successor.table_id}:1")
+    assert successor.scan_rows().to_arrow()["id"].to_pylist() == [11]

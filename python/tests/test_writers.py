@@ -1,6 +1,7 @@
 """Takeovers of a writer id, and repetitions of its commits after a restart."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -94,3 +95,24 @@ def test_repeats_a_commit_under_the_former_name_of_a_column(client, table):
     table.alter_table(foldlake.rename_column("value", "status"))
     writer = client.open_table(table.name).open_writer("loader", 1)
     assert writer.upsert_rows([{"id": 1, "value": "a"}]).is_duplicate
+
+
+@pytest.mark.parametrize("writer_id", ["", None])
+def test_refuses_a_writer_without_an_id(table, writer_id):
+    with pytest.raises(foldlake.InvalidArgumentError, match="writer_id"):
+        table.open_writer(writer_id, 1)
+
+
+def test_commits_after_the_table_has_forgotten_the_pooled_writer(client, table):
+    table.alter_table(options={"writer_retention": "1s"})
+    table.upsert_rows([{"id": 1, "value": "a"}])
+    writer_id = table._idle_writers[0].writer_id
+    other_table = client.open_table(table.name)
+    deadline = time.monotonic() + 120
+    while table.describe_writer(writer_id).sequence > 0:
+        assert time.monotonic() < deadline
+        other_table.upsert_rows([{"id": 2, "value": "a"}])
+
+    table.upsert_rows(pa.table({"id": [1], "value": ["b"]}).to_reader())
+
+    assert table.get_row(1)["value"] == "b"

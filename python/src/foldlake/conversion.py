@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
-import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Any, TypeAlias
 
 import pyarrow as pa
 
+from foldlake.columns import CONVERSION_ERRORS, convert_column, is_array, is_unordered
 from foldlake.errors import InvalidArgumentError
-from foldlake.objects import convert_objects
-from foldlake.temporal import correct_temporal_columns
+from foldlake.libraries import get_classes
 
 Rows: TypeAlias = Any
 """A pandas or Polars DataFrame, an Arrow table, batch or stream, a list of dicts, or a dict of columns."""
@@ -18,86 +17,100 @@ Rows: TypeAlias = Any
 _BATCH_BYTES = 2 << 20
 
 
+def create_empty_table(schema: pa.Schema) -> pa.Table:
+    """Replace `Schema.empty_table`, which fails for a UUID inside a nested type."""
+    return pa.Table.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
+
+
 def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
     """Return `rows` as an Arrow table. `schema` shapes nested values, and types an empty list."""
-    pandas = sys.modules.get("pandas")
     try:
-        # The module lacks its classes while another thread is importing it.
-        if pandas is not None and isinstance(rows, getattr(pandas, "DataFrame", ())):
-            # A named index holds data, such as the key. An unnamed one only numbers the rows.
-            rows = _convert_pandas_objects(pandas, rows, schema)
-            table = pa.Table.from_pandas(rows, preserve_index=any(rows.index.names)).replace_schema_metadata()
-            return correct_temporal_columns(table, lambda name: _find_pandas_objects(rows, name))
-        if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
-            names = list(dict.fromkeys(name for row in rows for name in row))
-            if not rows and schema is not None:
-                return schema.empty_table()
-            rows = {name: [row.get(name) for row in rows] for name in names}
-        if isinstance(rows, Mapping):
-            rows = {
-                **rows,
-                **_convert_object_columns({name: _find_objects(rows[name]) for name in rows}, schema),
-            }
-            return correct_temporal_columns(pa.table(rows), lambda name: _find_objects(rows[name]))
-        return pa.table(rows)
+        if _is_list_of_dicts(rows) and not rows and schema is not None:
+            return create_empty_table(schema)
+        if (columns := _find_columns(rows)) is None:
+            return pa.table(rows)
+        types = {field.name: field.type for field in schema or []}
+        return pa.table({name: convert_column(name, columns[name], types.get(name)) for name in columns})
     except InvalidArgumentError:
         raise
-    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+    except CONVERSION_ERRORS as error:
         raise InvalidArgumentError(
             f"cannot convert rows of type={type(rows).__name__} to Arrow: {error}"
         ) from error
 
 
-def _convert_object_columns(
-    columns: Mapping[str, Sequence[Any] | None], schema: pa.Schema | None
-) -> dict[str, pa.Array]:
-    types = {field.name: field.type for field in schema or []}
-    arrays = {
-        name: convert_objects(name, values, types.get(name))
-        for name, values in columns.items()
-        if values is not None
-    }
-    return {name: array for name, array in arrays.items() if array is not None}
+def _is_list_of_dicts(rows: Rows) -> bool:
+    return isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows)
 
 
-def _convert_pandas_objects(pandas: Any, frame: Any, schema: pa.Schema | None) -> Any:
-    names = [name for name in (*frame.columns, *frame.index.names) if isinstance(name, str)]
-    arrays = _convert_object_columns({name: _find_pandas_objects(frame, name) for name in names}, schema)
-    if index_names := [name for name in arrays if name not in frame.columns]:
-        frame = frame.reset_index(index_names)
-    return (
-        frame.assign(**{name: pandas.arrays.ArrowExtensionArray(arrays[name]) for name in arrays})
-        if arrays
-        else frame
-    )
+def _find_columns(rows: Rows) -> Mapping[str, Any] | None:
+    """Return the columns of `rows` by name, or None for Arrow data."""
+    if isinstance(rows, get_classes("pandas", "DataFrame")):
+        return _get_pandas_columns(rows)
+    if isinstance(rows, get_classes("polars", "DataFrame")):
+        return {column.name: column for column in rows.get_columns()}
+    if _is_list_of_dicts(rows):
+        names = dict.fromkeys(name for row in rows for name in row)
+        return {name: [row.get(name) for row in rows] for name in names}
+    if isinstance(rows, Mapping):
+        for name, column in rows.items():
+            if len(rows) > 1 and is_unordered(column):
+                raise InvalidArgumentError(f"column={name} is a set, whose values have no row order")
+        return rows
+    is_arrow = hasattr(rows, "__arrow_c_stream__") or hasattr(rows, "__arrow_c_array__")
+    if not is_arrow or isinstance(rows, get_classes("pandas", "Series")):
+        raise InvalidArgumentError(
+            f"rows of type={type(rows).__name__} must be a DataFrame, Arrow data, a list of dicts"
+            " or a dict of columns"
+        )
+    return None
 
 
-def _find_objects(column: Any) -> Sequence[Any] | None:
-    """Return the values of a column that holds Python objects, or None if it has a type of its own."""
-    if isinstance(column, Sequence):
-        return column
-    return list(column) if str(getattr(column, "dtype", "")) == "object" else None
+def _get_pandas_columns(frame: Any) -> dict[str, Any]:
+    columns = {str(name): column for name, column in frame.items()}
+    if len(columns) < len(frame.columns):
+        raise InvalidArgumentError(f"columns={list(frame.columns)} repeat a name")
+    # A named index holds data, such as the key. An unnamed one only numbers the rows.
+    for level, name in enumerate(frame.index.names):
+        if name:
+            values = frame.index.get_level_values(level)
+            column = columns.setdefault(str(name), values)
+            if column is not values and not column.array.equals(values.array):
+                raise InvalidArgumentError(f"column={name} differs from the index of the same name")
+    return columns
 
 
-def _find_pandas_objects(frame: Any, name: str) -> Sequence[Any] | None:
-    if name in frame.columns:
-        return _find_objects(frame[name])
-    return _find_objects(frame.index.get_level_values(name)) if name in frame.index.names else None
+def _find_key_rows(keys: Rows, names: Sequence[str]) -> Rows:
+    """Return a sequence of values or of tuples as rows, and any other `keys` unchanged."""
+    is_series = isinstance(keys, get_classes("pandas", "Series"))
+    # The values of a row, as `iterrows` and `itertuples` yield it, would each be taken for a key.
+    labels = keys.index if is_series else getattr(type(keys), "_fields", ())
+    if isinstance(keys, str | bytes | bytearray | memoryview) or all(name in labels for name in names):
+        raise InvalidArgumentError(f"keys={keys!r:.200} must be a sequence of keys, not one key or row")
+    if is_array(keys):
+        # `tolist` would turn nanoseconds into integers or drop them.
+        is_temporal = getattr(getattr(keys, "dtype", None), "kind", None) == "M" and keys.ndim == 1
+        is_arrow = isinstance(keys, pa.Array | pa.ChunkedArray) and not pa.types.is_struct(keys.type)
+        if len(names) == 1 and (is_temporal or is_arrow):
+            return {names[0]: keys}
+    if hasattr(keys, "tolist"):
+        return _find_key_rows(keys.tolist(), names)
+    if not isinstance(keys, Sequence | Set) or any(isinstance(key, Mapping) for key in keys):
+        return keys
+    return [_name_key_values(key if isinstance(key, tuple) else (key,), names) for key in keys]
+
+
+def _name_key_values(key: tuple[Any, ...], names: Sequence[str]) -> dict[str, Any]:
+    if len(key) != len(names):
+        raise InvalidArgumentError(f"key={key} does not match primary_key={names}")
+    field_names = getattr(key, "_fields", ())
+    is_named = field_names and set(field_names) == set(names)
+    return dict(zip(field_names if is_named else names, key, strict=True))
 
 
 def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
     """Return the key columns of `keys`, which can also be a sequence of values or of tuples of values."""
-    if hasattr(keys, "tolist"):
-        keys = keys.tolist()
-    if isinstance(keys, str | bytes):
-        raise InvalidArgumentError(f"keys={keys!r} must be a sequence of keys, not one key")
-    if isinstance(keys, Sequence | set) and not any(isinstance(key, Mapping) for key in keys):
-        tuples = [key if isinstance(key, tuple) else (key,) for key in keys]
-        for key in tuples:
-            if len(key) != len(key_schema):
-                raise InvalidArgumentError(f"key={key} does not match primary_key={key_schema.names}")
-        keys = [dict(zip(key_schema.names, key, strict=True)) for key in tuples]
-    table = convert_rows(keys, key_schema)
+    table = convert_rows(_find_key_rows(keys, key_schema.names), key_schema)
     if not set(key_schema.names) <= set(table.column_names):
         raise InvalidArgumentError(
             f"columns={table.column_names} do not include primary_key={key_schema.names}"
@@ -118,7 +131,7 @@ def convert_versioned_keys(rows: Rows, key_schema: pa.Schema, version_column: st
 
 def check_same_columns(rows: Rows) -> None:
     """Refuse upserts given as dicts with different keys, whose missing values would be sent as nulls."""
-    if isinstance(rows, Sequence) and all(isinstance(row, Mapping) for row in rows):
+    if _is_list_of_dicts(rows):
         names = {name for row in rows for name in row} - {"_op"}
         for index, row in enumerate(rows):
             if row.get("_op") not in ("D", "-D", "-U") and not names <= row.keys():
@@ -174,19 +187,3 @@ def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
     if pa.types.is_string_view(data_type):
         return pa.large_string()
     return pa.large_binary() if pa.types.is_binary_view(data_type) else data_type
-
-
-def check_filter_values(filters: Sequence[Sequence[Any]], schema: pa.Schema) -> None:
-    """Refuse text for a binary column and bytes for any other: a request has both as strings."""
-    for name, *operands in filters:
-        if name not in schema.names or len(operands) < 2:
-            continue
-        column_type = schema.field(name).type
-        wrong_type = str if pa.types.is_binary(column_type) else bytes
-        is_collection = isinstance(operands[1], Iterable) and not isinstance(operands[1], str | bytes)
-        for value in operands[1] if is_collection else [operands[1]]:
-            if isinstance(value, wrong_type):
-                raise InvalidArgumentError(
-                    f"value={value!r} of type={wrong_type.__name__} cannot filter column={name}"
-                    f" of type={column_type}"
-                )

@@ -3,16 +3,18 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import pyarrow as pa
 
 from foldlake.changes import ChangeStream
+from foldlake.conversion import create_empty_table
 from foldlake.errors import InvalidArgumentError, SnapshotExpiredError
 from foldlake.positions import SnapshotId, resolve_position
 from foldlake.reference import TableReference
-from foldlake.scan import Condition, Scan
+from foldlake.scan import Scan
+from foldlake.selection import Selection
 
 _POSITION_PATTERN = re.compile(r"([0-9a-f]+):([0-9]{1,18}):(scan|changes):([0-9]{1,18}):([0-9]{1,18})")
 _MAX_START_ATTEMPT_COUNT = 5
@@ -68,16 +70,12 @@ class Follower:
         table: TableReference,
         consumer: str,
         position: str | None,
-        columns: Sequence[str] | None,
-        filters: Sequence[Condition],
-        buckets: Sequence[int] | None,
+        selection: Selection,
         skip_unchanged_updates: bool,
     ) -> None:
         self._table = table
         self._consumer = consumer
-        self._columns = columns
-        self._filters = filters
-        self._buckets = buckets
+        self._selection = selection
         self._skip_unchanged_updates = skip_unchanged_updates
         for attempt_count in range(1, _MAX_START_ATTEMPT_COUNT + 1):
             self._position = (
@@ -115,9 +113,9 @@ class Follower:
             yield from self._read_scanned_rows()
         fields = {
             "end_snapshot_id": None,
-            "columns": self._columns,
-            "buckets": self._buckets,
-            "filter": self._filters,
+            "columns": self._selection.columns,
+            "buckets": self._selection.buckets,
+            "filter": self._selection.filters,
             "skip_unchanged_updates": self._skip_unchanged_updates,
             "schema_snapshot_id": self._position.scan_snapshot_id,
         }
@@ -127,7 +125,7 @@ class Follower:
             yield FollowBatch(rows, self.position, snapshot.snapshot_id, True, snapshot.is_schema_change)
 
     def _open_scan(self, snapshot_id: int | None) -> Scan:
-        return Scan(self._table, snapshot_id, self._columns, self._filters, self._buckets)
+        return Scan(self._table, snapshot_id, self._selection)
 
     def _read_scanned_rows(self) -> Iterator[FollowBatch]:
         start = self._position
@@ -146,7 +144,7 @@ class Follower:
                 self._position = replace(self._position, row_count=self._position.row_count + len(rows))
                 yield FollowBatch(_convert_to_inserts(rows, snapshot_id), self.position, snapshot_id, False)
         self._position = _Position(snapshot_id, False, snapshot_id, 0)
-        no_rows = _convert_to_inserts(scan.schema.empty_table(), snapshot_id)
+        no_rows = _convert_to_inserts(create_empty_table(scan.schema), snapshot_id)
         yield FollowBatch(no_rows, self.position, snapshot_id, True)
 
 

@@ -8,15 +8,18 @@ import decimal
 import json
 import math
 import random
-import threading
+import re
 import time
+import traceback
 import uuid
 from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from typing import Any, TypeVar
 
 import pyarrow as pa
 from pyarrow import flight
 
+from foldlake.connections import LOCK, ConnectionCache
 from foldlake.credentials import Credentials
 from foldlake.errors import (
     CommitUnknownError,
@@ -26,22 +29,18 @@ from foldlake.errors import (
     parse_error,
 )
 from foldlake.nodes import NodeDirectory
+from foldlake.watchdog import Watchdog
 
 Result = TypeVar("Result")
 
 # pyarrow raises a plain OSError from the calls that do not use its Flight exceptions, such as get_schema.
 CALL_ERRORS = (pa.ArrowException, OSError)
 
-# Pings end the calls of a paused or unreachable gateway, however long a healthy one takes to answer them.
-_CHANNEL_OPTIONS = [
-    ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 2000),
-    ("grpc.http2.ping_timeout_ms", 2000),
-    ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.min_reconnect_backoff_ms", 2000),
-    ("grpc.max_reconnect_backoff_ms", 2000),
-]
+# A ping waits behind the data of its connection, so a request that fails by one is repeated with more time.
+_PING_TIMEOUTS_SECONDS = (10, 40, 160, 640)
+_PING_TIMEOUT_PATTERN = re.compile(r"(ping|keepalive watchdog) timeout")
+# This also gives health checks a connection of their own, on which they wait behind no data.
+_HEALTH_PING_TIMEOUT_SECONDS = 2
 _HINT_OPTIONS = flight.FlightCallOptions(timeout=1)
 _FIRST_RETRY_DELAY_SECONDS = 0.02
 _MAX_RETRY_DELAY_SECONDS = 0.5
@@ -77,40 +76,40 @@ class GatewayPool:
     def __init__(
         self, endpoints: Sequence[str], retry_timeout_seconds: float, credentials: Credentials
     ) -> None:
-        self._credentials = credentials
         self.retry_timeout_seconds = retry_timeout_seconds
-        self._lock = threading.Lock()
         self._endpoints = list(endpoints)
-        self._connections: dict[str, flight.FlightClient] = {}
+        self._connections = ConnectionCache(credentials)
         self._index = 0
         self.nodes = NodeDirectory(self)
+        self.watchdog = Watchdog(self)
 
     def add_endpoints(self, endpoints: Sequence[str]) -> None:
-        with self._lock:
+        with LOCK:
             new_endpoints = sorted(set(endpoints) - set(self._endpoints))
             self._endpoints += random.sample(new_endpoints, len(new_endpoints))
 
-    def get_connection(self, endpoint: str | None = None) -> tuple[str, flight.FlightClient]:
-        """Return an endpoint, by default the current one, and its connection."""
-        with self._lock:
-            endpoint = endpoint or self._endpoints[self._index]
-            if endpoint not in self._connections:
-                try:
-                    self._connections[endpoint] = flight.connect(
-                        endpoint,
-                        generic_options=_CHANNEL_OPTIONS,
-                        **self._credentials.get_connection_options(endpoint),
-                    )
-                except pa.ArrowException as error:
-                    raise InvalidArgumentError(
-                        f"endpoint={endpoint} is not like grpc[+tls]://host:port"
-                    ) from error
-            return endpoint, self._connections[endpoint]
+    def list_endpoints(self) -> list[str]:
+        return list(self._endpoints)
 
-    def leave_endpoint(self, endpoint: str) -> None:
-        with self._lock:
+    def get_endpoint(self) -> str:
+        return self._endpoints[self._index]
+
+    def get_connection(self, endpoint: str | None = None) -> tuple[str, flight.FlightClient]:
+        """Return an endpoint, by default the current one, and its connection, which a fork closes."""
+        endpoint = endpoint or self.get_endpoint()
+        with self.use_connection(endpoint) as connection:
+            return endpoint, connection
+
+    def use_connection(
+        self, endpoint: str, ping_timeout_seconds: int = _PING_TIMEOUTS_SECONDS[0]
+    ) -> AbstractContextManager[flight.FlightClient]:
+        return self._connections.use_connection(endpoint, ping_timeout_seconds)
+
+    def leave_endpoint(self, endpoint: str, successor: str | None = None) -> None:
+        with LOCK:
             if self._endpoints[self._index] == endpoint:
-                self._index = (self._index + 1) % len(self._endpoints)
+                next_index = self._endpoints.index(successor) if successor else self._index + 1
+                self._index = next_index % len(self._endpoints)
 
     def run_request(
         self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
@@ -118,11 +117,22 @@ class GatewayPool:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
         retry = RetryPolicy(self, has_effect=has_effect)
         while True:
-            endpoint, connection = self.get_connection()
+            endpoint = self.get_endpoint()
             try:
-                return request(connection)
+                return self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request)
             except CALL_ERRORS as error:
                 retry.wait_for_retry(endpoint, error)
+
+    def run_attempt(
+        self, endpoint: str, ping_timeout_seconds: int, request: Callable[[flight.FlightClient], Result]
+    ) -> Result:
+        """Run `request` once, and abandon it if its gateway fails."""
+
+        def send_request() -> Result:
+            with self.use_connection(endpoint, ping_timeout_seconds) as connection:
+                return request(connection)
+
+        return self.watchdog.run_call(endpoint, send_request)
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
         action = flight.Action(name, encode_request(fields))
@@ -135,19 +145,29 @@ class GatewayPool:
     def try_action(self, name: str, body: bytes, endpoint: str | None = None) -> dict[str, Any] | None:
         """Run an action whose reply is only a hint, once and with a timeout. Return None after a failure."""
         try:
-            results = list(
-                self.get_connection(endpoint)[1].do_action(flight.Action(name, body), _HINT_OPTIONS)
-            )
+            return self._request_hint(name, body, endpoint or self.get_endpoint(), _PING_TIMEOUTS_SECONDS[0])
         except (*CALL_ERRORS, InvalidArgumentError):
             return None
-        reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
-        return reply
+
+    def check_health(self, endpoint: str) -> dict[str, Any] | None:
+        """Return the reply of `check_health`, which is empty for a refusal, or None if there was none."""
+        try:
+            return self._request_hint("check_health", b"{}", endpoint, _HEALTH_PING_TIMEOUT_SECONDS)
+        except InvalidArgumentError:
+            return None
+        except CALL_ERRORS as error:
+            return None if parse_error(str(error)) is None else {}
 
     def close(self) -> None:
-        with self._lock:
-            for connection in self._connections.values():
-                connection.close()
-            self._connections.clear()
+        self._connections.close()
+
+    def _request_hint(
+        self, name: str, body: bytes, endpoint: str, ping_timeout_seconds: int
+    ) -> dict[str, Any]:
+        with self.use_connection(endpoint, ping_timeout_seconds) as connection:
+            results = list(connection.do_action(flight.Action(name, body), _HINT_OPTIONS))
+        reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
+        return reply
 
 
 class RetryPolicy:
@@ -159,9 +179,20 @@ class RetryPolicy:
         self._is_outcome_unknown = False
         self._deadline: float | None = None
         self._delay_seconds = _FIRST_RETRY_DELAY_SECONDS
+        self._ping_timeout_index = 0
+
+    def get_ping_timeout_seconds(self) -> int:
+        return _PING_TIMEOUTS_SECONDS[self._ping_timeout_index]
+
+    def record_progress(self) -> None:
+        """Count the retry timeout from the next failure."""
+        self._deadline = None
+        self._delay_seconds = _FIRST_RETRY_DELAY_SECONDS
 
     def wait_for_retry(self, endpoint: str, cause: Exception) -> None:
         """Return when the request should be repeated, or raise its typed error."""
+        # The frames of a failed attempt refer to its gRPC call, which would keep gRPC running across a fork.
+        traceback.clear_frames(cause.__traceback__)
         error = parse_error(str(cause))
         if error is None and "certificate verify failed" in str(cause).lower().replace("_", " "):
             error = UnauthenticatedError(
@@ -172,6 +203,10 @@ class RetryPolicy:
         if self._has_effect and (was_sent if error is None else isinstance(error, CommitUnknownError)):
             self._is_outcome_unknown = True
         if error is None:
+            is_ping_timeout = _PING_TIMEOUT_PATTERN.search(str(cause))
+            if is_ping_timeout and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
+                self._ping_timeout_index += 1
+                self.record_progress()
             error = TemporarilyRefusedError(f"the gateway at endpoint={endpoint} did not answer: {cause}")
         if self._deadline is None:
             self._deadline = time.monotonic() + self._pool.retry_timeout_seconds

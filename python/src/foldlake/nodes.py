@@ -38,6 +38,10 @@ class NodeDirectory:
         endpoint = self._endpoints_by_node_id.get(node_id)
         return endpoint if endpoint is not None and self._health_by_endpoint.get(endpoint) else None
 
+    def is_suspected(self, endpoint: str, health: Mapping[str, Any]) -> bool:
+        """Return whether a reply of `check_health` lists an endpoint's node as suspected."""
+        return endpoint in map(self._endpoints_by_node_id.get, health.get("suspected_nodes") or [])
+
     def record_failure(self, endpoint: str) -> None:
         self._health_by_endpoint[endpoint] = False
 

@@ -5,6 +5,9 @@ from __future__ import annotations
 from dataclasses import dataclass, field
 from typing import Any
 
+import pyarrow as pa
+from pyarrow import flight
+
 from foldlake.gateways import GatewayPool, encode_request
 
 
@@ -24,6 +27,11 @@ class TableReference:
     def run_action(self, name: str, has_effect: bool = False, **fields: Any) -> dict[str, Any]:
         request = {"table": self.name, "table_id": self.table_id, **fields}
         return self.pool.run_action(name, request, has_effect=has_effect)
+
+    def read_schema(self, snapshot_id: int) -> pa.Schema:
+        """Return the columns that the table had at a snapshot."""
+        descriptor = flight.FlightDescriptor.for_command(self.encode_request(schema_snapshot_id=snapshot_id))
+        return self.pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
 
     def update_consumer(self, action: str, consumer: str, **fields: Any) -> None:
         """Update a consumer on condition of its version, so that a late attempt undoes nothing."""

@@ -4,22 +4,21 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.errors import InvalidArgumentError
+from foldlake.exports import ExportedBatches
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
+from foldlake.selection import Selection
 from foldlake.streams import read_sections
 
 if TYPE_CHECKING:
     import pandas
     import polars
-
-Condition: TypeAlias = tuple[str, str, Any] | tuple[str, str]
-"""A column, an operator and a value, such as `("status", "in", ["lost"])` or `("eta", "is_null")`."""
 
 _PARALLEL_SPLIT_COUNT = 4
 
@@ -34,21 +33,22 @@ class Scan:
         self,
         table: TableReference,
         snapshot_id: int | None,
-        columns: Sequence[str] | None,
-        filters: Sequence[Condition],
-        buckets: Sequence[int] | None = None,
+        selection: Selection,
     ) -> None:
+        buckets = selection.buckets
         all_buckets = range(table.bucket_count)
         if buckets is not None and not all(bucket in all_buckets for bucket in buckets):
             raise InvalidArgumentError(f"buckets={buckets} are not from 0 to {table.bucket_count - 1}")
         self.buckets = sorted(set(all_buckets if buckets is None else buckets))
         self._table = table
-        self._fields = {"op": "scan", "columns": columns, "filter": filters}
+        self._fields = {"op": "scan", "columns": selection.columns, "filter": selection.filters}
         # A scan of no buckets validates the request, and names the snapshot and the schema.
         ticket = flight.Ticket(table.encode_request(**self._fields, snapshot_id=snapshot_id, buckets=[]))
         schema = table.pool.run_request(lambda connection: connection.do_get(ticket).read_all()).schema
         self.snapshot_id = SnapshotId(int(schema.metadata[b"snapshot_id"]), table.table_id)
         self.schema: pa.Schema = schema.remove_metadata()
+        if selection.filters:
+            selection.check_filter_values(table.read_schema(self.snapshot_id))
 
     def read_batches(self) -> Iterator[pa.RecordBatch]:
         """Yield the rows with bounded memory."""
@@ -72,7 +72,7 @@ class Scan:
         return polars.DataFrame(self.to_arrow())
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        reader = pa.RecordBatchReader.from_batches(self.schema, self.read_batches())
+        reader = pa.RecordBatchReader.from_batches(self.schema, ExportedBatches(self.read_batches()))
         return reader.__arrow_c_stream__(requested_schema)
 
     def read_buckets(self, buckets: Sequence[int]) -> Iterator[tuple[int, pa.RecordBatch]]:

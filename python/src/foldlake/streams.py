@@ -6,12 +6,13 @@ import base64
 import json
 import time
 from collections.abc import Callable, Generator
+from contextlib import closing
 from typing import Any
 
 import pyarrow as pa
 from pyarrow import flight
 
-from foldlake.errors import parse_error
+from foldlake.errors import TemporarilyRefusedError, parse_error
 from foldlake.gateways import CALL_ERRORS, GatewayPool, RetryPolicy
 
 _ESTABLISHED_STREAM_SECONDS = 1
@@ -30,6 +31,28 @@ def _apply_row_mask(rows: pa.RecordBatch, row_mask: str | None) -> pa.RecordBatc
     return rows.filter(pa.Array.from_buffers(pa.bool_(), len(rows), [None, pa.py_buffer(bits)]))
 
 
+def _read_chunks(
+    pool: GatewayPool, endpoint: str, ping_timeout_seconds: int, ticket: flight.Ticket
+) -> Generator[Any, None, None]:
+    """Yield None once the gateway has accepted a DoGet call, and then the messages of the call."""
+    with pool.use_connection(endpoint, ping_timeout_seconds):
+        # Keeping `client` keeps the transport of `reader`, also if the pool was closed in between.
+        _client, reader = pool.run_attempt(
+            endpoint, ping_timeout_seconds, lambda client: (client, client.do_get(ticket, CALL_OPTIONS))
+        )
+        try:
+            yield None
+            chunks = iter(reader)
+            while True:
+                with pool.watchdog.watch_call(endpoint, reader.cancel):
+                    chunk = next(chunks, None)
+                if chunk is None:
+                    return
+                yield chunk
+        finally:
+            reader.cancel()
+
+
 def read_sections(
     pool: GatewayPool, encode_ticket: Callable[[], bytes], end_field: str, first_endpoint: str | None = None
 ) -> Generator[tuple[pa.RecordBatch, dict[str, Any]], None, None]:
@@ -45,38 +68,39 @@ def read_sections(
     yielded_row_count = 0
     is_accepted = False
     while True:
-        endpoint, connection = pool.get_connection(first_endpoint)
+        endpoint = first_endpoint or pool.get_endpoint()
         first_endpoint = None
-        reader = None
         accepted_time = None
+        ticket = flight.Ticket(encode_ticket())
         try:
-            reader = connection.do_get(flight.Ticket(encode_ticket()), CALL_OPTIONS)
-            accepted_time = time.monotonic()
-            if not is_accepted:
-                is_accepted = True
-                yield pa.record_batch([]), {}
-            received_row_count = 0
-            for chunk in reader:
-                metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
-                rows = _apply_row_mask(chunk.data, metadata.pop("row_mask", None))
-                batch = rows.slice(min(yielded_row_count - received_row_count, len(rows)))
-                is_end = end_field in metadata
-                received_row_count = 0 if is_end else received_row_count + len(rows)
-                yielded_row_count = 0 if is_end else yielded_row_count + len(batch)
-                if is_end or len(batch):
-                    retry = RetryPolicy(pool)
-                    yield batch, metadata
+            with closing(_read_chunks(pool, endpoint, retry.get_ping_timeout_seconds(), ticket)) as chunks:
+                next(chunks)
+                accepted_time = time.monotonic()
+                if not is_accepted:
+                    is_accepted = True
+                    yield pa.record_batch([]), {}
+                received_row_count = 0
+                for chunk in chunks:
+                    metadata = json.loads(chunk.app_metadata.to_pybytes()) if chunk.app_metadata else {}
+                    rows = _apply_row_mask(chunk.data, metadata.pop("row_mask", None))
+                    batch = rows.slice(min(yielded_row_count - received_row_count, len(rows)))
+                    is_end = end_field in metadata
+                    received_row_count = 0 if is_end else received_row_count + len(rows)
+                    yielded_row_count = 0 if is_end else yielded_row_count + len(batch)
+                    if is_end or len(batch):
+                        retry.record_progress()
+                        yield batch, metadata
             return
         except CALL_ERRORS as error:
-            # A stream of an idle table delivers nothing, but one that stayed open was not a failed attempt.
+            # The changelog of an idle table delivers nothing, but a stream that stayed open between two
+            # snapshots was not a failed attempt: a gateway accepts one only if it reaches the coordinator.
             if (
-                accepted_time is not None
+                end_field == "end_of_snapshot"
+                and yielded_row_count == 0
+                and accepted_time is not None
                 and time.monotonic() - accepted_time > _ESTABLISHED_STREAM_SECONDS
-                and parse_error(str(error)) is None
+                and isinstance(parse_error(str(error)), TemporarilyRefusedError | None)
             ):
-                retry = RetryPolicy(pool)
+                retry.record_progress()
             retry.wait_for_retry(endpoint, error)
             pool.nodes.record_failure(endpoint)
-        finally:
-            if reader is not None:
-                reader.cancel()

@@ -11,7 +11,7 @@ import pyarrow as pa
 from pyarrow import flight
 
 from foldlake.changes import ChangeStream
-from foldlake.conversion import Rows, check_filter_values, convert_keys, flatten_encodings, split_batches
+from foldlake.conversion import Rows, convert_keys, create_empty_table, flatten_encodings, split_batches
 from foldlake.errors import (
     InvalidArgumentError,
     SchemaChangedError,
@@ -22,8 +22,9 @@ from foldlake.follow import Follower
 from foldlake.gateways import GatewayPool
 from foldlake.positions import SnapshotId, resolve_position
 from foldlake.reference import TableReference
-from foldlake.scan import Condition, Scan
+from foldlake.scan import Scan
 from foldlake.schema import ColumnChange, SchemaVersion
+from foldlake.selection import Condition, copy_selection
 from foldlake.writer import CommitResult, Writer, WriterDescription
 
 
@@ -79,6 +80,8 @@ class Table:
 
     def open_writer(self, writer_id: str, next_sequence: int | None = None) -> Writer:
         """Return a writer that continues after its last published commit, or repeats from `next_sequence`."""
+        if not isinstance(writer_id, str | uuid.UUID) or not writer_id:
+            raise InvalidArgumentError(f"writer_id={writer_id!r} must be a text of 1 to 255 characters")
         if next_sequence is not None:
             return Writer(self._reference, self.schema_version, writer_id, next_sequence)
         last = self.describe_writer(writer_id)
@@ -121,21 +124,23 @@ class Table:
         columns: Sequence[str] | None = None,
         filters: Sequence[Condition] = (),
         *,
-        snapshot_id: int | None = None,
+        snapshot_id: int | str | None = None,
         tag: str | None = None,
         buckets: Sequence[int] | None = None,
     ) -> Scan:
         """Select the rows that match all `filters`, from the latest snapshot and all buckets by default."""
-        check_filter_values(filters, self.schema)
-        return Scan(self._reference, self._resolve_snapshot(snapshot_id, tag), columns, filters, buckets)
+        selection = copy_selection(columns, filters, buckets)
+        return Scan(self._reference, self._resolve_snapshot(snapshot_id, tag), selection)
 
     def get_row(
-        self, *key: Any, snapshot_id: int | None = None, tag: str | None = None
+        self, *key: Any, snapshot_id: int | str | None = None, tag: str | None = None
     ) -> dict[str, Any] | None:
         """Return the row whose key columns have the given values, or None."""
         return next(iter(self.get_rows([key], snapshot_id=snapshot_id, tag=tag).to_pylist()), None)
 
-    def get_rows(self, keys: Rows, *, snapshot_id: int | None = None, tag: str | None = None) -> pa.Table:
+    def get_rows(
+        self, keys: Rows, *, snapshot_id: int | str | None = None, tag: str | None = None
+    ) -> pa.Table:
         """Return the rows of the keys that exist, from one snapshot and in the order of `keys`."""
         version = self.schema_version
         key_rows = flatten_encodings(convert_keys(keys, version.key_schema)).combine_chunks()
@@ -144,18 +149,18 @@ class Table:
         if snapshot_id is None and len(batches) > 1:
             snapshot_id = self.describe_table()["snapshot_id"]
         parts = [self._look_up_batch(batch, snapshot_id, version) for batch in batches]
-        return pa.concat_tables(parts) if parts else self.schema.empty_table()
+        return pa.concat_tables(parts) if parts else create_empty_table(self.schema)
 
     def read_changes(
         self,
         after_snapshot_id: int | str | datetime.datetime,
-        end_snapshot_id: int | datetime.datetime | None = None,
+        end_snapshot_id: int | str | datetime.datetime | None = None,
         columns: Sequence[str] | None = None,
         buckets: Sequence[int] | None = None,
         *,
         filters: Sequence[Condition] = (),
         skip_unchanged_updates: bool = False,
-        schema_snapshot_id: int | None = None,
+        schema_snapshot_id: int | str | None = None,
         commit_time: bool = False,
     ) -> ChangeStream:
         """Iterate over the snapshots after a position. Without `end_snapshot_id`, follow new commits.
@@ -168,23 +173,28 @@ class Table:
         named as at `schema_snapshot_id`, to whose schema earlier changes are converted. The default is
         `schema`, or the schema of an earlier `end_snapshot_id`.
         """
-        check_filter_values(filters, self.schema)
-        if isinstance(end_snapshot_id, datetime.datetime):
-            end_snapshot_id = self.find_position(end_snapshot_id)
-        if schema_snapshot_id is None:
-            schema_snapshot_id = self.schema_version.snapshot_id
-            if end_snapshot_id is not None:
-                schema_snapshot_id = min(schema_snapshot_id, end_snapshot_id)
+        selection = copy_selection(columns, filters, buckets)
+        start = self._resolve_position(after_snapshot_id)
+        end = None if end_snapshot_id is None else self._resolve_bound(end_snapshot_id)
+        version = self.schema_version
+        if schema_snapshot_id is not None:
+            schema_snapshot_id = self._resolve_bound(schema_snapshot_id)
+        else:
+            schema_snapshot_id = version.snapshot_id if end is None else min(version.snapshot_id, end)
+        if selection.filters:
+            is_current = schema_snapshot_id == version.snapshot_id
+            schema = version.schema if is_current else self._reference.read_schema(schema_snapshot_id)
+            selection.check_filter_values(schema)
         fields = {
-            "end_snapshot_id": end_snapshot_id,
-            "columns": columns,
-            "buckets": buckets,
-            "filter": filters,
+            "end_snapshot_id": end,
+            "columns": selection.columns,
+            "buckets": selection.buckets,
+            "filter": selection.filters,
             "skip_unchanged_updates": skip_unchanged_updates,
             "schema_snapshot_id": schema_snapshot_id,
             "commit_time": commit_time,
         }
-        return ChangeStream(self._reference, self._resolve_position(after_snapshot_id), fields)
+        return ChangeStream(self._reference, start, fields)
 
     def find_position(self, time: datetime.datetime) -> SnapshotId:
         """Return the position that exactly the changes after `time` follow. It needs a time zone."""
@@ -207,10 +217,8 @@ class Table:
         It creates or moves `consumer`, which keeps what the position needs. A call that continues must select
         the same rows as the first. Columns are named as at the scanned snapshot.
         """
-        check_filter_values(filters, self.schema)
-        return Follower(
-            self._reference, consumer, position, columns, filters, buckets, skip_unchanged_updates
-        )
+        selection = copy_selection(columns, filters, buckets)
+        return Follower(self._reference, consumer, position, selection, skip_unchanged_updates)
 
     def set_consumer(self, consumer: str, snapshot_id: int | str | datetime.datetime) -> None:
         """Store a position. The table keeps the changelog after it."""
@@ -228,18 +236,22 @@ class Table:
     def delete_consumer(self, consumer: str) -> None:
         self._reference.update_consumer("delete_consumer", consumer)
 
-    def pin_snapshot(self, pin: str, snapshot_id: int) -> None:
+    def pin_snapshot(self, pin: str, snapshot_id: int | str) -> None:
         """Keep a retained snapshot, later ones and their changelog for one hour. Repeat it to renew."""
-        self._reference.run_action("pin_snapshot", has_effect=True, pin=pin, snapshot_id=snapshot_id)
+        self._reference.run_action(
+            "pin_snapshot", has_effect=True, pin=pin, snapshot_id=self._resolve_position(snapshot_id)
+        )
 
     def unpin_snapshot(self, pin: str) -> None:
         self._reference.run_action("unpin_snapshot", has_effect=True, pin=pin)
 
-    def create_tag(self, tag: str, snapshot_id: int | None = None) -> int:
+    def create_tag(self, tag: str, snapshot_id: int | str | None = None) -> int:
         """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
-        tagged_id: int = self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
+        tagged_id = self._resolve_position(
+            self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
+        )
         self._reference.run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
-        return SnapshotId(tagged_id, self.table_id)
+        return tagged_id
 
     def list_tags(self) -> dict[str, int]:
         """Return the snapshot id of each tag."""
@@ -253,7 +265,7 @@ class Table:
         if (snapshot_id := self.list_tags().get(tag)) is not None:
             self._reference.run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
 
-    def restore_table(self, *, snapshot_id: int | None = None, tag: str | None = None) -> int:
+    def restore_table(self, *, snapshot_id: int | str | None = None, tag: str | None = None) -> int:
         """Publish a snapshot with exactly the rows of an earlier one, and return its id."""
         restored_id = self._resolve_snapshot(snapshot_id, tag)
         reply = self._reference.run_action(
@@ -290,8 +302,7 @@ class Table:
 
     def _read_schema(self, description: dict[str, Any]) -> SchemaVersion:
         snapshot_id = description["schema_snapshot_id"]
-        descriptor = flight.FlightDescriptor.for_command(self.encode_request(schema_snapshot_id=snapshot_id))
-        schema = self.pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
+        schema = self._reference.read_schema(snapshot_id)
         key_schema = pa.schema(map(schema.field, description["primary_key"]))
         options = description["options"]
         return SchemaVersion(
@@ -316,9 +327,15 @@ class Table:
             return self.find_position(position)
         return resolve_position(position, self.name, self.table_id, self._max_dropped_snapshot_id)
 
-    def _resolve_snapshot(self, snapshot_id: int | None, tag: str | None) -> int | None:
+    def _resolve_bound(self, position: int | str | datetime.datetime) -> SnapshotId:
+        """Resolve a further snapshot of a stream. A plain number is of the same table as its start."""
+        if isinstance(position, datetime.datetime):
+            return self.find_position(position)
+        return resolve_position(position, self.name, self.table_id, 0)
+
+    def _resolve_snapshot(self, snapshot_id: int | str | None, tag: str | None) -> int | None:
         if tag is None:
-            return snapshot_id
+            return None if snapshot_id is None else self._resolve_position(snapshot_id)
         if snapshot_id is not None:
             raise InvalidArgumentError(f"give tag={tag} or snapshot_id={snapshot_id}, not both")
         tags = self.list_tags()
@@ -327,7 +344,7 @@ class Table:
         return tags[tag]
 
     def _look_up_batch(
-        self, keys: pa.RecordBatch, snapshot_id: int | None, version: SchemaVersion
+        self, keys: pa.RecordBatch, snapshot_id: int | str | None, version: SchemaVersion
     ) -> pa.Table:
         descriptor = flight.FlightDescriptor.for_command(
             self.encode_request(op="lookup", snapshot_id=snapshot_id, schema_snapshot_id=version.snapshot_id)

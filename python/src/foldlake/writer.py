@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import threading
 import uuid
 from dataclasses import dataclass
@@ -16,9 +17,11 @@ from foldlake.conversion import (
     convert_keys,
     convert_rows,
     convert_versioned_keys,
+    create_empty_table,
     flatten_encodings,
     split_batches,
 )
+from foldlake.errors import InvalidArgumentError, SequenceError
 from foldlake.gateways import encode_request
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
@@ -66,7 +69,9 @@ class Writer:
     ) -> None:
         self._writer_epoch = writer_epoch
         self.source_position = source_position
-        self.writer_id = writer_id or str(uuid.uuid4())
+        self._is_anonymous = writer_id is None
+        self.writer_id = str(uuid.uuid4()) if writer_id is None else writer_id
+        self._process_id = os.getpid()
         self.next_sequence = next_sequence
         self.schema_version = schema_version
         self._table = table
@@ -91,21 +96,49 @@ class Writer:
 
     def commit_position(self, source_position: str | None) -> CommitResult:
         """Commit a source position without rows."""
-        return self._commit_rows(self.schema_version.key_schema.empty_table(), source_position)
+        return self._commit_rows(create_empty_table(self.schema_version.key_schema), source_position)
 
     def _commit_rows(self, rows: pa.Table, source_position: str | None) -> CommitResult:
         rows = flatten_encodings(rows)
+        if self._process_id != os.getpid():
+            # Equal commits of two processes with one writer id and sequence would be applied once.
+            if not self._is_anonymous:
+                raise InvalidArgumentError(
+                    f"writer_id={self.writer_id} was opened before a fork, in process_id={self._process_id};"
+                    " open a writer with an id of its own in each process"
+                )
+            self._renew_writer_id()
+        with self._lock:
+            try:
+                result = self._send_commit(rows, source_position)
+            except SequenceError as error:
+                if not self._is_anonymous or error.code != "SEQUENCE_GAP":
+                    raise
+                # The table has forgotten the writer id after `writer_retention`.
+                self._renew_writer_id()
+                result = self._send_commit(rows, source_position)
+            self.next_sequence += 1
+            self.source_position = source_position
+            return result
+
+    def _renew_writer_id(self) -> None:
+        self.writer_id = str(uuid.uuid4())
+        self.next_sequence = 1
+        self._process_id = os.getpid()
+
+    def _send_commit(self, rows: pa.Table, source_position: str | None) -> CommitResult:
         batches = split_batches(rows)
         marker = encode_request({"commit": True, "source_position": source_position})
+        # An abandoned attempt can outlive this call, so it must not read the writer's fields.
+        command = self._table.encode_request(
+            op="commit",
+            writer_id=self.writer_id,
+            writer_epoch=self._writer_epoch,
+            sequence=self.next_sequence,
+            schema_snapshot_id=self.schema_version.snapshot_id,
+        )
 
-        def send_commit(connection: flight.FlightClient) -> CommitResult:
-            command = self._table.encode_request(
-                op="commit",
-                writer_id=self.writer_id,
-                writer_epoch=self._writer_epoch,
-                sequence=self.next_sequence,
-                schema_snapshot_id=self.schema_version.snapshot_id,
-            )
+        def run_attempt(connection: flight.FlightClient) -> CommitResult:
             writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
             with writer:
                 for batch in batches:
@@ -117,8 +150,4 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        with self._lock:
-            result = self._table.pool.run_request(send_commit, has_effect=True)
-            self.next_sequence += 1
-            self.source_position = source_position
-            return result
+        return self._table.pool.run_request(run_attempt, has_effect=True)

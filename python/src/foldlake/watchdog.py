@@ -1,0 +1,145 @@
+"""Ends the calls of a gateway that is silent or cut off from the cluster, if another is healthy."""
+
+from __future__ import annotations
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, InvalidStateError
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import Any, Protocol, TypeVar
+
+from foldlake.connections import LOCK
+from foldlake.nodes import NodeDirectory
+
+Result = TypeVar("Result")
+
+_POLL_INTERVAL_SECONDS = 0.1
+# A call that has waited this long causes a health check, and so does each such interval after it.
+_SILENCE_SECONDS = 0.3
+# The unanswered checks that end the calls of a node that still sends heartbeats. Such a node is probably
+# overloaded, which new connections would increase, so each time doubles the count.
+_MIN_UNANSWERED_COUNT = 2
+_MAX_UNANSWERED_COUNT = 8
+
+
+class _Gateways(Protocol):
+    nodes: NodeDirectory
+
+    def list_endpoints(self) -> list[str]: ...
+
+    def check_health(self, endpoint: str) -> dict[str, Any] | None: ...
+
+    def leave_endpoint(self, endpoint: str, successor: str | None = None) -> None: ...
+
+
+@dataclass(frozen=True, eq=False)
+class _Wait:
+    start_time: float
+    cancel_call: Callable[[], None]
+
+
+class Watchdog:
+    """A gateway that passes its health checks keeps its calls, however long they take. Thread-safe."""
+
+    def __init__(self, pool: _Gateways) -> None:
+        self._pool = pool
+        self._monitors: dict[str, _Monitor] = {}
+
+    @contextmanager
+    def watch_call(self, endpoint: str, cancel_call: Callable[[], None]) -> Iterator[None]:
+        """Call `cancel_call`, on another thread, if the gateway fails while the body waits for it."""
+        wait = _Wait(time.monotonic(), cancel_call)
+        with LOCK:
+            monitor = self._monitors.get(endpoint)
+            # The thread of a monitor that a fork has copied is not alive.
+            if monitor is None or monitor.is_stopped or not monitor.is_alive():
+                monitor = self._monitors[endpoint] = _Monitor(self._pool, endpoint)
+                monitor.start()
+            monitor.waits.add(wait)
+        try:
+            yield
+        finally:
+            with LOCK:
+                monitor.waits.discard(wait)
+                monitor.last_reply_time = time.monotonic()
+
+    def run_call(self, endpoint: str, call: Callable[[], Result]) -> Result:
+        """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned."""
+        future: Future[Result] = Future()
+
+        def complete_future() -> None:
+            try:
+                result = call()
+            except BaseException as error:
+                fail_future(error)
+            else:
+                with suppress(InvalidStateError):
+                    future.set_result(result)
+
+        def fail_future(error: BaseException) -> None:
+            with suppress(InvalidStateError):
+                future.set_exception(error)
+
+        with self.watch_call(endpoint, lambda: fail_future(ConnectionError("it failed a health check"))):
+            threading.Thread(target=complete_future, name="foldlake-call", daemon=True).start()
+            return future.result()
+
+
+class _Monitor(threading.Thread):
+    """Checks one gateway for as long as calls wait for it."""
+
+    def __init__(self, pool: _Gateways, endpoint: str) -> None:
+        super().__init__(name="foldlake-watchdog", daemon=True)
+        self.waits: set[_Wait] = set()
+        self.last_reply_time = time.monotonic()
+        self.is_stopped = False
+        self._pool = pool
+        self._endpoint = endpoint
+        self._unanswered_count = 0
+        self._max_unanswered_count = _MIN_UNANSWERED_COUNT
+        self._alternative_index = random.randrange(1 << 16)
+
+    def run(self) -> None:
+        check_time = 0.0
+        while True:
+            time.sleep(_POLL_INTERVAL_SECONDS)
+            now = time.monotonic()
+            with LOCK:
+                if not self.waits and now - self.last_reply_time > _SILENCE_SECONDS:
+                    self.is_stopped = True
+                    return
+                start_time = min((wait.start_time for wait in self.waits), default=now)
+            if now - max(start_time, check_time) >= _SILENCE_SECONDS:
+                check_time = now
+                if successor := self._find_successor():
+                    self._pool.leave_endpoint(self._endpoint, successor)
+                    self._cancel_calls()
+
+    def _find_successor(self) -> str | None:
+        """Return a healthy gateway if this one has failed."""
+        start_time = time.monotonic()
+        health = self._pool.check_health(self._endpoint)
+        is_silent = health is None and self.last_reply_time < start_time
+        self._unanswered_count = self._unanswered_count + 1 if is_silent else 0
+        alternatives = [endpoint for endpoint in self._pool.list_endpoints() if endpoint != self._endpoint]
+        if not alternatives or (health is not None and health.get("connected", True)):
+            return None
+        alternative = alternatives[self._alternative_index % len(alternatives)]
+        report = self._pool.check_health(alternative)
+        if not report or not report["connected"]:
+            self._alternative_index += 1
+            return None
+        if health is not None or self._pool.nodes.is_suspected(self._endpoint, report):
+            return alternative
+        if self._unanswered_count < self._max_unanswered_count:
+            return None
+        self._max_unanswered_count = min(2 * self._max_unanswered_count, _MAX_UNANSWERED_COUNT)
+        return alternative
+
+    def _cancel_calls(self) -> None:
+        with LOCK:
+            while self.waits:
+                self.waits.pop().cancel_call()

@@ -1,0 +1,118 @@
+"""Failover and retry timeouts, against scripted gateways."""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+import pyarrow as pa
+import pytest
+from pyarrow import flight
+
+import foldlake
+from foldlake.credentials import Credentials
+from foldlake.gateways import GatewayPool, RetryPolicy
+from foldlake.streams import read_sections
+
+ROWS = pa.record_batch({"id": [1]})
+END_OF_SNAPSHOT = (ROWS, pa.py_buffer(b'{"end_of_snapshot": 1}'))
+TIMEOUT_SECONDS = 30
+
+
+class ScriptedGateway(flight.FlightServerBase):
+    def __init__(self, generate_batches, is_connected):
+        super().__init__("grpc://127.0.0.1:0")
+        self.generate_batches = generate_batches
+        self.is_connected = is_connected
+        self.call_count = 0
+
+    def do_action(self, context, action):
+        if action.type != "check_health":
+            list(self.start_call())
+        return [json.dumps({"connected": self.is_connected, "suspected_nodes": []}).encode()]
+
+    def do_get(self, context, ticket):
+        return flight.GeneratorStream(ROWS.schema, self.start_call())
+
+    def start_call(self):
+        self.call_count += 1
+        return self.generate_batches(self.call_count)
+
+
+@pytest.fixture
+def start_gateway():
+    with ExitStack() as stack:
+        yield lambda generate_batches, is_connected=True: stack.enter_context(
+            ScriptedGateway(generate_batches, is_connected)
+        )
+
+
+def create_pool(retry_timeout_seconds, *gateways):
+    endpoints = [f"grpc://127.0.0.1:{gateway.port}" for gateway in gateways]
+    return GatewayPool(endpoints, retry_timeout_seconds, Credentials())
+
+
+def count_rows(pool):
+    return sum(len(batch) for batch, _ in read_sections(pool, lambda: b"{}", "end_of_snapshot"))
+
+
+def send_snapshot(_):
+    yield END_OF_SNAPSHOT
+
+
+@pytest.mark.parametrize("run_call", [count_rows, lambda pool: pool.run_action("other", {})["connected"]])
+def test_leaves_a_gateway_that_cannot_reach_the_coordinator(start_gateway, run_call):
+    is_released = threading.Event()
+
+    def block_call(_):
+        is_released.wait(2 * TIMEOUT_SECONDS)
+        yield END_OF_SNAPSHOT
+
+    pool = create_pool(60, start_gateway(block_call, is_connected=False), start_gateway(send_snapshot))
+    with ThreadPoolExecutor() as executor:
+        try:
+            assert executor.submit(run_call, pool).result(TIMEOUT_SECONDS) == 1
+        finally:
+            is_released.set()
+
+
+def test_keeps_a_slow_call_on_a_healthy_gateway(start_gateway):
+    def delay_snapshot(_):
+        time.sleep(1.5)
+        yield END_OF_SNAPSHOT
+
+    alternative = start_gateway(send_snapshot)
+
+    assert count_rows(create_pool(60, start_gateway(delay_snapshot), alternative)) == 1
+    assert alternative.call_count == 0
+
+
+def test_counts_the_retry_timeout_of_an_idle_stream_from_each_outage(start_gateway):
+    def refuse_twice(call_count):
+        if call_count <= 2:
+            time.sleep(2.5)
+            raise flight.FlightUnavailableError("TEMPORARILY_REFUSED: no coordinator leader")
+        yield END_OF_SNAPSHOT
+
+    assert count_rows(create_pool(0.5, start_gateway(refuse_twice))) == 1
+
+
+def test_ends_the_retries_of_a_stream_that_never_gets_further(start_gateway):
+    def fail_within_snapshot(call_count):
+        yield ROWS
+        time.sleep(1.2)
+        if call_count <= 3:
+            raise flight.FlightUnavailableError("connection reset")
+
+    with pytest.raises(foldlake.TemporarilyRefusedError):
+        count_rows(create_pool(0.5, start_gateway(fail_within_snapshot)))
+
+
+def test_repeats_a_request_with_a_longer_ping_timeout():
+    retry = RetryPolicy(GatewayPool(["grpc://127.0.0.1:0"], 60, Credentials()))
+    first_timeout_seconds = retry.get_ping_timeout_seconds()
+
+    retry.wait_for_retry("grpc://127.0.0.1:0", flight.FlightUnavailableError("ping timeout"))
+
+    assert retry.get_ping_timeout_seconds() > first_timeout_seconds
