@@ -19,7 +19,7 @@ class TableReference:
     name: str
     table_id: str
     bucket_count: int
-    _consumer_versions: dict[str, int] = field(default_factory=dict, init=False)
+    _versions: dict[tuple[str, str], int] = field(default_factory=dict, init=False)
 
     def encode_request(self, **fields: Any) -> bytes:
         return encode_request({"table": self.name, "table_id": self.table_id, **fields})
@@ -34,12 +34,16 @@ class TableReference:
         return self.pool.run_request(lambda connection: connection.get_schema(descriptor)).schema
 
     def update_consumer(self, action: str, consumer: str, **fields: Any) -> None:
-        """Update a consumer on condition of its version, so that a late attempt undoes nothing."""
+        self.run_conditional_action(action, "consumer", consumer, **fields)
+
+    def run_conditional_action(self, action: str, kind: str, name: str, **fields: Any) -> None:
+        """Change a consumer, tag or pin on condition of its version, so a late attempt undoes nothing."""
+        version = self._versions.pop((kind, name), 0)
+        fields[kind] = name
         while True:
-            version = self._consumer_versions.get(consumer, 0)
-            reply = self.run_action(
-                action, has_effect=True, consumer=consumer, expected_version=version, **fields
-            )
-            self._consumer_versions[consumer] = reply["version"]
+            reply = self.run_action(action, has_effect=True, expected_version=version, **fields)
+            version = reply["version"]
             if reply["applied"]:
-                return
+                break
+        if action in ("set_consumer", "pin_snapshot"):
+            self._versions[kind, name] = version

@@ -238,19 +238,19 @@ class Table:
 
     def pin_snapshot(self, pin: str, snapshot_id: int | str) -> None:
         """Keep a retained snapshot, later ones and their changelog for one hour. Repeat it to renew."""
-        self._reference.run_action(
-            "pin_snapshot", has_effect=True, pin=pin, snapshot_id=self._resolve_position(snapshot_id)
+        self._reference.run_conditional_action(
+            "pin_snapshot", "pin", pin, snapshot_id=self._resolve_position(snapshot_id)
         )
 
     def unpin_snapshot(self, pin: str) -> None:
-        self._reference.run_action("unpin_snapshot", has_effect=True, pin=pin)
+        self._reference.run_conditional_action("unpin_snapshot", "pin", pin)
 
     def create_tag(self, tag: str, snapshot_id: int | str | None = None) -> int:
         """Keep a snapshot, by default the latest, until the tag is deleted. Return its id."""
         tagged_id = self._resolve_position(
             self.describe_table()["snapshot_id"] if snapshot_id is None else snapshot_id
         )
-        self._reference.run_action("create_tag", has_effect=True, tag=tag, snapshot_id=tagged_id)
+        self._reference.run_conditional_action("create_tag", "tag", tag, snapshot_id=tagged_id)
         return tagged_id
 
     def list_tags(self) -> dict[str, int]:
@@ -263,7 +263,7 @@ class Table:
     def delete_tag(self, tag: str) -> None:
         # Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
         if (snapshot_id := self.list_tags().get(tag)) is not None:
-            self._reference.run_action("delete_tag", has_effect=True, tag=tag, snapshot_id=snapshot_id)
+            self._reference.run_conditional_action("delete_tag", "tag", tag, snapshot_id=snapshot_id)
 
     def restore_table(self, *, snapshot_id: int | str | None = None, tag: str | None = None) -> int:
         """Publish a snapshot with exactly the rows of an earlier one, and return its id."""

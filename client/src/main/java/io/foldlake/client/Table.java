@@ -40,6 +40,7 @@ public final class Table {
   private final FoldlakeClient client;
   private final Map<Long, Schema> schemasBySnapshotId = new ConcurrentHashMap<>();
   private final Map<String, Long> consumerVersions = new ConcurrentHashMap<>();
+  private final Map<String, Long> pinVersions = new ConcurrentHashMap<>();
   private volatile TableDescription definition;
   private volatile List<String> bucketOwners;
   private volatile long describedNanos = System.nanoTime();
@@ -308,7 +309,17 @@ public final class Table {
 
   /** With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. */
   void setConsumer(String consumer, long snapshotId, boolean keepsSnapshot) {
-    updateConsumer("set_consumer", consumer, snapshotId, keepsSnapshot);
+    consumerVersions.put(
+        consumer,
+        runConditionalAction(
+            "set_consumer",
+            consumerVersions.get(consumer),
+            "consumer",
+            consumer,
+            "snapshot_id",
+            snapshotId,
+            "keep_snapshot",
+            keepsSnapshot ? true : null));
   }
 
   public Optional<ConsumerDescription> findConsumer(String consumer) {
@@ -323,7 +334,8 @@ public final class Table {
   }
 
   public void deleteConsumer(String consumer) {
-    updateConsumer("delete_consumer", consumer, null, false);
+    runConditionalAction(
+        "delete_consumer", consumerVersions.remove(consumer), "consumer", consumer);
   }
 
   /**
@@ -331,16 +343,19 @@ public final class Table {
    * the call renews the pin.
    */
   public void pinSnapshot(String pin, long snapshotId) {
-    runAction("pin_snapshot", "pin", pin, "snapshot_id", snapshotId);
+    pinVersions.put(
+        pin,
+        runConditionalAction(
+            "pin_snapshot", pinVersions.get(pin), "pin", pin, "snapshot_id", snapshotId));
   }
 
   public void unpinSnapshot(String pin) {
-    runAction("unpin_snapshot", "pin", pin);
+    runConditionalAction("unpin_snapshot", pinVersions.remove(pin), "pin", pin);
   }
 
   /** Keeps a retained snapshot readable until the tag is deleted. A tag cannot be moved. */
   public void createTag(String tag, long snapshotId) {
-    runAction("create_tag", "tag", tag, "snapshot_id", snapshotId);
+    runConditionalAction("create_tag", null, "tag", tag, "snapshot_id", snapshotId);
   }
 
   public List<TagDescription> listTags() {
@@ -362,7 +377,8 @@ public final class Table {
     // Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
     for (TagDescription description : listTags()) {
       if (description.tag().equals(tag)) {
-        runAction("delete_tag", "tag", tag, "snapshot_id", description.snapshotId());
+        runConditionalAction(
+            "delete_tag", null, "tag", tag, "snapshot_id", description.snapshotId());
       }
     }
   }
@@ -473,27 +489,21 @@ public final class Table {
   }
 
   /**
-   * Updates a consumer on condition of its version. An abandoned attempt can still reach the
-   * coordinator, from a gateway that was paused or cut off, and must not undo a later update.
+   * Changes a consumer, tag or pin on condition of its version, and returns the new one. An
+   * abandoned attempt can still reach the coordinator, from a gateway that was paused or cut off,
+   * and must not undo a later update.
    */
-  private void updateConsumer(
-      String action, String consumer, @Nullable Long snapshotId, boolean keepsSnapshot) {
+  private long runConditionalAction(
+      String action, @Nullable Long knownVersion, @Nullable Object... namesAndValues) {
+    long version = Objects.requireNonNullElse(knownVersion, 0L);
     JsonNode reply;
     do {
-      reply =
-          runAction(
-              action,
-              "consumer",
-              consumer,
-              "snapshot_id",
-              snapshotId,
-              "keep_snapshot",
-              keepsSnapshot ? true : null,
-              "expected_version",
-              consumerVersions.getOrDefault(consumer, 0L));
-      long version = reply.required("version").asLong();
-      consumerVersions.compute(consumer, (name, previous) -> version == 0 ? null : version);
+      List<@Nullable Object> fields = new ArrayList<>(Arrays.asList(namesAndValues));
+      Collections.addAll(fields, "expected_version", version);
+      reply = runAction(action, fields.toArray());
+      version = reply.required("version").asLong();
     } while (!reply.required("applied").asBoolean());
+    return version;
   }
 
   private JsonNode runAction(String type, @Nullable Object... namesAndValues) {

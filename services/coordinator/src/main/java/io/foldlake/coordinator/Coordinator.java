@@ -108,8 +108,22 @@ public interface Coordinator {
    * Sets the head if {@code term} is current, the head is {@code snapshotId - 1} and {@code
    * minimumEpoch >= orphanFloor}.
    */
+  default TableState updateHead(
+      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch) {
+    return updateHead(tableId, term, snapshotId, manifestName, minimumEpoch, null);
+  }
+
+  /** With an {@code expectedRenameCount}, the table must also have that one. */
   TableState updateHead(
-      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch);
+      String tableId,
+      long term,
+      long snapshotId,
+      String manifestName,
+      long minimumEpoch,
+      @Nullable Long expectedRenameCount);
+
+  /** Raises the least timestamp of later terms' snapshots, if {@code term} is current. */
+  TableState raiseTimestampFloor(String tableId, long term, long timestampFloor);
 
   /**
    * Raises the floors towards the given values if {@code term} is current. The head and unexpired
@@ -150,12 +164,40 @@ public interface Coordinator {
    * With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. Throws
    * SNAPSHOT_EXPIRED if that is no longer readable.
    */
+  default TableState.ConsumerUpdate updateConsumer(
+      String tableId,
+      String consumerName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion,
+      boolean keepsSnapshot) {
+    return updateConsumer(
+        tableId, consumerName, snapshotId, expectedVersion, keepsSnapshot, Requester.UNRESTRICTED);
+  }
+
+  /** Throws PERMISSION_DENIED if {@code requester} may not change the consumer. */
   TableState.ConsumerUpdate updateConsumer(
       String tableId,
       String consumerName,
       @Nullable Long snapshotId,
       @Nullable Long expectedVersion,
-      boolean keepsSnapshot);
+      boolean keepsSnapshot,
+      Requester requester);
+
+  /**
+   * Sets a client's pin, or deletes it if {@code snapshotId} is null, on the conditions of {@link
+   * #updateConsumer}.
+   */
+  TableState.ConsumerUpdate updateClientPin(
+      String tableId,
+      String pinId,
+      @Nullable Long snapshotId,
+      Duration leaseDuration,
+      @Nullable Long expectedVersion,
+      Requester requester);
+
+  /** Creates, moves or renews the pin of a gateway's running reads. Throws SNAPSHOT_EXPIRED. */
+  void setReadPin(
+      String tableId, String pinId, long snapshotId, Duration leaseDuration, PinKind kind);
 
   /**
    * Creates, moves or renews a lease on a snapshot and all later ones. Throws SNAPSHOT_EXPIRED
@@ -169,10 +211,22 @@ public interface Coordinator {
    * Keeps one snapshot. Throws SNAPSHOT_EXPIRED, SNAPSHOT_NOT_FOUND, or INVALID_ARGUMENT if the tag
    * names another snapshot.
    */
-  void createTag(String tableId, String tagName, long snapshotId);
+  default void createTag(String tableId, String tagName, long snapshotId) {
+    var _ = createTag(tableId, tagName, snapshotId, null);
+  }
+
+  /** With an {@code expectedVersion}, has an effect only if the tag's name has that version. */
+  TableState.ConsumerUpdate createTag(
+      String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion);
 
   /** With a {@code snapshotId}, deletes the tag only if it names that snapshot. */
-  void deleteTag(String tableId, String tagName, @Nullable Long snapshotId);
+  default void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
+    var _ = deleteTag(tableId, tagName, snapshotId, null);
+  }
+
+  /** With an {@code expectedVersion}, has an effect only if the tag's name has that version. */
+  TableState.ConsumerUpdate deleteTag(
+      String tableId, String tagName, @Nullable Long snapshotId, @Nullable Long expectedVersion);
 
   /** Returns the same list instance for as long as the tokens and the leader are unchanged. */
   List<TokenState> listTokens();

@@ -231,9 +231,20 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState updateHead(
-      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch) {
+      String tableId,
+      long term,
+      long snapshotId,
+      String manifestName,
+      long minimumEpoch,
+      @Nullable Long expectedRenameCount) {
     return updateTable(
-        new Command.UpdateHead(tableId, term, snapshotId, manifestName, minimumEpoch));
+        new Command.UpdateHead(
+            tableId, term, snapshotId, manifestName, minimumEpoch, expectedRenameCount));
+  }
+
+  @Override
+  public TableState raiseTimestampFloor(String tableId, long term, long timestampFloor) {
+    return updateTable(new Command.RaiseTimestampFloor(tableId, term, timestampFloor));
   }
 
   @Override
@@ -259,17 +270,50 @@ public final class CoordinatorClient implements Coordinator {
       String consumerName,
       @Nullable Long snapshotId,
       @Nullable Long expectedVersion,
-      boolean keepsSnapshot) {
+      boolean keepsSnapshot,
+      Requester requester) {
     Outcome outcome =
         submitCommand(
             snapshotId == null
-                ? new Command.DeleteConsumer(tableId, consumerName, expectedVersion)
+                ? new Command.DeleteConsumer(tableId, consumerName, expectedVersion, requester)
                 : new Command.SetConsumer(
-                    tableId, consumerName, snapshotId, expectedVersion, keepsSnapshot));
+                    tableId, consumerName, snapshotId, expectedVersion, keepsSnapshot, requester));
     // An update that was not applied can be the retry of one that was not copied.
     copyCatalog(tableId);
-    return new TableState.ConsumerUpdate(
-        outcome.isApplied(), requireNonNull(outcome.table()).getConsumerVersion(consumerName));
+    return describeUpdate(outcome);
+  }
+
+  private static TableState.ConsumerUpdate describeUpdate(Outcome outcome) {
+    return new TableState.ConsumerUpdate(outcome.isApplied(), outcome.nameVersion());
+  }
+
+  @Override
+  public TableState.ConsumerUpdate updateClientPin(
+      String tableId,
+      String pinId,
+      @Nullable Long snapshotId,
+      Duration leaseDuration,
+      @Nullable Long expectedVersion,
+      Requester requester) {
+    return describeUpdate(
+        submitCommand(
+            snapshotId == null
+                ? new Command.DeletePin(tableId, pinId, expectedVersion, requester)
+                : new Command.SetPin(
+                    tableId,
+                    pinId,
+                    snapshotId,
+                    leaseDuration.toMillis(),
+                    PinKind.CLIENT,
+                    expectedVersion,
+                    requester)));
+  }
+
+  @Override
+  public void setReadPin(
+      String tableId, String pinId, long snapshotId, Duration leaseDuration, PinKind kind) {
+    submitCommand(
+        new Command.SetPin(tableId, pinId, snapshotId, leaseDuration.toMillis(), kind, null, null));
   }
 
   @Override
@@ -283,15 +327,21 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public void createTag(String tableId, String tagName, long snapshotId) {
-    submitCommand(new Command.CreateTag(tableId, tagName, snapshotId));
+  public TableState.ConsumerUpdate createTag(
+      String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion) {
+    Outcome outcome =
+        submitCommand(new Command.CreateTag(tableId, tagName, snapshotId, expectedVersion));
     copyCatalog(tableId);
+    return describeUpdate(outcome);
   }
 
   @Override
-  public void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
-    submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId));
+  public TableState.ConsumerUpdate deleteTag(
+      String tableId, String tagName, @Nullable Long snapshotId, @Nullable Long expectedVersion) {
+    Outcome outcome =
+        submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId, expectedVersion, true));
     copyCatalog(tableId);
+    return describeUpdate(outcome);
   }
 
   @Override

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param tags snapshot ids by tag name
  * @param maxDroppedSnapshotId no former table of this name issued a higher snapshot id
  * @param renameCount the number of times that {@code tableName} has changed
+ * @param timestampFloor no snapshot after the head gets an earlier cluster time
+ * @param deletionVersion the state version of the last deletion of a consumer, tag or client pin
+ * @param pinnedSnapshotIds those of the pins of kind {@link PinKind#SINGLE_SNAPSHOT}
  */
 public record TableState(
     String tableId,
@@ -38,18 +41,29 @@ public record TableState(
     SortedMap<String, ConsumerPosition> consumers,
     SortedMap<String, Long> tags,
     long maxDroppedSnapshotId,
-    long renameCount) {
+    long renameCount,
+    long timestampFloor,
+    long deletionVersion,
+    List<Long> pinnedSnapshotIds) {
+  public TableState {
+    // Records of format versions 1 to 3 lack the field.
+    pinnedSnapshotIds = Objects.requireNonNullElse(pinnedSnapshotIds, List.of());
+  }
+
   /**
    * A consumer has read up to {@code snapshotId}. It is expired when that is below the changelog
    * floor. Each update gives it a higher {@code version}. With {@code keepsSnapshot}, it keeps that
-   * snapshot readable, as a tag does, until it moves or expires.
+   * snapshot readable, as a tag does, until it moves or expires. {@code owner} is a token name; see
+   * {@link Requester}.
    */
   public record ConsumerPosition(
-      long snapshotId, long updatedAtMillis, long version, boolean keepsSnapshot) {}
+      long snapshotId,
+      long updatedAtMillis,
+      long version,
+      boolean keepsSnapshot,
+      @Nullable String owner) {}
 
-  /**
-   * The outcome of a conditional update, and the consumer's version after it, or 0 if it is absent.
-   */
+  /** The outcome of a conditional update, and the version of the consumer, tag or pin after it. */
   public record ConsumerUpdate(boolean isApplied, long version) {}
 
   /** Returns this state with another head, in a term that has no committer yet. */
@@ -70,12 +84,20 @@ public record TableState(
         consumers,
         tags,
         maxDroppedSnapshotId,
-        renameCount);
+        renameCount,
+        timestampFloor,
+        deletionVersion,
+        pinnedSnapshotIds);
   }
 
-  /** Returns the ascending ids of the snapshots that tags and consumers keep readable. */
+  /**
+   * Returns the ascending ids of the snapshots that tags, consumers and their running reads keep.
+   */
   public List<Long> listKeptSnapshotIds() {
-    return streamKeptSnapshotIds().distinct().sorted().toList();
+    return Stream.concat(streamKeptSnapshotIds(), pinnedSnapshotIds.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns whether a tag or a consumer keeps the snapshot readable, whatever the floor. */
@@ -89,12 +111,6 @@ public record TableState(
         consumers.values().stream()
             .filter(position -> position.keepsSnapshot() && position.snapshotId() >= changelogFloor)
             .map(ConsumerPosition::snapshotId));
-  }
-
-  /** Returns 0 for an absent consumer. */
-  public long getConsumerVersion(String consumerName) {
-    ConsumerPosition position = consumers.get(consumerName);
-    return position == null ? 0 : position.version();
   }
 
   /** Throws TABLE_NOT_FOUND if another table can have issued the position. */

@@ -83,8 +83,11 @@ class CoordinatorServiceTest {
     assertThat(client.updateConsumer(tableId, "billing", 0L, 0L)).isEqualTo(refusal);
     assertThat(client.updateConsumer(tableId, "billing", 0L, first)).isEqualTo(refusal);
     assertThat(client.updateConsumer(tableId, "billing", null, first)).isEqualTo(refusal);
-    assertThat(client.updateConsumer(tableId, "billing", null, second))
-        .isEqualTo(new TableState.ConsumerUpdate(true, 0));
+    TableState.ConsumerUpdate deletion = client.updateConsumer(tableId, "billing", null, second);
+    assertThat(deletion.isApplied()).isTrue();
+    assertThat(deletion.version()).isGreaterThan(second);
+    assertThat(client.updateConsumer(tableId, "billing", 0L, 0L))
+        .isEqualTo(new TableState.ConsumerUpdate(false, deletion.version()));
     assertThat(client.getTable(tableId).consumers()).isEmpty();
   }
 

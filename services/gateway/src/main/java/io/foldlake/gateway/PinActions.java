@@ -3,6 +3,7 @@ package io.foldlake.gateway;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The actions that keep a snapshot for a limited time, so that a client's crash leaks nothing. */
 final class PinActions {
@@ -20,18 +21,27 @@ final class PinActions {
   }
 
   private Object pinSnapshot(JsonRequest request) {
-    String tableId = context.openTable(request.allowFields("pin", "snapshot_id")).getTableId();
-    context
-        .tables()
-        .getCoordinator()
-        .setPin(tableId, getPinId(request), request.getSnapshotId("snapshot_id"), LEASE_DURATION);
-    return Map.of();
+    request.allowFields("pin", "snapshot_id", "expected_version");
+    return updatePin(request, request.getSnapshotId("snapshot_id"));
   }
 
   private Object unpinSnapshot(JsonRequest request) {
-    String tableId = context.openTable(request.allowFields("pin")).getTableId();
-    context.tables().getCoordinator().deletePin(tableId, getPinId(request));
-    return Map.of();
+    return updatePin(request.allowFields("pin", "expected_version"), null);
+  }
+
+  private Object updatePin(JsonRequest request, @Nullable Long snapshotId) {
+    return ConditionalUpdates.describeIfConditional(
+        request,
+        context
+            .tables()
+            .getCoordinator()
+            .updateClientPin(
+                context.openTable(request).getTableId(),
+                getPinId(request),
+                snapshotId,
+                LEASE_DURATION,
+                ConditionalUpdates.findExpectedVersion(request),
+                ConditionalUpdates.createRequester(request)));
   }
 
   /** The prefix keeps clients away from the pins of gateways. */

@@ -8,7 +8,6 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
-import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Futures;
 import io.foldlake.security.Right;
 import io.foldlake.server.api.CommitTimes;
@@ -19,8 +18,6 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -140,30 +137,19 @@ final class TableActions {
   private Object findSnapshot(JsonRequest request) {
     long timeMillis = request.allowFields("time").getTimeMillis("time");
     TableHandle table = context.openTable(request);
-    long aheadMillis =
-        timeMillis - table.getClockSteps().convertToWallTime(table.getClusterTimeMillis());
-    if (aheadMillis > ClockSteps.TOLERANCE_MILLIS) {
-      throw new FoldlakeException(
-          ErrorCode.SNAPSHOT_NOT_FOUND,
-          "table=%s time=%s is in the future, by ahead_ms=%d"
-              .formatted(table.getTableName(), Instant.ofEpochMilli(timeMillis), aheadMillis));
-    }
-    if (aheadMillis >= 0) {
-      // The client's clock is ahead, and a commit can still get a time before the requested one.
-      context.scheduler().sleep(Duration.ofMillis(aheadMillis + 1));
-    }
+
     return buildObject(
         "snapshot_id", CommitTimes.findPositionAt(table, table.readHead().state(), timeMillis));
   }
 
   private Object setConsumer(JsonRequest request) {
-    request.allowFields("consumer", "snapshot_id", "expected_version", "keep_snapshot");
+    request.allowFields("consumer", "snapshot_id", "expected_version", "keep_snapshot", "owner");
     return updateConsumer(request, request.getSnapshotId("snapshot_id"));
   }
 
   private Object updateConsumer(JsonRequest request, @Nullable Long snapshotId) {
     String consumer = request.getName("consumer");
-    Long expectedVersion = request.findLong("expected_version", 0, Long.MAX_VALUE);
+    Long expectedVersion = ConditionalUpdates.findExpectedVersion(request);
     TableHandle table = context.openTable(request);
     if (snapshotId != null && request.findString("table_id") == null) {
       table.readHead().state().checkPosition(null, snapshotId);
@@ -175,8 +161,9 @@ final class TableActions {
                 consumer,
                 snapshotId,
                 expectedVersion,
-                request.getFlag("keep_snapshot"));
-    return buildObject("applied", update.isApplied(), "version", update.version());
+                request.getFlag("keep_snapshot"),
+                ConditionalUpdates.createRequester(request));
+    return ConditionalUpdates.describeUpdate(update);
   }
 
   private Object listConsumers(JsonRequest request) {

@@ -23,13 +23,18 @@ final class TagActions {
   }
 
   private Object createTag(JsonRequest request) {
-    String tag = request.allowFields("tag", "snapshot_id").getName("tag");
+    String tag = request.allowFields("tag", "snapshot_id", "expected_version").getName("tag");
     long snapshotId = request.getSnapshotId("snapshot_id");
-    context
-        .tables()
-        .getCoordinator()
-        .createTag(context.openTable(request).getTableId(), tag, snapshotId);
-    return Map.of();
+    return ConditionalUpdates.describeIfConditional(
+        request,
+        context
+            .tables()
+            .getCoordinator()
+            .createTag(
+                context.openTable(request).getTableId(),
+                tag,
+                snapshotId,
+                ConditionalUpdates.findExpectedVersion(request)));
   }
 
   private Object listTags(JsonRequest request) {
@@ -43,13 +48,17 @@ final class TagActions {
   }
 
   private Object deleteTag(JsonRequest request) {
-    String tag = request.allowFields("tag", "snapshot_id").getName("tag");
-    context
-        .tables()
-        .getCoordinator()
-        .deleteTag(
-            context.openTable(request).getTableId(), tag, request.findSnapshotId("snapshot_id"));
-    return Map.of();
+    String tag = request.allowFields("tag", "snapshot_id", "expected_version").getName("tag");
+    return ConditionalUpdates.describeIfConditional(
+        request,
+        context
+            .tables()
+            .getCoordinator()
+            .deleteTag(
+                context.openTable(request).getTableId(),
+                tag,
+                request.findSnapshotId("snapshot_id"),
+                ConditionalUpdates.findExpectedVersion(request)));
   }
 
   private Object restoreTable(JsonRequest request) {

@@ -155,7 +155,10 @@ final class FakeTable {
             new TreeMap<>(),
             new TreeMap<>(),
             0,
-            0),
+            0,
+            0,
+            0,
+            List.of()),
         null);
   }
 

@@ -39,6 +39,14 @@ public final class Caller {
     return tokenId;
   }
 
+  /**
+   * Returns the token's name, which is empty for a root token, or null on a node without
+   * credentials. Throws UNAUTHENTICATED.
+   */
+  public @Nullable String findTokenName() {
+    return tokens == null ? null : tokens.getKnownName(tokenId);
+  }
+
   /** Returns the token, which is a secret, or null on a node without credentials. */
   public @Nullable String findToken() {
     return tokens == null ? null : tokens.getKey().formatToken(tokenId);

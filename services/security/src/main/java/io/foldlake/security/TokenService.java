@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -172,6 +173,18 @@ public final class TokenService implements AutoCloseable {
   Grants getKnownGrants(String tokenId) {
     TokenList list = knownList;
     return list == null ? Grants.NONE : list.getGrants(tokenId);
+  }
+
+  String getKnownName(String tokenId) {
+    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX)) {
+      return "";
+    }
+    return Stream.ofNullable(knownList)
+        .flatMap(list -> list.states().stream())
+        .filter(token -> token.tokenId().equals(tokenId))
+        .findFirst()
+        .orElseThrow(() -> createRevokedError(tokenId))
+        .name();
   }
 
   void checkToken(String tokenId, boolean requiresRecentList) {

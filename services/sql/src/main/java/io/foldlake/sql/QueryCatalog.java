@@ -12,6 +12,7 @@ import io.foldlake.table.metadata.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +59,12 @@ final class QueryCatalog implements AutoCloseable {
           tablesById.computeIfAbsent(
               handle.getTableId(),
               _ -> {
-                TableHandle.TableHead head = handle.readHead();
-                return new BoundTable(handle, head.state(), head.snapshot());
+                checkOpen();
+                TableHandle.PinnedHead head = handle.openHead();
+                readers.put(
+                    new SnapshotKey(handle.getTableId(), head.state().headSnapshotId()),
+                    head.reader());
+                return new BoundTable(handle, head.state(), head.reader().getSnapshot());
               });
       tables.put(name, table);
     }
@@ -85,11 +90,20 @@ final class QueryCatalog implements AutoCloseable {
     }
   }
 
-  /** Returns a reader that keeps its snapshot from expiring until the query ends. */
-  synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
+  private void checkOpen() {
     if (isClosed) {
       throw new IllegalStateException("the query has ended, so nothing would release the snapshot");
     }
+  }
+
+  /** Returns the head of a table that {@link #resolveTable} has returned. */
+  synchronized Snapshot getHead(TableHandle table) {
+    return Objects.requireNonNull(tablesById.get(table.getTableId())).snapshot();
+  }
+
+  /** Returns a reader that keeps its snapshot from expiring until the query ends. */
+  synchronized SnapshotReader openSnapshot(TableHandle table, long snapshotId) {
+    checkOpen();
     return readers.computeIfAbsent(
         new SnapshotKey(table.getTableId(), snapshotId), _ -> table.openSnapshot(snapshotId));
   }
@@ -191,13 +205,24 @@ final class QueryCatalog implements AutoCloseable {
       BoundTable table, @Nullable String tableId, @Nullable String after, @Nullable String end) {
     long endId =
         end == null ? table.state().headSnapshotId() : PositionArgument.resolvePosition(table, end);
-    long afterId = endId;
+    long afterId = after == null ? endId : PositionArgument.resolvePosition(table, after);
+    long latestTimeId =
+        Math.max(
+            after != null && PositionArgument.isTime(after) ? afterId : 0,
+            end != null && PositionArgument.isTime(end) ? endId : 0);
+    // A time such as now() can be later than the query's first reference to the table.
+    TableHandle.TableHead head =
+        latestTimeId > table.state().headSnapshotId()
+            ? table.handle().readHead()
+            : new TableHandle.TableHead(table.state(), table.snapshot());
+    if (end == null) {
+      endId = Math.max(endId, latestTimeId);
+    }
     if (after != null) {
-      afterId = PositionArgument.resolvePosition(table, after);
       if (!PositionArgument.isTime(after)) {
         table.state().checkPosition(tableId, afterId);
       }
-      table.state().checkChangelogRange(afterId, Math.max(afterId, endId));
+      head.state().checkChangelogRange(afterId, Math.max(afterId, endId));
       if (endId < afterId) {
         throw FoldlakeException.invalidArgument(
             "end_snapshot_id=%d is before after_snapshot_id=%d", endId, afterId);
@@ -206,7 +231,7 @@ final class QueryCatalog implements AutoCloseable {
     return new ChangesSource(
         changelogs,
         table.handle(),
-        table.snapshot().getDefinition().revertColumnsTo(endId),
+        head.snapshot().getDefinition().revertColumnsTo(endId),
         afterId,
         endId);
   }

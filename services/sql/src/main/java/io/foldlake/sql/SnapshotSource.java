@@ -76,7 +76,7 @@ record SnapshotSource(
           .toList();
     }
     Snapshot snapshot = catalog.openSnapshot(table, snapshotId).getSnapshot();
-    Snapshot head = catalog.resolveTable(table.getTableName()).snapshot();
+    Snapshot head = catalog.getHead(table);
     // The gateway does not know the owners' cores, and assumes its own.
     int coreCount = Runtime.getRuntime().availableProcessors();
     // A second stream overlaps the reads from disk, but would have groups or first rows of its own.

@@ -1,5 +1,7 @@
 package io.foldlake.sql;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.Column;
 import io.foldlake.format.ColumnDefinition;
@@ -74,11 +76,29 @@ final class SystemTable<T> implements RowSource {
         .addTime("created_at", steps, TableState::createdAtMillis);
   }
 
+  private record TimedSnapshot(long snapshotId, long timestampMillis) {}
+
   static RowSource listSnapshots(TableHandle table, TableState state) {
-    return new SystemTable<>(
-            LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId()).boxed().toList())
-        .addInteger("snapshot_id", snapshotId -> snapshotId)
-        .addTime("committed_at", table.getClockSteps(), table::getTimestampMillis);
+    return new SystemTable<TimedSnapshot>(
+            state.headSnapshotId() - state.snapshotFloor() + 1,
+            _ ->
+                LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId())
+                    .boxed()
+                    .flatMap(snapshotId -> readTimestamp(table, snapshotId)))
+        .addInteger("snapshot_id", TimedSnapshot::snapshotId)
+        .addTime("committed_at", table.getClockSteps(), TimedSnapshot::timestampMillis);
+  }
+
+  /** Returns nothing for a snapshot that has expired since the query began. */
+  private static Stream<TimedSnapshot> readTimestamp(TableHandle table, long snapshotId) {
+    try {
+      return Stream.of(new TimedSnapshot(snapshotId, table.getTimestampMillis(snapshotId)));
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+        throw e;
+      }
+      return Stream.empty();
+    }
   }
 
   static RowSource listFiles(String tableId, Snapshot snapshot) {

@@ -598,4 +598,47 @@ class AccessControlTest {
             name -> Stream.concat(Stream.of(name), listFileNames(directory.resolve(name)).stream()))
         .toList();
   }
+
+  private StockFlightClient openReader(String tokenName, String table) {
+    return cluster.openStockClient(
+        1, cluster.admin.createToken(tokenName, Map.of(table, "read")).token());
+  }
+
+  private static String getActionOutcome(StockFlightClient client, String action, String fields) {
+    return getOutcome(client, _ -> client.runAction(action, "{" + fields + "}"));
+  }
+
+  @Test
+  void letsOnlyItsTokenNameOrAnAdministratorChangeAConsumerOrPin() {
+    cluster.createTable("owned", ROWS);
+    String consumer = "'table':'owned','consumer':'billing'";
+    String position = consumer + ",'snapshot_id':0";
+    String pin = "'table':'owned','pin':'export'";
+    try (StockFlightClient job = openReader("job", "owned");
+        StockFlightClient replacement = openReader("job", "owned");
+        StockFlightClient analyst = openReader("analyst", "owned");
+        StockFlightClient admin = cluster.openStockClient(0, cluster.adminToken)) {
+      assertThat(
+              List.of(
+                  getActionOutcome(job, "set_consumer", position),
+                  getActionOutcome(job, "pin_snapshot", pin + ",'snapshot_id':0"),
+                  getActionOutcome(admin, "set_consumer", position)))
+          .containsOnly("OK");
+      assertThat(
+              List.of(
+                  getActionOutcome(analyst, "set_consumer", position),
+                  getActionOutcome(analyst, "delete_consumer", consumer),
+                  getActionOutcome(analyst, "pin_snapshot", pin + ",'snapshot_id':1"),
+                  getActionOutcome(analyst, "unpin_snapshot", pin),
+                  getActionOutcome(job, "set_consumer", position + ",'owner':'analyst'")))
+          .containsOnly("PERMISSION_DENIED");
+      assertThat(
+              List.of(
+                  getActionOutcome(replacement, "set_consumer", position),
+                  getActionOutcome(replacement, "unpin_snapshot", pin),
+                  getActionOutcome(admin, "set_consumer", position + ",'owner':'analyst'"),
+                  getActionOutcome(analyst, "delete_consumer", consumer)))
+          .containsOnly("OK");
+    }
+  }
 }

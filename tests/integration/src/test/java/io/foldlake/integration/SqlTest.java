@@ -300,6 +300,8 @@ class SqlTest extends RunningClusterTest {
           List.of(
               "at_snapshot('history', 99)",
               "at_time('history', '2001-01-01')",
+              "at_time('history', now() + INTERVAL 1 HOUR)",
+              "changes('history', 0, now() + INTERVAL 1 HOUR)",
               "at_tag('history', 'absent')",
               "changes('history', 0, 99)")) {
         assertThatThrownBy(() -> runQuery(connection, "FROM " + source))

@@ -285,12 +285,12 @@ class SqlValuesTest {
   @Test
   void infersParametersOfExpressionsAndTableFunctions() throws SQLException {
     var assertions = new SoftAssertions();
-    Timestamp future = parseTimestamp("2200-01-01T00:00:00Z");
+    Timestamp now = new Timestamp(System.currentTimeMillis());
     compareWithLiterals(assertions, "SELECT i8 FROM numbers WHERE i8 = ? AND 'é' != ''", 300);
     compareWithLiterals(
         assertions, "SELECT 'é', i32 FROM at_snapshot('numbers', ?) WHERE i32 = ?", 1L, 300);
     compareWithLiterals(
-        assertions, "SELECT count(*) FROM at_time('numbers', ?) WHERE i64 >= ?", future, 1.5);
+        assertions, "SELECT count(*) FROM at_time('numbers', ?) WHERE i64 >= ?", now, 1.5);
     compareWithLiterals(
         assertions,
         "SELECT i8 FROM changes('numbers', ? - 1, ?) WHERE large_id = ?",

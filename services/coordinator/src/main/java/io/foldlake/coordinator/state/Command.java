@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.ClockSteps;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.SuspendTable.class),
   @JsonSubTypes.Type(Command.UpdateHead.class),
   @JsonSubTypes.Type(Command.RaiseFloors.class),
+  @JsonSubTypes.Type(Command.RaiseTimestampFloor.class),
   @JsonSubTypes.Type(Command.AdvanceCollectionEpoch.class),
   @JsonSubTypes.Type(Command.SetConsumer.class),
   @JsonSubTypes.Type(Command.DeleteConsumer.class),
@@ -79,7 +82,20 @@ public sealed interface Command {
   record SuspendTable(String tableId, long term, long maintenanceMillis) implements TableCommand {}
 
   record UpdateHead(
-      String tableId, long term, long snapshotId, String manifestName, long minimumEpoch)
+      String tableId,
+      long term,
+      long snapshotId,
+      String manifestName,
+      long minimumEpoch,
+      @Nullable Long expectedRenameCount)
+      implements TableCommand {
+    public UpdateHead(
+        String tableId, long term, long snapshotId, String manifestName, long minimumEpoch) {
+      this(tableId, term, snapshotId, manifestName, minimumEpoch, null);
+    }
+  }
+
+  record RaiseTimestampFloor(String tableId, long term, long timestampFloor)
       implements TableCommand {}
 
   record RaiseFloors(
@@ -93,31 +109,74 @@ public sealed interface Command {
   record AdvanceCollectionEpoch(String tableId, long term, long orphanFloor)
       implements TableCommand {}
 
+  /** A {@code requester} is null in the entries of format versions 1 to 3. */
   record SetConsumer(
       String tableId,
       String consumerName,
       long snapshotId,
       @Nullable Long expectedVersion,
-      boolean keepsSnapshot)
+      boolean keepsSnapshot,
+      @Nullable Requester requester)
       implements TableCommand {
     public SetConsumer(
         String tableId, String consumerName, long snapshotId, @Nullable Long expectedVersion) {
-      this(tableId, consumerName, snapshotId, expectedVersion, false);
+      this(tableId, consumerName, snapshotId, expectedVersion, false, null);
     }
   }
 
-  record DeleteConsumer(String tableId, String consumerName, @Nullable Long expectedVersion)
-      implements TableCommand {}
+  record DeleteConsumer(
+      String tableId,
+      String consumerName,
+      @Nullable Long expectedVersion,
+      @Nullable Requester requester)
+      implements TableCommand {
+    public DeleteConsumer(String tableId, String consumerName, @Nullable Long expectedVersion) {
+      this(tableId, consumerName, expectedVersion, null);
+    }
+  }
 
-  record SetPin(String tableId, String pinId, long snapshotId, long leaseMillis)
-      implements TableCommand {}
+  /** {@code kind} is null for an Iceberg load, and in the entries of format versions 1 to 3. */
+  record SetPin(
+      String tableId,
+      String pinId,
+      long snapshotId,
+      long leaseMillis,
+      @Nullable PinKind kind,
+      @Nullable Long expectedVersion,
+      @Nullable Requester requester)
+      implements TableCommand {
+    public SetPin(String tableId, String pinId, long snapshotId, long leaseMillis) {
+      this(tableId, pinId, snapshotId, leaseMillis, null, null, null);
+    }
+  }
 
-  record DeletePin(String tableId, String pinId) implements TableCommand {}
+  record DeletePin(
+      String tableId, String pinId, @Nullable Long expectedVersion, @Nullable Requester requester)
+      implements TableCommand {
+    public DeletePin(String tableId, String pinId) {
+      this(tableId, pinId, null, null);
+    }
+  }
 
-  record CreateTag(String tableId, String tagName, long snapshotId) implements TableCommand {}
+  record CreateTag(String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion)
+      implements TableCommand {
+    public CreateTag(String tableId, String tagName, long snapshotId) {
+      this(tableId, tagName, snapshotId, null);
+    }
+  }
 
-  record DeleteTag(String tableId, String tagName, @Nullable Long snapshotId)
-      implements TableCommand {}
+  /** {@code recordsDeletion} is false in the entries of format versions 1 to 3. */
+  record DeleteTag(
+      String tableId,
+      String tagName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion,
+      boolean recordsDeletion)
+      implements TableCommand {
+    public DeleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
+      this(tableId, tagName, snapshotId, null, false);
+    }
+  }
 
   record PutToken(TokenState token) implements Command {}
 

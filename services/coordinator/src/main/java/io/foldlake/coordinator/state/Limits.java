@@ -52,6 +52,7 @@ public final class Limits {
       case Command.SetNodeDraining set -> checkName("nodeId", set.nodeId());
       case Command.RemoveNode remove -> checkName("nodeId", remove.nodeId());
       case Command.RaiseFloors _,
+          Command.RaiseTimestampFloor _,
           Command.SuspendTable _,
           Command.AdvanceCollectionEpoch _,
           Command.SetPlacement _,

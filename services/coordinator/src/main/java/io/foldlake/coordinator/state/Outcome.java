@@ -10,14 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isApplied false if the command failed or its condition did not hold
  * @param table the table after the command, for the commands that return it
+ * @param nameVersion the version of the consumer, tag or pin that the command names, after it
  */
 public record Outcome(
     boolean isApplied,
     @Nullable TableState table,
     @Nullable ErrorCode errorCode,
-    String errorDetail) {
+    String errorDetail,
+    long nameVersion) {
   static final Outcome APPLIED = new Outcome(true, null, null, "");
   static final Outcome NOT_APPLIED = new Outcome(false, null, null, "");
+
+  public Outcome(
+      boolean isApplied,
+      @Nullable TableState table,
+      @Nullable ErrorCode errorCode,
+      String errorDetail) {
+    this(isApplied, table, errorCode, errorDetail, 0);
+  }
 
   static Outcome createFailure(ErrorCode code, String detail) {
     return new Outcome(false, null, code, detail);

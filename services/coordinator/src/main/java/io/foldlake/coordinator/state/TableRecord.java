@@ -5,9 +5,13 @@ import static io.foldlake.coordinator.state.Limits.checkCapacity;
 import io.foldlake.cluster.TableAssignment;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
 import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +27,13 @@ final class TableRecord {
   /** Lets one maintenance pass follow many updates of a consumer that catches up. */
   private static final long RELEASE_DELAY_MILLIS = 10_000;
 
-  record Pin(long snapshotId, long renewedAtMillis, long leaseMillis) {
+  record Pin(
+      long snapshotId,
+      long renewedAtMillis,
+      long leaseMillis,
+      @Nullable PinKind kind,
+      long version,
+      @Nullable String owner) {
     /** A backward clock jump also ends the lease, so that it cannot block expiry indefinitely. */
     boolean hasExpired(long timeMillis) {
       return Math.abs(timeMillis - renewedAtMillis) > leaseMillis;
@@ -38,10 +48,23 @@ final class TableRecord {
       SortedMap<String, Pin> pins,
       long modifiedVersion,
       long assignedVersion,
-      long maintenanceMillis) {}
+      long maintenanceMillis,
+      DeletionVersions.@Nullable Image deletions) {
+    Image(
+        TableState state,
+        SortedMap<String, Pin> pins,
+        long modifiedVersion,
+        long assignedVersion,
+        long maintenanceMillis) {
+      this(state, pins, modifiedVersion, assignedVersion, maintenanceMillis, null);
+    }
+  }
 
   private final TableState initialState;
   private final SortedMap<String, Pin> pins;
+  private final DeletionVersions deletions;
+  private List<Long> pinnedSnapshotIds;
+  private long timestampFloor;
   private String tableName;
   private long renameCount;
   private long maxDroppedSnapshotId;
@@ -62,6 +85,14 @@ final class TableRecord {
   TableRecord(Image image) {
     initialState = image.state();
     pins = new TreeMap<>(image.pins());
+    // The files of a snapshot that a restored state does not keep can be deleted already.
+    pins.values()
+        .removeIf(pin ->
+            pin.kind() == PinKind.SINGLE_SNAPSHOT
+                && !image.state().listKeptSnapshotIds().contains(pin.snapshotId()));
+    pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+    deletions = new DeletionVersions(image.deletions(), initialState.deletionVersion());
+    timestampFloor = initialState.timestampFloor();
     tableName = image.state().tableName();
     renameCount = initialState.renameCount();
     maxDroppedSnapshotId = image.state().maxDroppedSnapshotId();
@@ -99,7 +130,10 @@ final class TableRecord {
             new TreeMap<>(),
             new TreeMap<>(),
             maxDroppedSnapshotId,
-            0);
+            0,
+            0,
+            0,
+            List.of());
     return new TableRecord(
         new Image(state, new TreeMap<>(), version, version, TableAssignment.NEVER_MILLIS));
   }
@@ -110,7 +144,11 @@ final class TableRecord {
     SortedMap<String, ConsumerPosition> positions = new TreeMap<>(state.consumers());
     positions.replaceAll((_, position) ->
         new ConsumerPosition(
-            position.snapshotId(), position.updatedAtMillis(), version, position.keepsSnapshot()));
+            position.snapshotId(),
+            position.updatedAtMillis(),
+            version,
+            position.keepsSnapshot(),
+            position.owner()));
     table.consumers = Collections.unmodifiableSortedMap(positions);
     return table;
   }
@@ -154,7 +192,10 @@ final class TableRecord {
         consumers,
         tags,
         maxDroppedSnapshotId,
-        renameCount);
+        renameCount,
+        timestampFloor,
+        deletions.getLatestVersion(),
+        pinnedSnapshotIds);
   }
 
   TableAssignment getAssignment() {
@@ -182,7 +223,12 @@ final class TableRecord {
 
   Image createImage() {
     return new Image(
-        getState(), new TreeMap<>(pins), modifiedVersion, assignedVersion, maintenanceMillis);
+        getState(),
+        new TreeMap<>(pins),
+        modifiedVersion,
+        assignedVersion,
+        maintenanceMillis,
+        deletions.createImage());
   }
 
   Outcome applyCommand(Command.TableCommand command, long timeMillis, long version) {
@@ -194,23 +240,15 @@ final class TableRecord {
           case Command.RaiseTerm raise -> createOutcome(raiseTerm(raise, version));
           case Command.UpdateHead update -> createOutcome(updateHead(update));
           case Command.RaiseFloors raise -> createOutcome(raiseFloors(raise, timeMillis));
-          case Command.AdvanceCollectionEpoch advance -> createOutcome(advanceEpoch(advance));
-          case Command.SetConsumer set -> createOutcome(setConsumer(set, timeMillis, version));
-          case Command.DeleteConsumer delete ->
-              createOutcome(replaceConsumer(delete.consumerName(), delete.expectedVersion(), null));
-          case Command.SetPin set -> setPin(set, timeMillis);
-          case Command.DeletePin delete -> {
-            pins.remove(delete.pinId());
-            yield Outcome.APPLIED;
-          }
+          case Command.AdvanceCollectionEpoch advance ->
+              createOutcome(advanceEpoch(advance, timeMillis));
+          case Command.RaiseTimestampFloor raise -> createOutcome(raiseTimestampFloor(raise));
+          case Command.SetConsumer set -> setConsumer(set, timeMillis, version);
+          case Command.DeleteConsumer delete -> deleteConsumer(delete, version);
+          case Command.SetPin set -> setPin(set, timeMillis, version);
+          case Command.DeletePin delete -> deletePin(delete, timeMillis, version);
           case Command.CreateTag create -> createTag(create);
-          case Command.DeleteTag delete -> {
-            if (delete.snapshotId() == null
-                || delete.snapshotId().equals(tags.get(delete.tagName()))) {
-              tags = replaceEntry(tags, delete.tagName(), null);
-            }
-            yield Outcome.APPLIED;
-          }
+          case Command.DeleteTag delete -> deleteTag(delete, version);
         };
     if (outcome.isApplied()) {
       modifiedVersion = version;
@@ -270,7 +308,8 @@ final class TableRecord {
   private boolean updateHead(Command.UpdateHead command) {
     if (command.term() != term
         || command.snapshotId() != headSnapshotId + 1
-        || command.minimumEpoch() < orphanFloor) {
+        || command.minimumEpoch() < orphanFloor
+        || isOutdated(command.expectedRenameCount(), renameCount)) {
       return false;
     }
     headSnapshotId = command.snapshotId();
@@ -282,10 +321,12 @@ final class TableRecord {
     if (command.term() != term) {
       return false;
     }
-    pins.values().removeIf(pin -> pin.hasExpired(timeMillis));
+    removeExpiredPins(timeMillis);
     long snapshotLimit = Math.min(command.snapshotFloor(), headSnapshotId);
     for (Pin pin : pins.values()) {
-      snapshotLimit = Math.min(snapshotLimit, pin.snapshotId());
+      if (pin.kind() != PinKind.SINGLE_SNAPSHOT) {
+        snapshotLimit = Math.min(snapshotLimit, pin.snapshotId());
+      }
     }
     snapshotFloor = Math.max(snapshotFloor, snapshotLimit);
     long changelogLimit = Math.min(command.changelogFloor(), snapshotFloor);
@@ -298,52 +339,181 @@ final class TableRecord {
     return true;
   }
 
-  private boolean advanceEpoch(Command.AdvanceCollectionEpoch command) {
+  private boolean advanceEpoch(Command.AdvanceCollectionEpoch command, long timeMillis) {
     if (command.term() != term) {
       return false;
     }
     orphanFloor = Math.max(orphanFloor, Math.min(command.orphanFloor(), collectionEpoch));
     collectionEpoch++;
+    if (!pinnedSnapshotIds.isEmpty()) {
+      // The floors of an idle table do not rise, and a failed gateway does not delete its pins.
+      removeExpiredPins(timeMillis);
+    }
     return true;
   }
 
-  private boolean setConsumer(Command.SetConsumer command, long timeMillis, long version) {
+  private boolean raiseTimestampFloor(Command.RaiseTimestampFloor command) {
+    if (command.term() != term) {
+      return false;
+    }
+    timestampFloor = Math.max(timestampFloor, command.timestampFloor());
+    return true;
+  }
+
+  private Outcome setConsumer(Command.SetConsumer command, long timeMillis, long version) {
     checkSnapshot(command.snapshotId(), "changelogFloor", changelogFloor);
     if (command.keepsSnapshot() && !getState().isSnapshotKept(command.snapshotId())) {
       checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
     }
     checkCapacity("consumerCount", consumers, command.consumerName(), Limits.MAX_CONSUMER_COUNT);
-    return replaceConsumer(
-        command.consumerName(),
-        command.expectedVersion(),
-        new ConsumerPosition(command.snapshotId(), timeMillis, version, command.keepsSnapshot()));
-  }
-
-  private boolean replaceConsumer(
-      String name, @Nullable Long expectedVersion, @Nullable ConsumerPosition position) {
-    if (expectedVersion != null && expectedVersion != getState().getConsumerVersion(name)) {
-      return false;
+    String subject = "consumer=" + command.consumerName();
+    ConsumerPosition previous = consumers.get(command.consumerName());
+    String owner =
+        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
+    if (isOutdated(command.expectedVersion(), previousVersion)) {
+      return createNameOutcome(false, previousVersion);
     }
-    consumers = replaceEntry(consumers, name, position);
-    return true;
+    consumers =
+        replaceEntry(
+            consumers,
+            command.consumerName(),
+            new ConsumerPosition(
+                command.snapshotId(), timeMillis, version, command.keepsSnapshot(), owner));
+    return createNameOutcome(true, version);
   }
 
-  private Outcome setPin(Command.SetPin command, long timeMillis) {
-    checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
+  private Outcome deleteConsumer(Command.DeleteConsumer command, long version) {
+    String subject = "consumer=" + command.consumerName();
+    ConsumerPosition previous = consumers.get(command.consumerName());
+    var _ =
+        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
+    if (isOutdated(command.expectedVersion(), previousVersion)) {
+      return createNameOutcome(false, previousVersion);
+    }
+    consumers = replaceEntry(consumers, command.consumerName(), null);
+    return finishDeletion(subject, command.requester() != null, version);
+  }
+
+  /** Entries of format versions 1 to 3 record nothing, so that their replay is unchanged. */
+  private Outcome finishDeletion(String subject, boolean recordsDeletion, long version) {
+    if (recordsDeletion) {
+      deletions.recordDeletion(subject, version);
+    }
+    return createNameOutcome(true, deletions.getVersion(subject));
+  }
+
+  private static Outcome createNameOutcome(boolean isApplied, long nameVersion) {
+    return new Outcome(isApplied, null, null, "", nameVersion);
+  }
+
+  private static boolean isOutdated(@Nullable Long expected, long actual) {
+    return expected != null && expected != actual;
+  }
+
+  private static @Nullable String authorizeChange(
+      @Nullable Requester requester, String subject, @Nullable String owner) {
+    return Objects.requireNonNullElse(requester, Requester.UNRESTRICTED)
+        .authorizeChange(subject, owner);
+  }
+
+  private Outcome setPin(Command.SetPin command, long timeMillis, long version) {
+    if (command.kind() != PinKind.SINGLE_SNAPSHOT
+        || !getState().listKeptSnapshotIds().contains(command.snapshotId())) {
+      checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
+    }
     if (command.leaseMillis() <= 0) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "leaseMillis=%d must be positive".formatted(command.leaseMillis()));
     }
-    if (pins.size() >= Limits.MAX_PIN_COUNT) {
-      pins.values().removeIf(pin -> pin.hasExpired(timeMillis));
+    String subject = "pin=" + command.pinId();
+    Pin previous = findLivePin(command.pinId(), timeMillis);
+    String owner =
+        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
+    if (isOutdated(command.expectedVersion(), previousVersion)) {
+      return createNameOutcome(false, previousVersion);
     }
-    checkCapacity("pinCount", pins, command.pinId(), Limits.MAX_PIN_COUNT);
-    pins.put(command.pinId(), new Pin(command.snapshotId(), timeMillis, command.leaseMillis()));
-    return Outcome.APPLIED;
+    if (pins.size() >= Limits.MAX_PIN_COUNT) {
+      removeExpiredPins(timeMillis);
+      if (!pins.containsKey(command.pinId())) {
+        long pinCount = pins.values().stream().filter(pin -> pin.kind() == command.kind()).count();
+        Limits.checkLimit("pinCount", pinCount + 1, Limits.MAX_PIN_COUNT);
+      }
+    }
+    long pinVersion = command.kind() == PinKind.CLIENT ? version : 0;
+    pins.put(
+        command.pinId(),
+        new Pin(
+            command.snapshotId(),
+            timeMillis,
+            command.leaseMillis(),
+            command.kind(),
+            pinVersion,
+            owner));
+    if (command.kind() == PinKind.SINGLE_SNAPSHOT) {
+      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+    }
+    return createNameOutcome(true, pinVersion);
   }
 
+  private Outcome deletePin(Command.DeletePin command, long timeMillis, long version) {
+    String subject = "pin=" + command.pinId();
+    Pin previous = findLivePin(command.pinId(), timeMillis);
+    var _ =
+        authorizeChange(command.requester(), subject, previous == null ? null : previous.owner());
+    long previousVersion = previous == null ? deletions.getVersion(subject) : previous.version();
+    if (isOutdated(command.expectedVersion(), previousVersion)) {
+      return createNameOutcome(false, previousVersion);
+    }
+    Pin removed = pins.remove(command.pinId());
+    if (removed != null && removed.kind() == PinKind.SINGLE_SNAPSHOT) {
+      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+      if (!getState().isSnapshotKept(removed.snapshotId())) {
+        scheduleMaintenance(timeMillis + RELEASE_DELAY_MILLIS, version);
+      }
+    }
+    return finishDeletion(subject, command.requester() != null, version);
+  }
+
+  private @Nullable Pin findLivePin(String pinId, long timeMillis) {
+    Pin pin = pins.get(pinId);
+    return pin == null || pin.hasExpired(timeMillis) ? null : pin;
+  }
+
+  private void removeExpiredPins(long timeMillis) {
+    if (pins.values().removeIf(pin -> pin.hasExpired(timeMillis))) {
+      pinnedSnapshotIds = listPinnedSnapshotIds(pins);
+    }
+  }
+
+  private static List<Long> listPinnedSnapshotIds(SortedMap<String, Pin> pins) {
+    return pins.values().stream()
+        .filter(pin -> pin.kind() == PinKind.SINGLE_SNAPSHOT)
+        .map(Pin::snapshotId)
+        .distinct()
+        .toList();
+  }
+
+  private Outcome deleteTag(Command.DeleteTag command, long version) {
+    String subject = "tag=" + command.tagName();
+    if (isOutdated(command.expectedVersion(), deletions.getVersion(subject))) {
+      return createNameOutcome(false, deletions.getVersion(subject));
+    }
+    if (command.snapshotId() == null || command.snapshotId().equals(tags.get(command.tagName()))) {
+      tags = replaceEntry(tags, command.tagName(), null);
+    }
+    return finishDeletion(subject, command.recordsDeletion(), version);
+  }
+
+  /** A tag cannot move, so only a deletion changes the version of its name. */
   private Outcome createTag(Command.CreateTag command) {
+    long tagVersion = deletions.getVersion("tag=" + command.tagName());
+    if (isOutdated(command.expectedVersion(), tagVersion)) {
+      return createNameOutcome(false, tagVersion);
+    }
     Long taggedSnapshotId = tags.get(command.tagName());
     if (taggedSnapshotId == null) {
       checkSnapshot(command.snapshotId(), "snapshotFloor", snapshotFloor);
@@ -355,7 +525,7 @@ final class TableRecord {
           "Tag %s of table %s already names snapshotId=%d, not %d"
               .formatted(command.tagName(), tableName, taggedSnapshotId, command.snapshotId()));
     }
-    return Outcome.APPLIED;
+    return createNameOutcome(true, tagVersion);
   }
 
   private void checkSnapshot(long snapshotId, String floorName, long floor) {

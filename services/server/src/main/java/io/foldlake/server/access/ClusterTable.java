@@ -51,7 +51,7 @@ final class ClusterTable implements TableHandle {
   private final HeadTracker headTracker = new HeadTracker();
   private final CommitterChannel channel;
   private final SnapshotResolver resolver;
-  private final SnapshotPins pins;
+  private final OpenSnapshots pins;
   private final LookupBatcher lookups;
   private final StagingCommitBuilder.Target commitTarget;
 
@@ -65,8 +65,8 @@ final class ClusterTable implements TableHandle {
     this.table = table;
     this.counters = counters;
     channel = new CommitterChannel(context, table, headTracker, openChannels);
-    resolver = new SnapshotResolver(context.coordinator(), table, headTracker);
-    pins = new SnapshotPins(context, table.tableId());
+    pins = new OpenSnapshots(context, table.tableId());
+    resolver = new SnapshotResolver(context.coordinator(), table, headTracker, pins);
     lookups =
         new LookupBatcher(context.scheduler(), resolver, new LookupRouter(context, table, channel));
     commitTarget =
@@ -159,6 +159,14 @@ final class ClusterTable implements TableHandle {
         : openLazyReader(snapshotId);
   }
 
+  @Override
+  public PinnedHead openHead() {
+    return resolver.retryLatest(() -> {
+      TableHead head = resolver.readHead();
+      return new PinnedHead(head.state(), pinSnapshot(head.state(), head.snapshot()));
+    });
+  }
+
   private SnapshotReader openLazyReader(@Nullable Long requestedId) {
     TableState state = resolver.readState();
     long snapshotId = requestedId == null ? state.headSnapshotId() : requestedId;
@@ -175,13 +183,8 @@ final class ClusterTable implements TableHandle {
   }
 
   private SnapshotReader pinSnapshot(TableState state, Snapshot snapshot) {
-    long snapshotId = snapshot.getSnapshotId();
-    if (state.isSnapshotKept(snapshotId)) {
-      return new PinnedSnapshotReader(table.engine(), resolver, snapshot, () -> {});
-    }
-    pins.pinSnapshot(snapshotId);
     return new PinnedSnapshotReader(
-        table.engine(), resolver, snapshot, () -> pins.unpinSnapshot(snapshotId));
+        table.engine(), resolver, snapshot, pins.pinSnapshot(state, snapshot.getSnapshotId()));
   }
 
   @Override
@@ -289,6 +292,12 @@ final class ClusterTable implements TableHandle {
   @Override
   public void expireSnapshots() {
     runMaintenance(CommitterProtocol.MaintenanceTask.EXPIRE);
+  }
+
+  @Override
+  public void raiseTimestampFloor(Duration delay) {
+    context.scheduler().sleep(delay);
+    runMaintenance(CommitterProtocol.MaintenanceTask.RAISE_TIMESTAMP_FLOOR);
   }
 
   private @Nullable String findCommitterNode() {

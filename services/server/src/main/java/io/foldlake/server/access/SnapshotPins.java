@@ -2,6 +2,7 @@ package io.foldlake.server.access;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.PinKind;
 import io.foldlake.server.ServerContext;
 import java.time.Duration;
 import java.util.PriorityQueue;
@@ -11,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One lease in the coordinator that keeps all snapshots that this gateway's scans of one table have
- * open. Thread-safe.
+ * One lease in the coordinator, on the earliest of the snapshots that this gateway's reads of one
+ * table have registered. Thread-safe.
  */
 final class SnapshotPins {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPins.class);
@@ -23,13 +24,15 @@ final class SnapshotPins {
   private final ServerContext context;
   private final String tableId;
   private final String pinId;
+  private final PinKind kind;
   private final ReentrantLock leaseLock = new ReentrantLock();
   private final PriorityQueue<Long> openSnapshotIds = new PriorityQueue<>();
   private @Nullable Long pinnedSnapshotId;
   private long renewalNanos;
 
-  SnapshotPins(ServerContext context, String tableId) {
+  SnapshotPins(ServerContext context, String tableId, PinKind kind) {
     this.context = context;
+    this.kind = kind;
     this.tableId = tableId;
     pinId =
         context.getLocalNodeId() + "-" + Long.toHexString(context.scheduler().generateRandomLong());
@@ -39,7 +42,11 @@ final class SnapshotPins {
   void pinSnapshot(long snapshotId) {
     leaseLock.lock();
     try {
-      if (pinnedSnapshotId == null || snapshotId < pinnedSnapshotId) {
+      if (pinnedSnapshotId != null && isRenewalDue()) {
+        // The lease can have ended during a pause of this node.
+        renewLease();
+      }
+      if (pinnedSnapshotId == null || snapshotId < pinnedSnapshotId || isRenewalDue()) {
         boolean isFirst = pinnedSnapshotId == null;
         setLease(snapshotId);
         if (isFirst) {
@@ -60,18 +67,43 @@ final class SnapshotPins {
     }
   }
 
+  private @Nullable Long findEarliestOpenId() {
+    synchronized (openSnapshotIds) {
+      return openSnapshotIds.peek();
+    }
+  }
+
+  private boolean isRenewalDue() {
+    return context.scheduler().getNanoTime() - renewalNanos >= 0;
+  }
+
+  /** Moves the lease to the earliest open snapshot that has not expired, if there is one. */
+  private void renewLease() {
+    for (Long snapshotId = findEarliestOpenId();
+        snapshotId != null;
+        snapshotId = findEarliestOpenId()) {
+      try {
+        setLease(snapshotId);
+        return;
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
+          throw e;
+        }
+        synchronized (openSnapshotIds) {
+          openSnapshotIds.removeIf(snapshotId::equals);
+        }
+      }
+    }
+  }
+
   private void reviewLease() {
     leaseLock.lock();
     try {
-      Long earliestSnapshotId;
-      synchronized (openSnapshotIds) {
-        earliestSnapshotId = openSnapshotIds.peek();
-      }
-      if (earliestSnapshotId == null) {
+      if (findEarliestOpenId() == null) {
         pinnedSnapshotId = null;
         context.coordinator().deletePin(tableId, pinId);
-      } else if (context.scheduler().getNanoTime() - renewalNanos >= 0) {
-        setLease(earliestSnapshotId);
+      } else if (isRenewalDue()) {
+        renewLease();
       }
     } catch (FoldlakeException e) {
       // A scan that outlives its lease fails with SNAPSHOT_EXPIRED if it needs a deleted file.
@@ -86,7 +118,7 @@ final class SnapshotPins {
 
   private void setLease(long snapshotId) {
     try {
-      context.coordinator().setPin(tableId, pinId, snapshotId, LEASE_DURATION);
+      context.coordinator().setReadPin(tableId, pinId, snapshotId, LEASE_DURATION, kind);
     } catch (FoldlakeException e) {
       throw e.getCode() == ErrorCode.COMMIT_UNKNOWN
           ? new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e)

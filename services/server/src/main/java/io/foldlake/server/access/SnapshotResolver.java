@@ -19,8 +19,14 @@ final class SnapshotResolver {
   private final Coordinator coordinator;
   private final LocalTable table;
   private final HeadTracker headTracker;
+  private final OpenSnapshots openSnapshots;
 
-  SnapshotResolver(Coordinator coordinator, LocalTable table, HeadTracker headTracker) {
+  SnapshotResolver(
+      Coordinator coordinator,
+      LocalTable table,
+      HeadTracker headTracker,
+      OpenSnapshots openSnapshots) {
+    this.openSnapshots = openSnapshots;
     this.coordinator = coordinator;
     this.table = table;
     this.headTracker = headTracker;
@@ -128,7 +134,9 @@ final class SnapshotResolver {
           "table=%s snapshot_id=%d is after the latest snapshot_id=%d"
               .formatted(table.tableName(), snapshotId, state.headSnapshotId()));
     }
-    if (snapshotId < state.snapshotFloor() && !state.isSnapshotKept(snapshotId)) {
+    if (snapshotId < state.snapshotFloor()
+        && !state.isSnapshotKept(snapshotId)
+        && !openSnapshots.isSnapshotKept(state, snapshotId)) {
       throw new FoldlakeException(
           ErrorCode.SNAPSHOT_EXPIRED,
           "table=%s snapshot_id=%d is before earliest_snapshot_id=%d"

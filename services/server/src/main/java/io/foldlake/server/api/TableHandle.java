@@ -15,6 +15,7 @@ import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.scan.ScanPlan;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,11 @@ public interface TableHandle {
   record TableHead(TableState state, Snapshot snapshot) {}
 
   TableHead readHead();
+
+  /** The coordinator's state, and a reader of its latest snapshot, which the caller closes. */
+  record PinnedHead(TableState state, SnapshotReader reader) {}
+
+  PinnedHead openHead();
 
   /** Begins a commit of rows in the latest schema. */
   default CommitBuilder beginCommit(@Nullable String writerId, long sequence) {
@@ -151,4 +157,10 @@ public interface TableHandle {
 
   /** Raises the floors as far as the options allow, and deletes expired objects and orphans. */
   void expireSnapshots();
+
+  /**
+   * Has the committer raise {@link TableState#timestampFloor} to its current time, after {@code
+   * delay}.
+   */
+  void raiseTimestampFloor(Duration delay);
 }

@@ -68,6 +68,7 @@ final class Committer {
   private final CommitQueue queue;
   private final AdmissionControl admission;
   private final RestoreGate restoreGate;
+  private final SnapshotTimestamps timestamps;
   private final OwnerAssignment assignment;
   private final CompactionTracker compactions;
   private final TableMaintenance maintenance;
@@ -140,6 +141,7 @@ final class Committer {
     queue = new CommitQueue(retryNanos);
     admission = new AdmissionControl(table.initialDefinition().bucketCount(), retryNanos);
     restoreGate = new RestoreGate(head.getSnapshotId(), retryNanos);
+    timestamps = new SnapshotTimestamps(context, state, head);
     assignment = new OwnerAssignment(context, table, settings.bytesPerOwner());
     compactions = new CompactionTracker(context, this::wakeUp);
     maintenance =
@@ -213,6 +215,10 @@ final class Committer {
       maintenance.expireAndCollect();
       return;
     }
+    if (task == CommitterProtocol.MaintenanceTask.RAISE_TIMESTAMP_FLOOR) {
+      observeState(timestamps.raiseFloor());
+      return;
+    }
     CompletableFuture<Empty> completion = new CompletableFuture<>();
     compactionRequests.add(completion);
     wakeUp();
@@ -245,6 +251,7 @@ final class Committer {
       LOG.error(describeStop(), e);
     } finally {
       isStopping = true;
+      timestamps.endPublication(false);
       maintenance.close();
       endLargeCommit();
       refuseAfterStop(pendingCommits);
@@ -316,6 +323,8 @@ final class Committer {
       if (!runLargeAttempt(head)) {
         runGroupAttempt(head);
       }
+      // A head update with an unknown outcome ends the committer before this line.
+      timestamps.endPublication(true);
       pendingCommits.removeIf(PendingCommit::isResolved);
     }
     return waitNanos;
@@ -566,7 +575,7 @@ final class Committer {
     }
     SnapshotDelta delta =
         new SnapshotDelta(
-            Math.max(context.membership().getClusterTimeMillis(), head.getTimestampMillis()),
+            timestamps.beginPublication(),
             result.buckets(),
             result.changelogFiles(),
             group.createWriterCommits(),

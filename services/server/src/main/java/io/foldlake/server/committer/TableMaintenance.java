@@ -288,12 +288,12 @@ final class TableMaintenance implements AutoCloseable {
   }
 
   /** A recovery then knows the floors, and the consumer positions that allowed them. */
-  private void tryCopyCatalog() {
+  static void tryCopyCatalog(ServerContext context, String tableId) {
     try {
-      context.coordinator().copyCatalog(table.tableId());
+      context.coordinator().copyCatalog(tableId);
     } catch (FoldlakeException e) {
-      // Expiry must continue on a full disk.
-      LOG.info("cannot store the floors of table={}: {}", table.tableName(), e.getMessage());
+      // Expiry and reads must continue on a full disk.
+      LOG.info("cannot store the floors of tableId={}: {}", tableId, e.getMessage());
     }
   }
 
@@ -304,7 +304,7 @@ final class TableMaintenance implements AutoCloseable {
     previousFloors = retention.getFloors();
     if (retention.snapshotFloor() > previous.snapshotFloor()
         || retention.changelogFloor() > previous.changelogFloor()) {
-      tryCopyCatalog();
+      tryCopyCatalog(context, table.tableId());
       collector.deleteExpiredObjects(previous, retention);
     }
   }

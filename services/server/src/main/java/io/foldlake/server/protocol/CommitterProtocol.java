@@ -178,10 +178,11 @@ public final class CommitterProtocol {
   /** Reports that an owner has a compaction to install. */
   public record CompactionNotice(String tableId, String ownerNodeId) {}
 
-  /** A task that runs on request as well as by itself. */
+  /** A task that runs on request. */
   public enum MaintenanceTask {
     COMPACT,
-    EXPIRE
+    EXPIRE,
+    RAISE_TIMESTAMP_FLOOR
   }
 
   /** Asks for the latest comparison of a table with the store, or for a new one. */

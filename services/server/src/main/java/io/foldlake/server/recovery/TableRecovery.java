@@ -292,7 +292,8 @@ final class TableRecovery {
             position.version(),
             position.keepsSnapshot()
                 && position.snapshotId() >= changelogFloor
-                && isComplete(head, headId, headId, List.of(position.snapshotId()))));
+                && isComplete(head, headId, headId, List.of(position.snapshotId())),
+            position.owner()));
     return new TableState(
         copy.tableId(),
         copy.tableName(),
@@ -310,7 +311,10 @@ final class TableRecovery {
         consumers,
         tags,
         copy.maxDroppedSnapshotId(),
-        copy.renameCount());
+        copy.renameCount(),
+        copy.timestampFloor(),
+        copy.deletionVersion(),
+        List.of());
   }
 
   /** Returns the manifests that can have been published after the copy, the latest first. */

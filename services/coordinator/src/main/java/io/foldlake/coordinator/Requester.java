@@ -1,0 +1,33 @@
+package io.foldlake.coordinator;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client on whose behalf a consumer or a pin is changed. Those belong to a token name, so that
+ * a job keeps them when its token is replaced.
+ *
+ * @param tokenName empty for a root token, and null in a cluster without credentials
+ * @param isAdmin whether the client may change the consumers and pins of other owners
+ * @param assignedOwner the token name that an administrator makes the owner, if any
+ */
+public record Requester(
+    @Nullable String tokenName, boolean isAdmin, @Nullable String assignedOwner) {
+  public static final Requester UNRESTRICTED = new Requester(null, true, null);
+
+  /** Returns the owner after a change of {@code subject}. Throws PERMISSION_DENIED. */
+  public @Nullable String authorizeChange(String subject, @Nullable String owner) {
+    if (owner != null && !isAdmin && !owner.equals(tokenName)) {
+      throw new FoldlakeException(
+          ErrorCode.PERMISSION_DENIED,
+          "%s belongs to %s; token_name=%s needs right=admin on the table to change it"
+              .formatted(
+                  subject, owner.isEmpty() ? "a root token" : "token_name=" + owner, tokenName));
+    }
+    if (assignedOwner != null) {
+      return assignedOwner;
+    }
+    return owner == null ? tokenName : owner;
+  }
+}

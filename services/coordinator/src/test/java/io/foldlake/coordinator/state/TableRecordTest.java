@@ -1,0 +1,92 @@
+package io.foldlake.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.Requester;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The limits of pins, and the versions of deleted consumers, tags and pins. */
+class TableRecordTest {
+  private static final String TABLE_ID = "00000000000000a1";
+
+  private final CoordinatorState state = new CoordinatorState();
+
+  private Outcome applyCommand(Command command) {
+    return state.applyEntry(LogEntry.decodeEntry(new LogEntry(1, null, command).encodeEntry()));
+  }
+
+  @BeforeEach
+  void createTable() {
+    applyCommand(new Command.CreateTable(TABLE_ID, "orders", new byte[0], false));
+  }
+
+  private static Command createSetCommand(String kind, String name, long expectedVersion) {
+    return switch (kind) {
+      case "consumer" ->
+          new Command.SetConsumer(
+              TABLE_ID, name, 0, expectedVersion, false, Requester.UNRESTRICTED);
+      case "tag" -> new Command.CreateTag(TABLE_ID, name, 0, expectedVersion);
+      default ->
+          new Command.SetPin(
+              TABLE_ID, name, 0, 1000, PinKind.CLIENT, expectedVersion, Requester.UNRESTRICTED);
+    };
+  }
+
+  private static Command createDeleteCommand(String kind, String name, long expectedVersion) {
+    return switch (kind) {
+      case "consumer" ->
+          new Command.DeleteConsumer(TABLE_ID, name, expectedVersion, Requester.UNRESTRICTED);
+      case "tag" -> new Command.DeleteTag(TABLE_ID, name, 0L, expectedVersion, true);
+      default -> new Command.DeletePin(TABLE_ID, name, expectedVersion, Requester.UNRESTRICTED);
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"consumer", "tag", "pin"})
+  void appliesNoRequestThatPrecededADeletion(String kind) {
+    Command creation = createSetCommand(kind, "job", 0);
+    Command deletion = createDeleteCommand(kind, "job", applyCommand(creation).nameVersion());
+    assertThat(applyCommand(deletion).isApplied()).isTrue();
+    assertThat(applyCommand(creation).isApplied()).isFalse();
+    state.restoreSnapshot(state.encodeSnapshot());
+    assertThat(applyCommand(creation).isApplied()).isFalse();
+    for (int index = 0; index < DeletionVersions.MAX_NAME_COUNT; index++) {
+      assertThat(applyCommand(createDeleteCommand(kind, "other" + index, 0)).isApplied()).isTrue();
+    }
+    assertThat(applyCommand(creation).isApplied()).isFalse();
+    applyCommand(new Command.RestoreTable(state.listTables().getFirst()));
+    Outcome refusal = applyCommand(creation);
+    assertThat(refusal.isApplied()).isFalse();
+
+    assertThat(applyCommand(createSetCommand(kind, "job", refusal.nameVersion())).isApplied())
+        .isTrue();
+    assertThat(applyCommand(deletion).isApplied()).isFalse();
+  }
+
+  @Test
+  void replaysARecreationOfFormatVersion3() {
+    Command creation = new Command.SetConsumer(TABLE_ID, "job", 0, 0L);
+    applyCommand(creation);
+    applyCommand(new Command.DeleteConsumer(TABLE_ID, "job", null));
+    assertThat(applyCommand(creation).isApplied()).isTrue();
+  }
+
+  @Test
+  void limitsEachKindOfPinSeparately() {
+    for (int index = 0; index < Limits.MAX_PIN_COUNT; index++) {
+      applyCommand(createSetCommand("pin", "client" + index, 0)).requireSuccess();
+    }
+    assertThat(applyCommand(createSetCommand("pin", "extra", 0)).errorCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    assertThat(applyCommand(new Command.SetPin(TABLE_ID, "iceberg", 0, 1000)).isApplied()).isTrue();
+    assertThat(
+            applyCommand(new Command.SetPin(TABLE_ID, "scan", 0, 1000, PinKind.READ, null, null))
+                .isApplied())
+        .isTrue();
+  }
+}

@@ -1,0 +1,69 @@
+package io.foldlake.server.committer;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.SharedRead;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.ServerContext;
+import io.foldlake.table.metadata.Snapshot;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Issues the timestamps of one term's snapshots. A snapshot has its timestamp before it is
+ * published, so a past time has its final snapshot only once the table's timestamp floor has passed
+ * it. Thread-safe.
+ */
+final class SnapshotTimestamps {
+  private final ServerContext context;
+  private final String tableId;
+  private final long term;
+  private final SharedRead<TableState> floorWriter = new SharedRead<>(this::writeFloor);
+  private long floorMillis;
+
+  /** Completes with whether the publication of the last timestamp has a known outcome. */
+  private CompletableFuture<Boolean> publication = CompletableFuture.completedFuture(true);
+
+  SnapshotTimestamps(ServerContext context, TableState state, Snapshot head) {
+    this.context = context;
+    tableId = state.tableId();
+    term = state.term();
+    floorMillis = Math.max(state.timestampFloor(), head.getTimestampMillis());
+  }
+
+  /** Returns the timestamp of the next snapshot. {@link #endPublication} must follow. */
+  synchronized long beginPublication() {
+    publication = new CompletableFuture<>();
+    return advanceFloor();
+  }
+
+  /** Only the first call after {@link #beginPublication} has an effect. */
+  void endPublication(boolean isOutcomeKnown) {
+    getPublication().complete(isOutcomeKnown);
+  }
+
+  /** Raises the floor to the current time, unless the returned state has another term. Blocks. */
+  TableState raiseFloor() {
+    return floorWriter.getValue();
+  }
+
+  private TableState writeFloor() {
+    long timeMillis = advanceFloor();
+    if (!getPublication().join()) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "a head update of table_id=%s in term=%d has no known outcome".formatted(tableId, term));
+    }
+    TableState state = context.coordinator().raiseTimestampFloor(tableId, term, timeMillis);
+    TableMaintenance.tryCopyCatalog(context, tableId);
+    return state;
+  }
+
+  private synchronized long advanceFloor() {
+    floorMillis = Math.max(floorMillis, context.membership().getClusterTimeMillis());
+    return floorMillis;
+  }
+
+  private synchronized CompletableFuture<Boolean> getPublication() {
+    return publication;
+  }
+}
