@@ -1,19 +1,13 @@
 package io.foldlake.table.prepare;
 
 import io.foldlake.format.Column;
-import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.TableSchema;
-import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** Decides what remains of a row that a commit retracts; docs/merge-rules.md has the rules. */
 final class Retractions {
-  /** Readers of the data files convert tombstones too, so this is a date that they all accept. */
-  private static final long LEAST_EPOCH_DAY = LocalDate.of(0, 12, 31).toEpochDay();
-
-  private static final long SECONDS_PER_DAY = 86_400;
-  private static final int NANOSECOND_SCALE = 9;
 
   private final TableSchema schema;
   private final int versionIndex;
@@ -65,27 +59,17 @@ final class Retractions {
         && !plan.oldRows.sources().get(source).columns().get(columnIndex).isNull(row);
   }
 
-  /** Returns the version of the tombstone of a retracted row, which any later version exceeds. */
-  long getLeastVersion() {
-    ColumnType type = schema.columns().get(versionIndex).type();
-    return switch (type.kind()) {
-      case INT8 -> Byte.MIN_VALUE;
-      case INT16 -> Short.MIN_VALUE;
-      case INT32 -> Integer.MIN_VALUE;
-      case DATE -> LEAST_EPOCH_DAY;
-      case TIMESTAMP ->
-          type.scale() == NANOSECOND_SCALE
-              ? Long.MIN_VALUE
-              : LEAST_EPOCH_DAY * SECONDS_PER_DAY * Math.powExact(10L, type.scale());
-      default -> Long.MIN_VALUE;
-    };
-  }
-
-  /** Returns the version column of the outputs, with the least version in retracted rows. */
+  /** Returns the version column of the outputs, with nulls in retracted rows. */
   Column resetVersions(MergePlan plan, LongColumn versions) {
-    long leastVersion = getLeastVersion();
     long[] values = versions.values().clone();
-    plan.retractedRows.stream().forEach(output -> values[output] = leastVersion);
-    return new LongColumn(versions.rowCount(), values, versions.validity());
+    BitSet validity = new BitSet();
+    for (int output = 0; output < versions.rowCount(); output++) {
+      validity.set(output, !versions.isNull(output) && !plan.retractedRows.get(output));
+    }
+    plan.retractedRows.stream().forEach(output -> values[output] = 0);
+    return new LongColumn(
+        versions.rowCount(),
+        values,
+        Arrays.copyOf(validity.toLongArray(), Math.ceilDiv(versions.rowCount(), Long.SIZE)));
   }
 }

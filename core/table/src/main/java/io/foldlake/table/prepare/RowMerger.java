@@ -172,9 +172,14 @@ public final class RowMerger {
           firstRow = -1;
           continue;
         }
-        version = versions == null ? version : versions[row];
+        // A restore deletes a key that its target never had by a delete without a version.
+        boolean lacksVersion =
+            isVerbatim
+                && versions != null
+                && incoming.rows().rows().columns().get(versionIndex).isNull(row);
+        version = versions == null || lacksVersion ? Long.MIN_VALUE : versions[row];
         isLive = !isDelete;
-        hasTombstone = isDelete;
+        hasTombstone = isDelete && !lacksVersion;
         if (isDelete || isVerbatim) {
           baseSource = MergePlan.NO_BASE;
           firstRow = -1;
@@ -188,7 +193,7 @@ public final class RowMerger {
       }
       if (deleteRow >= 0 && firstRow < 0 && isRetracting && !keepsDeletes) {
         isLive = retractions.keepsRow(plan, commitIndex, baseSource, baseRow);
-        hasTombstone = !isLive;
+        hasTombstone = false;
         if (isLive) {
           plan.addRetractedValues(deleteRow, baseSource, baseRow);
         } else {
@@ -196,7 +201,7 @@ public final class RowMerger {
         }
         baseSource = isLive ? MergePlan.PREVIOUS_OUTPUT : MergePlan.NO_BASE;
         if (versions != null) {
-          version = isLive ? versions[deleteRow] : retractions.getLeastVersion();
+          version = isLive ? versions[deleteRow] : Long.MIN_VALUE;
         }
       } else if (deleteRow >= 0 && (firstRow < 0 || keepsDeletes)) {
         plan.addDelete(deleteRow);

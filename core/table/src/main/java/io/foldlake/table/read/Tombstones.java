@@ -19,7 +19,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Reads the tombstones of a table with a version column, which hold the versions of deletes. */
+/**
+ * Reads the tombstones of a table with a version column, which hold the versions of deletes. One
+ * with a null version counts as absent.
+ */
 public final class Tombstones {
   /** The indexes of the keys whose current row is a tombstone, and by key index their versions. */
   public record Versions(BitSet keys, long[] versions) {
@@ -47,10 +50,10 @@ public final class Tombstones {
               : store
                   .openFile(slice.file())
                   .gatherRows(List.of(schema.columns().get(versionIndex)), rows, 0, rows.length);
-      long[] values = ((LongColumn) versions.columns().getFirst()).values();
+      var column = (LongColumn) versions.columns().getFirst();
       for (int index = 0; index < rows.length; index++) {
-        found.keys().set(matches.keyIndexes()[index]);
-        found.versions()[matches.keyIndexes()[index]] = values[index];
+        found.keys().set(matches.keyIndexes()[index], !column.isNull(index));
+        found.versions()[matches.keyIndexes()[index]] = column.values()[index];
       }
     }
     return found;

@@ -4,7 +4,6 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.Column;
-import io.foldlake.format.ColumnType;
 import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
@@ -16,12 +15,11 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.read.Tombstones;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,7 +180,12 @@ public final class TableRestore {
   }
 
   private void appendUpserts(RowBatch rows, SnapshotReader base) {
-    TableEngine.LookupResult current = lookUpRows(base, rows.selectColumns(schema.keyIndexes()));
+    visitLookups(
+        base, rows, schema.keyIndexes(), (part, current) -> appendChangedRows(part, current, base));
+  }
+
+  private void appendChangedRows(
+      RowBatch rows, TableEngine.LookupResult current, SnapshotReader base) {
     RowBatch currentRows = SchemaConversion.convertRows(current.rows(), getSchema(base), schema);
     BitSet equalRows = new BitSet();
     for (int index = 0; index < current.rows().rowCount(); index++) {
@@ -199,45 +202,44 @@ public final class TableRestore {
   private void restoreDeleteVersions(
       int bucket, RowBatch keys, SnapshotReader target, SnapshotReader base) {
     LongColumn versions = readDeleteVersions(bucket, target, keys);
-    long[] baseVersions = readDeleteVersions(bucket, base, keys).values();
+    LongColumn baseVersions = readDeleteVersions(bucket, base, keys);
     int[] rows =
         IntStream.range(0, keys.rowCount())
-            .filter(row -> versions.values()[row] != baseVersions[row])
+            .filter(row ->
+                versions.isNull(row) != baseVersions.isNull(row)
+                    || versions.values()[row] != baseVersions.values()[row])
             .toArray();
     appendDeletes(
         keys.selectRows(rows, 0, rows.length), Columns.selectRows(versions, rows, 0, rows.length));
   }
 
-  /** Returns the version of each key's tombstone, or one that no later write loses to. */
+  /** Returns the version of each key's tombstone, or null if it has none. */
   private LongColumn readDeleteVersions(int bucket, SnapshotReader snapshot, RowBatch keys) {
     long[] versions = new long[keys.rowCount()];
-    Arrays.fill(versions, getLeastVersion(schema.columns().get(versionIndex).type()));
+    long[] validity = new long[Math.ceilDiv(keys.rowCount(), Long.SIZE)];
     if (keys.rowCount() > 0) {
       Tombstones.Versions tombstones = snapshot.lookUpTombstones(bucket, keys);
       tombstones.keys().stream().forEach(row -> versions[row] = tombstones.versions()[row]);
+      validity = Arrays.copyOf(tombstones.keys().toLongArray(), validity.length);
     }
-    return new LongColumn(versions.length, versions, null);
-  }
-
-  /** Dates and timestamps stop before the year 1, so that Iceberg readers can decode them. */
-  private static long getLeastVersion(ColumnType type) {
-    long epochDay = LocalDate.of(0, 12, 31).toEpochDay();
-    return switch (type.kind()) {
-      case INT8 -> Byte.MIN_VALUE;
-      case INT16 -> Short.MIN_VALUE;
-      case INT32 -> Integer.MIN_VALUE;
-      case DATE -> epochDay;
-      case TIMESTAMP -> (long) (TimeUnit.DAYS.toSeconds(epochDay) * Math.pow(10, type.scale()));
-      default -> Long.MIN_VALUE;
-    };
+    return new LongColumn(versions.length, versions, validity);
   }
 
   private RowBatch removeLiveKeys(RowBatch keyRows, SnapshotReader snapshot) {
-    BitSet liveKeys = new BitSet();
-    if (keyRows.rowCount() > 0) {
-      Arrays.stream(lookUpRows(snapshot, keyRows).requestIndexes()).forEach(liveKeys::set);
+    if (keyRows.rowCount() == 0) {
+      return keyRows;
     }
-    return removeRows(keyRows, liveKeys);
+    List<RowBatch> absentKeys = new ArrayList<>();
+    visitLookups(
+        snapshot,
+        keyRows,
+        IntStream.range(0, keyRows.columns().size()).boxed().toList(),
+        (part, found) -> {
+          BitSet liveKeys = new BitSet();
+          Arrays.stream(found.requestIndexes()).forEach(liveKeys::set);
+          absentKeys.add(removeRows(part, liveKeys));
+        });
+    return RowBatch.concatenateBatches(absentKeys);
   }
 
   private void appendDeletes(RowBatch keys, @Nullable Column versions) {
@@ -257,8 +259,35 @@ public final class TableRestore {
     commit.appendChanges(new ChangeBatch(new RowBatch(keys.rowCount(), columns), deletes));
   }
 
-  private TableEngine.LookupResult lookUpRows(SnapshotReader snapshot, RowBatch keyRows) {
-    return Futures.join(table.lookUpRows(snapshot.getSnapshot().getSnapshotId(), keyRows)).result();
+  /**
+   * Passes consecutive parts of {@code rows} to {@code visitor}, each with the rows that its keys
+   * have in {@code snapshot}. Those can be far larger, so a part is halved until they fit one
+   * lookup.
+   */
+  private void visitLookups(
+      SnapshotReader snapshot,
+      RowBatch rows,
+      List<Integer> keyIndexes,
+      BiConsumer<RowBatch, TableEngine.LookupResult> visitor) {
+    int partRowCount = rows.rowCount();
+    for (int fromRow = 0; fromRow < rows.rowCount(); ) {
+      RowBatch part = rows.sliceRows(fromRow, Math.min(rows.rowCount(), fromRow + partRowCount));
+      TableHandle.LookupResponse response;
+      try {
+        response =
+            Futures.join(
+                table.lookUpRows(
+                    snapshot.getSnapshot().getSnapshotId(), part.selectColumns(keyIndexes)));
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || part.rowCount() == 1) {
+          throw e;
+        }
+        partRowCount = part.rowCount() / 2;
+        continue;
+      }
+      visitor.accept(part, response.result());
+      fromRow += part.rowCount();
+    }
   }
 
   private static RowBatch removeRows(RowBatch rows, BitSet removedRows) {

@@ -171,4 +171,26 @@ class MergeRuleScenarioTest {
           assertThat(scenario.scanRows(null)).containsEntry(1L, "b#6").containsEntry(2L, "b#6");
         });
   }
+
+  @Test
+  void appliesTheLeastVersionAfterARestoreUnlessTheTargetHadDeletedIt() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          long targetId = scenario.commitRows(delete(3, Long.MIN_VALUE));
+          scenario.commitRows(
+              put(1, "a", 5), delete(2, Long.MIN_VALUE), put(3, "c", 5), put(4, "d", 5));
+          restoreTable(scenario, targetId);
+          scenario.commitRows(put(4, "least", Long.MIN_VALUE));
+          compactTable(scenario);
+          scenario.cluster.cutPower();
+          scenario.cluster.awaitStart();
+          scenario.commitSequence(
+              1,
+              put(1, "least", Long.MIN_VALUE),
+              put(2, "least", Long.MIN_VALUE),
+              put(3, "least", Long.MIN_VALUE));
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(1L, 2L, 4L);
+        });
+  }
 }
