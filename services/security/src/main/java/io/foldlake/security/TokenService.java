@@ -80,6 +80,7 @@ public final class TokenService implements AutoCloseable {
     var service = new TokenService(credentials.getTokenKey(), coordinator, scheduler, !isGateway);
     if (isGateway) {
       scheduler.execute(service::refreshPeriodically);
+      scheduler.execute(service::notifyAtListExpiry);
     }
     return service;
   }
@@ -161,7 +162,10 @@ public final class TokenService implements AutoCloseable {
     return wasValid;
   }
 
-  /** Calls {@code listener} after each periodic read, also a failed one. It must not block. */
+  /**
+   * Calls {@code listener} after each periodic read, also a failed one, and when the list becomes
+   * too old. It must not block.
+   */
   public void addRefreshListener(Runnable listener) {
     refreshListeners.add(listener);
   }
@@ -262,6 +266,24 @@ public final class TokenService implements AutoCloseable {
       } finally {
         scheduler.schedule(REFRESH_INTERVAL, this::refreshPeriodically);
       }
+    }
+  }
+
+  /**
+   * Runs beside the periodic read, which blocks for seconds while the coordinator is unreachable.
+   */
+  void notifyAtListExpiry() {
+    if (isClosed) {
+      return;
+    }
+    TokenList list = knownList;
+    long remainingNanos =
+        list == null ? -1 : list.readNanos() + MAX_LIST_AGE.toNanos() - scheduler.getNanoTime();
+    scheduler.schedule(
+        remainingNanos < 0 ? REFRESH_INTERVAL : Duration.ofNanos(remainingNanos + 1),
+        this::notifyAtListExpiry);
+    if (remainingNanos < 0) {
+      refreshListeners.forEach(Runnable::run);
     }
   }
 

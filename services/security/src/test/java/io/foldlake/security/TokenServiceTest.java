@@ -10,7 +10,9 @@ import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.Scheduler;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,5 +187,33 @@ class TokenServiceTest {
     nowMillis += 16 * 60_000;
     assertThatThrownBy(() -> gateway.authenticateS3Request(request))
         .hasMessageContaining("differs from");
+  }
+
+  @Test
+  void notifiesListenersWhenTheListExpiresWithoutWaitingForARead() {
+    List<Duration> delays = new ArrayList<>();
+    Scheduler scheduler =
+        createStub(
+            Scheduler.class,
+            (name, arguments) -> {
+              if (name.equals("getNanoTime")) {
+                return nowNanos;
+              }
+              delays.add((Duration) arguments[0]);
+              return null;
+            });
+    var service =
+        new TokenService(
+            key, createStub(Coordinator.class, this::callCoordinator), scheduler, false);
+    List<FoldlakeException> rejections = new ArrayList<>();
+    service.addRefreshListener(() -> rejections.add(service.findRejection(ROOT_ID)));
+    service.checkToken(ROOT_ID, true);
+    service.notifyAtListExpiry();
+    assertThat(delays).containsExactly(TokenService.MAX_LIST_AGE.plusNanos(1));
+    nowNanos += delays.getFirst().toNanos();
+    service.notifyAtListExpiry();
+    assertThat(rejections)
+        .extracting(FoldlakeException::getCode)
+        .containsExactly(ErrorCode.TEMPORARILY_REFUSED);
   }
 }
