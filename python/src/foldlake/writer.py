@@ -134,6 +134,7 @@ class Writer:
             op="commit",
             writer_id=self.writer_id,
             writer_epoch=self._writer_epoch,
+            ordered=True,
             sequence=self.next_sequence,
             schema_snapshot_id=self.schema_version.snapshot_id,
         )

@@ -43,7 +43,9 @@ final class CommitReceiver implements CallListener {
 
   private final FlightCall call;
   private final boolean isStream;
+  private final boolean isOrdered;
   private final TableHandle table;
+  private final String tableName;
   private final @Nullable String writerId;
   private final @Nullable Long writerEpoch;
   private RowDecoder decoder;
@@ -65,7 +67,8 @@ final class CommitReceiver implements CallListener {
   private @Nullable Throwable inputFailure;
 
   CommitReceiver(GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
-    request.allowFields("writer_id", "sequence", "writer_epoch", ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    request.allowFields(
+        "writer_id", "sequence", "writer_epoch", "ordered", ColumnBinding.SCHEMA_SNAPSHOT_ID);
     this.writerId = request.findName("writer_id");
     this.writerEpoch = request.findLong("writer_epoch", 0, Long.MAX_VALUE);
     Long firstSequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
@@ -75,8 +78,10 @@ final class CommitReceiver implements CallListener {
       nextReplySequence = sequence;
     }
     this.table = context.openTable(call, request);
+    this.tableName = request.getName("table");
     this.call = call;
     this.isStream = isStream;
+    this.isOrdered = request.getFlag("ordered") || isStream;
     TableDefinition definition =
         TableHandle.readCommitDefinition(
             () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
@@ -97,6 +102,10 @@ final class CommitReceiver implements CallListener {
 
   private CommitBuilder beginCommit(TableDefinition definition) {
     CommitBuilder commit = table.beginCommit(definition, writerId, sequence);
+    commit.requireTableName(tableName);
+    if (!isOrdered) {
+      commit.markUnordered();
+    }
     if (writerEpoch != null) {
       commit.setWriterEpoch(writerEpoch);
     }

@@ -224,6 +224,10 @@ final class FakeTable {
         Map.of(
             "setWriteMode",
             _ -> null,
+            "requireTableName",
+            _ -> null,
+            "markUnordered",
+            _ -> null,
             "appendChanges",
             _ -> null,
             "beginNextCommit",

@@ -122,7 +122,7 @@ final class ClusterTable implements TableHandle {
   @Override
   public CompletableFuture<CommitResult> takeOverWriter(
       String writerId, @Nullable Long expectedEpoch) {
-    return beginCommitWithoutRows(writerId, 1).submitTakeover(expectedEpoch);
+    return beginCommitWithoutRows(writerId, 1).submitTakeover(expectedEpoch, false);
   }
 
   @Override
@@ -132,7 +132,7 @@ final class ClusterTable implements TableHandle {
     if (sourcePosition != null) {
       commit.setSourcePosition(sourcePosition);
     }
-    return commit.submitTakeover(0L);
+    return commit.submitTakeover(0L, true);
   }
 
   private StagingCommitBuilder beginCommitWithoutRows(@Nullable String writerId, long sequence) {

@@ -335,6 +335,7 @@ final class CommitterChannel {
   private void sendCommits() {
     Session current;
     CommitterProtocol.SubmitRequest request;
+    List<SubmittedCommit> refusedCommits = new ArrayList<>();
     synchronized (this) {
       current = session;
       if (current == null
@@ -344,15 +345,27 @@ final class CommitterChannel {
         return;
       }
       current.isSubmitting = true;
+      List<CommitterProtocol.CommitDescriptor> descriptors = new ArrayList<>();
+      for (SubmittedCommit commit : unsentCommits) {
+        // The committer checks the predecessors whose outcomes have not arrived yet.
+        if (commit.hasStreamFailed().get()) {
+          refusedCommits.add(commit);
+        } else {
+          descriptors.add(commit.descriptor());
+          current.sentCommits.put(commit.descriptor().stageId(), commit);
+        }
+      }
+      unsentCommits.clear();
       request =
           new CommitterProtocol.SubmitRequest(
-              current.opened.sessionId(),
-              current.submitCount++,
-              unsentCommits.stream().map(SubmittedCommit::descriptor).toList());
-      unsentCommits.forEach(
-          commit -> current.sentCommits.put(commit.descriptor().stageId(), commit));
-      unsentCommits.clear();
+              current.opened.sessionId(), current.submitCount++, descriptors);
     }
+    refusedCommits.forEach(commit ->
+        commit.failCommit(
+            new FoldlakeException(
+                ErrorCode.TEMPORARILY_REFUSED,
+                "table=%s: an earlier commit of the stream has failed"
+                    .formatted(table.tableName()))));
     var _ =
         context
             .callNode(

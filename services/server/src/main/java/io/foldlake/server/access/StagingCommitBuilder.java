@@ -16,6 +16,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Stages one commit and hands it to the table's channel. */
@@ -24,12 +25,15 @@ final class StagingCommitBuilder implements CommitBuilder {
   private final Definitions definitions;
   private final @Nullable String writerId;
   private final long sequence;
-  private final @Nullable Long previousContentHash;
+  private final @Nullable Long previousStageId;
   private final StagedCommit staged;
   private final long beginNanos;
   private CommitterProtocol.@Nullable CommitDescriptor descriptor;
   private @Nullable String sourcePosition;
   private @Nullable Long writerEpoch;
+  private @Nullable String tableName;
+  private boolean isUnordered;
+  private AtomicBoolean hasStreamFailed = new AtomicBoolean();
   private boolean isFinished;
 
   /** Where the commits of one table go. */
@@ -47,7 +51,7 @@ final class StagingCommitBuilder implements CommitBuilder {
       Definitions definitions,
       @Nullable String writerId,
       long sequence,
-      @Nullable Long previousContentHash) {
+      @Nullable Long previousStageId) {
     if (writerId != null && sequence < 1) {
       throw FoldlakeException.invalidArgument(
           "sequence=%d of writer_id=%s must be at least 1", sequence, writerId);
@@ -56,7 +60,7 @@ final class StagingCommitBuilder implements CommitBuilder {
     this.definitions = definitions;
     this.writerId = writerId;
     this.sequence = sequence;
-    this.previousContentHash = previousContentHash;
+    this.previousStageId = previousStageId;
     beginNanos = target.scheduler().getNanoTime();
     staged = target.stagingArea().beginCommit(definitions.received(), definitions.staged());
   }
@@ -80,6 +84,16 @@ final class StagingCommitBuilder implements CommitBuilder {
   @Override
   public void setWriterEpoch(long writerEpoch) {
     this.writerEpoch = writerEpoch;
+  }
+
+  @Override
+  public void requireTableName(String tableName) {
+    this.tableName = tableName;
+  }
+
+  @Override
+  public void markUnordered() {
+    isUnordered = true;
   }
 
   @Override
@@ -112,7 +126,12 @@ final class StagingCommitBuilder implements CommitBuilder {
     staged.awaitSpills();
     isFinished = true;
     descriptor =
-        staged.sealCommit(writerId, sequence, writerEpoch, previousContentHash, sourcePosition);
+        staged.sealCommit(
+            writerId,
+            sequence,
+            writerEpoch,
+            new CommitterProtocol.CommitOrigin(tableName, previousStageId, isUnordered),
+            sourcePosition);
     return descriptor;
   }
 
@@ -123,9 +142,11 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   /** Submits this commit, which has no rows, as a takeover of its writer. */
-  CompletableFuture<CommitResult> submitTakeover(@Nullable Long expectedEpoch) {
+  CompletableFuture<CommitResult> submitTakeover(@Nullable Long expectedEpoch, boolean isImport) {
     return submitDescriptor(
-        staged.sealCommit(writerId, sequence, expectedEpoch, null, sourcePosition).withTakeover());
+        staged
+            .sealCommit(writerId, sequence, expectedEpoch, null, sourcePosition)
+            .withTakeover(isImport));
   }
 
   private CompletableFuture<CommitResult> submitDescriptor(
@@ -136,7 +157,8 @@ final class StagingCommitBuilder implements CommitBuilder {
     target
         .channel()
         .submitCommit(
-            new SubmittedCommit(staged, sealed, target.scheduler().getNanoTime(), outcome));
+            new SubmittedCommit(
+                staged, sealed, target.scheduler().getNanoTime(), outcome, hasStreamFailed));
     return outcome;
   }
 
@@ -159,8 +181,10 @@ final class StagingCommitBuilder implements CommitBuilder {
             definitions,
             requireNonNull(writerId),
             sequence + 1,
-            requireNonNull(descriptor).contentHash());
+            requireNonNull(descriptor).stageId());
     next.writerEpoch = writerEpoch;
+    next.tableName = tableName;
+    next.hasStreamFailed = hasStreamFailed;
     return next;
   }
 

@@ -41,6 +41,15 @@ public interface CommitBuilder extends AutoCloseable {
    */
   void setWriterEpoch(long writerEpoch);
 
+  /** Makes this commit and the following ones fail once the table has another name. */
+  void requireTableName(String tableName);
+
+  /**
+   * Declares that the writer can have sent this commit beside earlier ones that fail. Without an
+   * epoch, it then cannot follow a takeover, since it can be from the former instance.
+   */
+  void markUnordered();
+
   /** Sets the text that is stored atomically with the rows. Throws INVALID_ARGUMENT. */
   void setSourcePosition(String sourcePosition);
 

@@ -9,7 +9,6 @@ import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * sequence and admission. Commits that are neither chosen nor answered stay pending.
  */
 final class CommitGroup {
-  private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(5);
+
   private static final int MAX_COMMIT_COUNT = 20_000;
 
   private final String tableName;
@@ -174,17 +173,16 @@ final class CommitGroup {
   private void sequenceCommit(PendingCommit commit, String writerId) {
     CommitterProtocol.CommitDescriptor descriptor = commit.getDescriptor();
     PendingCommit admitted = lastCommitByWriter.get(writerId);
-    boolean isFenced = commit.conflictsWithEpoch(getBaseEpoch(writerId));
+    boolean isFenced =
+        commit.conflictsWithEpoch(getBaseEpoch(writerId))
+            || canBeFromFormerInstance(descriptor, writerId);
     if (admitted != null
         && !isFenced
         && !admitted.getDescriptor().isTakeover()
         && descriptor.sequence() == admitted.getDescriptor().sequence() + 1
         && commit.getGatewayNodeId().equals(admitted.getGatewayNodeId())) {
-      admitSuccessor(
-          commit,
-          writerId,
-          admitted.getDescriptor().contentHash(),
-          admitted.getDescriptor().sourcePosition());
+      admitSuccessor(commit, writerId, admitted.getDescriptor().sourcePosition());
+
       return;
     }
     Optional<WriterCommit> lastCommit = findBaseCommit(writerId);
@@ -201,11 +199,8 @@ final class CommitGroup {
       hasBacklog |= !deferredWriters.contains(writerId);
       deferredWriters.add(writerId);
     } else if (descriptor.sequence() == lastSequence + 1) {
-      admitSuccessor(
-          commit,
-          writerId,
-          lastCommit.map(WriterCommit::contentHash).orElse(null),
-          lastCommit.map(WriterCommit::sourcePosition).orElse(null));
+      admitSuccessor(commit, writerId, lastCommit.map(WriterCommit::sourcePosition).orElse(null));
+
     } else if (delayedWriters.contains(writerId)) {
       delayCommit(commit, "an earlier sequence of writer_id=" + writerId + " is delayed");
     } else if (!deferredWriters.contains(writerId)) {
@@ -215,17 +210,32 @@ final class CommitGroup {
     }
   }
 
+  /**
+   * A former instance's stream ends at the takeover's sequence, but its separate calls for later
+   * sequences are fenced only by their epoch.
+   */
+  private boolean canBeFromFormerInstance(
+      CommitterProtocol.CommitDescriptor commit, String writerId) {
+    return commit.writerEpoch() == null
+        && commit.origin() != null
+        && commit.origin().isUnordered()
+        && getBaseEpoch(writerId) != 0
+        && base.getWriterCommits(writerId).stream()
+            .anyMatch(
+                earlier -> earlier.contentHash() == CommitterProtocol.CommitDescriptor.RESUME_HASH);
+  }
+
   private void admitSuccessor(
-      PendingCommit commit,
-      String writerId,
-      @Nullable Long previousContentHash,
-      @Nullable String previousSourcePosition) {
-    Long expectedHash = commit.getDescriptor().previousContentHash();
-    if (expectedHash != null && !expectedHash.equals(previousContentHash)) {
+      PendingCommit commit, String writerId, @Nullable String previousSourcePosition) {
+
+    PendingCommit predecessor = commit.findUnresolvedPredecessor();
+    if (predecessor != null && !predecessor.equals(lastCommitByWriter.get(writerId))) {
+      // The predecessor is a repetition, which is answered after this group is chosen.
+      hasBacklog = true;
+      deferredWriters.add(writerId);
+    } else if (commit.followsFailure()) {
       commit.failSequence(
-          tableName,
-          ErrorCode.TEMPORARILY_REFUSED,
-          "the preceding commit of its stream was not published");
+          tableName, ErrorCode.TEMPORARILY_REFUSED, "an earlier commit of its stream has failed");
     } else if (previousSourcePosition != null && commit.getDescriptor().sourcePosition() == null) {
       commit.failSequence(
           tableName,
@@ -286,6 +296,7 @@ final class CommitGroup {
         return false;
       }
     } else if (limits.restoreGate().isHolding() && commit.getDescriptor().sizeBytes() > 0) {
+      limits.restoreGate().recordDelay(limits.nowNanos());
       delayCommit(commit, "a restore is in progress");
       return false;
     }
@@ -352,11 +363,6 @@ final class CommitGroup {
     if (writerId != null) {
       delayedWriters.add(writerId);
     }
-    if (commit.recordDelay(limits.nowNanos()) >= BACKPRESSURE_TIMEOUT.toNanos()) {
-      commit.failCommit(
-          ErrorCode.BACKPRESSURE,
-          "table=%s delayed the commit for timeout=%d ms: %s"
-              .formatted(tableName, BACKPRESSURE_TIMEOUT.toMillis(), reason));
-    }
+    commit.recordDelay(tableName, limits.nowNanos(), reason);
   }
 }

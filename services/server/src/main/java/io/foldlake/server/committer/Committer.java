@@ -85,6 +85,13 @@ final class Committer {
   private boolean areOwnersChosen;
   private boolean hasBacklog;
   private boolean isTermCopied;
+
+  /** The table's rename count when the names of the pending commits were last checked. */
+  private long checkedRenameCount;
+
+  /** Guarded by this. While it is set, the holder of the monitor owns the pending commits. */
+  private boolean isWaitingForMemory;
+
   private volatile @Nullable LargeCommit largeCommit;
   private long retryNanos;
 
@@ -193,10 +200,8 @@ final class Committer {
   }
 
   /** Queues commits and returns the gateway's linger time in milliseconds. */
-  int enqueueCommits(GatewaySession session, List<CommitterProtocol.CommitDescriptor> descriptors) {
+  int enqueueCommits(GatewaySession session, List<PendingCommit> commits) {
     long nowNanos = scheduler.getNanoTime();
-    List<PendingCommit> commits =
-        descriptors.stream().map(descriptor -> new PendingCommit(session, descriptor)).toList();
     if (!queue.addCommits(commits, nowNanos)) {
       refuseAfterStop(commits);
       session.answerPoll();
@@ -263,13 +268,47 @@ final class Committer {
   private void runIteration() {
     CompletableFuture<Void> currentWakeup = new CompletableFuture<>();
     wakeup = currentWakeup;
+    setWaitingForMemory(true);
     long waitNanos =
         table
             .snapshotLog()
-            .runRound(HEAD_COPY_COUNT * publishedHead.heapBytes(), () -> reviewHead(loadHead()));
+            .runRound(
+                HEAD_COPY_COUNT * publishedHead.heapBytes(),
+                () -> {
+                  setWaitingForMemory(false);
+                  return reviewHead(loadHead());
+                });
     if (waitNanos > 0) {
       awaitWork(currentWakeup, Math.min(waitNanos, MAX_WAIT_NANOS));
     }
+  }
+
+  private synchronized void setWaitingForMemory(boolean isWaiting) {
+    isWaitingForMemory = isWaiting;
+  }
+
+  /**
+   * Applies the backpressure timeout while the rounds of other tables keep this one's from
+   * starting. Any task can call it.
+   */
+  void reviewDelayedCommits() {
+    synchronized (this) {
+      if (!isWaitingForMemory) {
+        return;
+      }
+      long nowNanos = scheduler.getNanoTime();
+      LargeCommit current = largeCommit;
+      pendingCommits.addAll(queue.takeArrivals(nowNanos));
+      pendingCommits.stream()
+          .filter(commit -> current == null || !commit.equals(current.getCommit()))
+          .forEach(commit ->
+              commit.recordDelay(
+                  table.tableName(),
+                  nowNanos,
+                  "the rounds of other tables use all of metadata_capacity_bytes"));
+      pendingCommits.removeIf(PendingCommit::isResolved);
+    }
+    sessions.forEach(GatewaySession::answerPoll);
   }
 
   /** An evicted head is loaded again for an attempt, and rarely to ask about compactions. */
@@ -330,6 +369,28 @@ final class Committer {
     return waitNanos;
   }
 
+  private void refuseCommitsToFormerNames() {
+    TableState state = getLatestState();
+    if (!listCommitsToOtherNames(state).isEmpty()) {
+      state = context.coordinator().getTable(table.tableId());
+      observeState(state);
+      listCommitsToOtherNames(state)
+          .forEach(commit ->
+              commit.failCommit(
+                  ErrorCode.TABLE_NOT_FOUND,
+                  "table=%s was renamed".formatted(commit.findTableName())));
+      pendingCommits.removeIf(PendingCommit::isResolved);
+    }
+    checkedRenameCount = state.renameCount();
+  }
+
+  private List<PendingCommit> listCommitsToOtherNames(TableState state) {
+    return pendingCommits.stream()
+        .filter(commit ->
+            commit.findTableName() != null && !state.tableName().equals(commit.findTableName()))
+        .toList();
+  }
+
   private long getNanosUntilAttempt() {
     long nowNanos = scheduler.getNanoTime();
     long waitNanos = queue.getNanosUntilClose(nowNanos, getMaxGroupBytes());
@@ -379,7 +440,11 @@ final class Committer {
   /** Tries to publish the large commit if it is ready, and returns whether it did try. */
   private boolean runLargeAttempt(Snapshot head) {
     LargeCommit current = largeCommit;
-    if (current == null || !current.isReady() || current.getCommit().isResolved()) {
+    if (current == null || !current.isReady()) {
+      return false;
+    }
+    refuseCommitsToFormerNames();
+    if (current.getCommit().isResolved()) {
       return false;
     }
     long closeNanos = scheduler.getNanoTime();
@@ -422,6 +487,7 @@ final class Committer {
   private void runGroupAttempt(Snapshot head) {
     long closeNanos = scheduler.getNanoTime();
     pendingCommits.addAll(queue.takeArrivals(closeNanos));
+    refuseCommitsToFormerNames();
     long largeCommitBytes =
         head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
             ? settings.largeCommitBytes()
@@ -605,7 +671,10 @@ final class Committer {
                   term,
                   snapshot.getSnapshotId(),
                   manifestName,
-                  written.minimumEpoch());
+                  written.minimumEpoch(),
+                  commits.stream().anyMatch(commit -> commit.findTableName() != null)
+                      ? checkedRenameCount
+                      : null);
     } catch (RuntimeException | Error e) {
       reportUnknownOutcome(commits, String.valueOf(e.getMessage()));
       throw e;

@@ -109,9 +109,15 @@ final class CommitterSupervisor implements AutoCloseable {
     queueDueTables();
   }
 
-  /** Suspends the idle tables, and starts the committers that are due. */
+  /**
+   * Times out delayed commits, suspends the idle tables, and starts the committers that are due.
+   */
   void reviewTables() {
     for (ActiveTable table : activeTables.values()) {
+      Committer committer = table.findCommitter();
+      if (committer != null) {
+        committer.reviewDelayedCommits();
+      }
       Runnable suspension = table.pollSuspension();
       if (suspension != null) {
         context.scheduler().execute(suspension);

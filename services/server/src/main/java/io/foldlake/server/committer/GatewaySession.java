@@ -4,7 +4,9 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.RoutingHints;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,14 @@ final class GatewaySession {
   private final Committer committer;
   private final String gatewayNodeId;
   private final List<CommitterProtocol.CommitOutcome> outcomes = new ArrayList<>();
+
+  /**
+   * By stage id, the commits whose outcome the gateway can have lacked when it built a submission
+   * that is yet to arrive. It sends no successor of a commit that it knows to have failed.
+   */
+  private final Map<Long, PendingCommit> recentCommits = new HashMap<>();
+
+  private final List<Long> deliveredStageIds = new ArrayList<>();
   private long firstOutcomeNumber;
   private long nextSubmitNumber;
   private long lastPollNanos;
@@ -50,13 +60,26 @@ final class GatewaySession {
 
   /** Queues the commits, unless the request is a repetition. */
   CommitterProtocol.SubmitResponse submitCommits(CommitterProtocol.SubmitRequest request) {
+    List<PendingCommit> commits = new ArrayList<>();
     synchronized (this) {
       if (request.submitNumber() != nextSubmitNumber) {
         return new CommitterProtocol.SubmitResponse(0);
       }
       nextSubmitNumber++;
+      for (CommitterProtocol.CommitDescriptor descriptor : request.commits()) {
+        CommitterProtocol.CommitOrigin origin = descriptor.origin();
+        var commit =
+            new PendingCommit(
+                this,
+                descriptor,
+                origin == null ? null : recentCommits.get(origin.previousStageId()));
+        recentCommits.put(descriptor.stageId(), commit);
+        commits.add(commit);
+      }
+      deliveredStageIds.forEach(recentCommits::remove);
+      deliveredStageIds.clear();
     }
-    return new CommitterProtocol.SubmitResponse(committer.enqueueCommits(this, request.commits()));
+    return new CommitterProtocol.SubmitResponse(committer.enqueueCommits(this, commits));
   }
 
   CompletableFuture<CommitterProtocol.PollResponse> pollOutcomes(
@@ -70,7 +93,9 @@ final class GatewaySession {
       lastPollNanos = scheduler.getNanoTime();
       readerCount = request.readerCount();
       if (request.outcomeCount() > firstOutcomeNumber) {
-        outcomes.subList(0, (int) (request.outcomeCount() - firstOutcomeNumber)).clear();
+        var delivered = outcomes.subList(0, (int) (request.outcomeCount() - firstOutcomeNumber));
+        delivered.forEach(outcome -> deliveredStageIds.add(outcome.stageId()));
+        delivered.clear();
         firstOutcomeNumber = request.outcomeCount();
       }
       if (heldPoll == null

@@ -4,11 +4,14 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.server.GracePeriod;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
+import java.time.Duration;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted commit. It gets exactly one outcome, from the committer's task. */
 final class PendingCommit {
+  private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(5);
+
   private final GatewaySession session;
   private final CommitterProtocol.CommitDescriptor descriptor;
   private final BitSet buckets;
@@ -18,7 +21,17 @@ final class PendingCommit {
   private boolean isIsolated;
   private boolean canHaveManifest;
 
-  PendingCommit(GatewaySession session, CommitterProtocol.CommitDescriptor descriptor) {
+  /** The preceding commit of the stream, until this one is resolved. */
+  private @Nullable PendingCommit predecessor;
+
+  /** Whether this commit, or one before it in its stream, has failed. */
+  private boolean hasStreamFailed;
+
+  PendingCommit(
+      GatewaySession session,
+      CommitterProtocol.CommitDescriptor descriptor,
+      @Nullable PendingCommit predecessor) {
+    this.predecessor = predecessor;
     this.session = session;
     this.descriptor = descriptor;
     buckets = BitSet.valueOf(descriptor.buckets());
@@ -38,6 +51,19 @@ final class PendingCommit {
 
   boolean isResolved() {
     return isResolved;
+  }
+
+  boolean followsFailure() {
+    return predecessor != null && predecessor.hasStreamFailed;
+  }
+
+  @Nullable PendingCommit findUnresolvedPredecessor() {
+    return predecessor == null || predecessor.isResolved ? null : predecessor;
+  }
+
+  /** Returns the name that the table must have, if any. */
+  @Nullable String findTableName() {
+    return descriptor.origin() == null ? null : descriptor.origin().tableName();
   }
 
   /** Makes the commit the only one of its later attempts. */
@@ -65,12 +91,17 @@ final class PendingCommit {
     return gatewayGrace.hasExpired(isSuspected, nowNanos);
   }
 
-  /** Records that backpressure delays the commit, and returns for how long it has. */
-  long recordDelay(long nowNanos) {
+  /** Records that backpressure delays the commit, and refuses it after the timeout. */
+  void recordDelay(String tableName, long nowNanos, String reason) {
     if (delayedSinceNanos == null) {
       delayedSinceNanos = nowNanos;
     }
-    return nowNanos - delayedSinceNanos;
+    if (nowNanos - delayedSinceNanos >= BACKPRESSURE_TIMEOUT.toNanos()) {
+      failCommit(
+          ErrorCode.BACKPRESSURE,
+          "table=%s delayed the commit for timeout=%d ms: %s"
+              .formatted(tableName, BACKPRESSURE_TIMEOUT.toMillis(), reason));
+    }
   }
 
   void acknowledgeCommit(CommitResult result) {
@@ -109,6 +140,8 @@ final class PendingCommit {
   private void resolveCommit(CommitterProtocol.CommitOutcome outcome) {
     if (!isResolved) {
       isResolved = true;
+      hasStreamFailed = outcome.result() == null || followsFailure();
+      predecessor = null;
       session.addOutcome(outcome);
     }
   }

@@ -6,6 +6,7 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.metadata.ColumnChecksums;
+import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.List;
@@ -46,9 +47,11 @@ final class Repetitions {
       CommitterProtocol.CommitDescriptor repetition) {
     ColumnChecksums first = original.columnChecksums();
     ColumnChecksums second = repetition.columnChecksums();
+    // The content hash of a partial update covers its column list, even if it has only deletes.
+    boolean isPartial = definition.options().merge().rule() == MergeOptions.Rule.PARTIAL_UPDATE;
     return first != null
         && second != null
-        && first.schemaSnapshotId() != second.schemaSnapshotId()
+        && (isPartial || first.schemaSnapshotId() != second.schemaSnapshotId())
         && first.matchesExcept(second, listDroppedFieldIds(definition, original, second));
   }
 

@@ -54,7 +54,7 @@ public final class CommitterProtocol {
   /**
    * What the committer knows of a staged commit.
    *
-   * @param previousContentHash if set, the hash that the writer's preceding sequence must have
+   * @param origin null for a commit that carries an alteration or a takeover
    * @param buckets the bit set of the buckets that have rows
    * @param samples for a spilled commit, the distribution of its rows; else none
    * @param keySamples random rows of those in memory, each for an equal size; mostly none
@@ -66,7 +66,7 @@ public final class CommitterProtocol {
       @Nullable String writerId,
       long sequence,
       long contentHash,
-      @Nullable Long previousContentHash,
+      @Nullable CommitOrigin origin,
       @Nullable String sourcePosition,
       long sizeBytes,
       long[] buckets,
@@ -81,6 +81,9 @@ public final class CommitterProtocol {
     /** Differs from the hash of a commit without rows, so that none repeats a takeover. */
     private static final long TAKEOVER_HASH = 0x8EBC6AF09C88C6E3L;
 
+    /** The hash of a takeover by a new instance of its writer, as opposed to an import. */
+    public static final long RESUME_HASH = 0x1D8E4E27C47D124FL;
+
     private static final long RESTORE_HASH = 0x589965CC75374CC3L;
 
     /** Returns this commit, which has no rows, as the carrier of an alteration. */
@@ -91,8 +94,8 @@ public final class CommitterProtocol {
     /**
      * Returns this commit, which has no rows, as a takeover. The committer assigns its sequence.
      */
-    public CommitDescriptor withTakeover() {
-      return replaceContent(TAKEOVER_HASH, null, true, null);
+    public CommitDescriptor withTakeover(boolean isImport) {
+      return replaceContent(isImport ? TAKEOVER_HASH : RESUME_HASH, null, true, null);
     }
 
     /**
@@ -113,7 +116,7 @@ public final class CommitterProtocol {
           writerId,
           sequence,
           hash,
-          previousContentHash,
+          origin,
           sourcePosition,
           sizeBytes,
           buckets,
@@ -127,6 +130,16 @@ public final class CommitterProtocol {
           condition);
     }
   }
+
+  /**
+   * The conditions that a commit has from the call that sent it.
+   *
+   * @param tableName if set, the name that the table must have when the commit is published
+   * @param previousStageId if set, the preceding commit of its stream, which must not have failed
+   * @param isUnordered whether its writer can have sent it without waiting for earlier sequences
+   */
+  public record CommitOrigin(
+      @Nullable String tableName, @Nullable Long previousStageId, boolean isUnordered) {}
 
   /**
    * A restore is published only if no rows were written after {@code baseSnapshotId}.

@@ -10,6 +10,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.SchemaConversion;
+import io.foldlake.format.TableSchema;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +26,13 @@ final class ColumnHasher {
 
   private final List<ColumnDefinition> definitions;
   private final long[] sums;
+  private final List<Integer> keyIndexes;
+  private long zeroKeyDeleteWeight;
   private long previousRowCount;
 
-  ColumnHasher(List<ColumnDefinition> definitions) {
-    this.definitions = definitions;
+  ColumnHasher(TableSchema schema) {
+    definitions = schema.columns();
+    keyIndexes = schema.keyIndexes();
     sums = new long[definitions.size()];
   }
 
@@ -41,6 +45,7 @@ final class ColumnHasher {
       weights[row] =
           mixValue(2 * (previousRowCount + row) + (isDelete ? 1 : 0), NON_NULL_MARKER) | 1;
       upsertWeight += isDelete ? 0 : weights[row];
+      zeroKeyDeleteWeight += isDelete && hasZeroKey(changes, row) ? weights[row] : 0;
     }
     previousRowCount += rowCount;
     for (int index = 0; index < sums.length; index++) {
@@ -53,6 +58,28 @@ final class ColumnHasher {
           NON_NULL_MARKER * nonNullWeight
               + sumValues(column, definitions.get(index).type(), weights);
     }
+  }
+
+  private boolean hasZeroKey(ChangeBatch changes, int row) {
+    for (int index : keyIndexes) {
+      long value =
+          switch (changes.rows().columns().get(index)) {
+            case LongColumn longs -> longs.values()[row];
+            case BytesColumn bytes
+                when definitions.get(index).type().kind() == ColumnType.Kind.DECIMAL ->
+                reduceWideDecimal(bytes, row);
+            case BytesColumn bytes -> bytes.offsets()[row + 1] - bytes.offsets()[row];
+          };
+      if (value != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the hash of the deletes that add nothing to any column, or 0 if there are none. */
+  long getZeroKeyDeleteHash() {
+    return mixValue(zeroKeyDeleteWeight, 0);
   }
 
   /** Returns a new, modifiable map. */

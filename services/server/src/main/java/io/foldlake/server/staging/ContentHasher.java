@@ -43,6 +43,7 @@ final class ContentHasher {
   private final long schemaSnapshotId;
   private List<Integer> partialFieldIds = List.of();
   private boolean isRetracting;
+  private boolean hasUpserts;
   private long rowsHash;
 
   /** Two checksums with different polynomials over all bytes of one column. */
@@ -55,7 +56,7 @@ final class ContentHasher {
   ContentHasher(TableDefinition definition) {
     definitions = definition.schema().columns();
     addedFieldIds = definition.history().collectAddedFieldIds();
-    columnHasher = new ColumnHasher(definitions);
+    columnHasher = new ColumnHasher(definition.schema());
     schemaSnapshotId = definition.getSchemaSnapshotId();
   }
 
@@ -67,6 +68,7 @@ final class ContentHasher {
 
   void addChanges(ChangeBatch changes) {
     int rowCount = changes.rows().rowCount();
+    hasUpserts |= changes.deletes().cardinality() < rowCount;
     long[] rowHashes = new long[rowCount];
     changes.deletes().stream().forEach(row -> rowHashes[row] = DELETE_MARKER);
     List<Column> columns = changes.rows().columns();
@@ -153,8 +155,14 @@ final class ContentHasher {
     Map<Integer, Long> hashes = columnHasher.getHashesByFieldId();
     checksumsByColumn.forEach((fieldId, checksums) ->
         hashes.merge(fieldId, checksums.getValue(), ContentHasher::mixValue));
-    partialFieldIds.forEach(fieldId -> hashes.merge(fieldId, NULL_MARKER, ContentHasher::mixValue));
-    hashes.put(0, addSourcePosition(isRetracting ? DELETE_MARKER : 0, sourcePosition));
+    if (hasUpserts || isRetracting) {
+      partialFieldIds.forEach(
+          fieldId -> hashes.merge(fieldId, NULL_MARKER, ContentHasher::mixValue));
+    }
+    hashes.put(
+        0,
+        addSourcePosition(isRetracting ? DELETE_MARKER : 0, sourcePosition)
+            + columnHasher.getZeroKeyDeleteHash());
     return ColumnChecksums.computeChecksums(schemaSnapshotId, hashes);
   }
 

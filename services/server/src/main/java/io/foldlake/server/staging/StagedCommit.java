@@ -265,7 +265,7 @@ public final class StagedCommit {
       @Nullable String writerId,
       long sequence,
       @Nullable Long writerEpoch,
-      @Nullable Long previousContentHash,
+      CommitterProtocol.@Nullable CommitOrigin origin,
       @Nullable String sourcePosition) {
     endArrival();
     if (hasSpillSpace) {
@@ -277,7 +277,7 @@ public final class StagedCommit {
         writerId,
         sequence,
         ContentHasher.addSourcePosition(hasher.getHash(), sourcePosition),
-        previousContentHash,
+        origin,
         sourcePosition,
         sizeBytes,
         bucketBits,
