@@ -3,6 +3,7 @@
 import itertools
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -60,6 +61,25 @@ def test_restores_small_rows_over_large_ones(client, table):
     grown.restore_table(snapshot_id=target_id)
     assert grown.scan_rows()["value"].to_pylist() == ["a"] * 7000
     grown.drop_table()
+
+
+def test_keeps_the_snapshot_of_a_lookup_batch_whose_reader_pauses(cluster, client, table):
+    options = {"snapshot_retention": "1s"}
+    wide = client.create_table(f"{table.name}_wide", table.schema, "id", options=options)
+    wide.upsert_rows([{"id": 1, "value": "a" * 800}])
+    keys = pa.table({"id": [1] * 100_000})
+    descriptor = flight.FlightDescriptor.for_command(json.dumps({"op": "lookup", "table": wide.name}))
+    with flight.connect(cluster.get_node(0)["endpoint"]) as connection:
+        writer, reader = connection.do_exchange(descriptor, flight.FlightCallOptions(timeout=120))
+        writer.begin(keys.schema)
+        writer.write_table(keys)
+        writer.done_writing()
+        row_count = reader.read_chunk().data.num_rows
+        wide.upsert_rows([{"id": 1, "value": "b"}])
+        time.sleep(1.2)
+        wide.expire_snapshots()
+        assert row_count + sum(chunk.data.num_rows for chunk in reader) == len(keys)
+        writer.close()
 
 
 @contextmanager

@@ -10,6 +10,7 @@ import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
@@ -71,6 +72,10 @@ final class LookupExchange implements CallListener, MessageSource {
   private final Queue<Part> queued = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Deque<RunningPart> running = new ArrayDeque<>();
+
+  /** The pins of the started batches that have several parts, in order. */
+  private final Deque<CompletableFuture<SnapshotReader>> pins = new ArrayDeque<>();
+
   private volatile CompletableFuture<?> signal = new CompletableFuture<>();
   private volatile boolean isInputEnded;
   private volatile @Nullable RuntimeException inputFailure;
@@ -177,6 +182,9 @@ final class LookupExchange implements CallListener, MessageSource {
     RunningPart finished = running.removeFirst();
     TableHandle.LookupResponse response = Futures.join(finished.response());
     sendReply(finished.part(), response);
+    if (finished.part().isLast() && finished.part().firstIndex() > 0) {
+      releaseOldestPin();
+    }
     call.retainBytes(-finished.part().getSizeBytes() - response.result().rows().getSizeBytes());
     runningKeyCount -= finished.part().keys().rowCount();
     if (queuedBytes.getAndAdd(-finished.part().getSizeBytes()) >= MAX_QUEUED_BYTES) {
@@ -189,6 +197,13 @@ final class LookupExchange implements CallListener, MessageSource {
   public void close() {
     queued.clear();
     running.clear();
+    while (!pins.isEmpty()) {
+      releaseOldestPin();
+    }
+  }
+
+  private void releaseOldestPin() {
+    var _ = pins.removeFirst().thenAccept(SnapshotReader::close);
   }
 
   private void receiveKeys(FlightData data) {
@@ -230,7 +245,7 @@ final class LookupExchange implements CallListener, MessageSource {
   private void startLookup(Part part) {
     CompletableFuture<TableHandle.LookupResponse> response =
         (part.firstIndex() == 0
-                ? table.lookUpRows(snapshotId, part.keys())
+                ? lookUpFirstPart(part)
                 : part.batchSnapshotId().thenCompose(id -> table.lookUpRows(id, part.keys())))
             .thenApply(this::retainRows);
     running.addLast(new RunningPart(part, response));
@@ -243,6 +258,15 @@ final class LookupExchange implements CallListener, MessageSource {
           }
           signal.complete(null);
         });
+  }
+
+  private CompletableFuture<TableHandle.LookupResponse> lookUpFirstPart(Part part) {
+    if (part.isLast()) {
+      return table.lookUpRows(snapshotId, part.keys());
+    }
+    pins.addLast(context.scheduler().submit(() -> table.openSnapshotLazily(snapshotId)));
+    return pins.getLast()
+        .thenCompose(reader -> table.lookUpRows(reader.getSnapshot().getSnapshotId(), part.keys()));
   }
 
   /** Rows wait here while the client does not read. Throws, which drops them, at a limit. */

@@ -6,12 +6,14 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.WriterCommit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +96,7 @@ final class WriterActions {
           .map(writer ->
               table.importWriter(writer.writerId(), writer.sequence(), writer.sourcePosition()))
           .toList()
-          .forEach(Futures::join);
+          .forEach(WriterActions::awaitTakeover);
     } catch (FoldlakeException e) {
       throw new FoldlakeException(
           ErrorCode.COMMIT_UNKNOWN, "some writers may be imported: " + e.getMessage(), e);
@@ -111,7 +113,7 @@ final class WriterActions {
     String writerId = request.allowFields("writer_id", "expected_epoch").getName("writer_id");
     Long expectedEpoch = request.findLong("expected_epoch", 0, Long.MAX_VALUE);
     TableHandle table = context.openTable(request);
-    Long newEpoch = tryTakeover(table, writerId, expectedEpoch);
+    Long newEpoch = awaitTakeover(table.takeOverWriter(writerId, expectedEpoch));
     WriterCommit last;
     try {
       last = readLastCommit(table, writerId);
@@ -133,11 +135,10 @@ final class WriterActions {
         describeCommit(last));
   }
 
-  /** Returns the new epoch, or null if the writer does not have the expected one. */
-  private static @Nullable Long tryTakeover(
-      TableHandle table, String writerId, @Nullable Long expectedEpoch) {
+  /** Returns the new epoch, or null if the takeover's condition did not hold. */
+  private static @Nullable Long awaitTakeover(CompletableFuture<CommitResult> takeover) {
     try {
-      return Futures.join(table.takeOverWriter(writerId, expectedEpoch)).snapshotId();
+      return Futures.join(takeover).snapshotId();
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.SEQUENCE_REUSED) {
         throw e;

@@ -87,7 +87,7 @@ public interface TableHandle {
 
   /**
    * Gives a writer without commits a sequence and a source position, by a takeover. Fails with
-   * SEQUENCE_REUSED after an earlier takeover.
+   * SEQUENCE_REUSED if it has a commit.
    */
   CompletableFuture<CommitResult> importWriter(
       String writerId, long sequence, @Nullable String sourcePosition);

@@ -10,10 +10,12 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.SchemaConversion;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Futures;
+import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.metadata.WriterCommit;
 import io.foldlake.table.read.Tombstones;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,9 @@ public final class TableRestore {
    * The first attempt finds that the table is being written, and the second can begin too early.
    */
   private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** A row count in the reply to a repetition, once the snapshots that it compares have expired. */
+  private static final long UNKNOWN_COUNT = -1;
 
   private final TableHandle table;
   private final TableSchema schema;
@@ -64,6 +69,33 @@ public final class TableRestore {
    * With a {@code writerId} it is that writer's first commit, so repetitions are applied once.
    */
   public static Result restoreTable(
+      TableHandle table,
+      long snapshotId,
+      @Nullable Long baseSnapshotId,
+      @Nullable String writerId) {
+    try {
+      return runAttempts(table, snapshotId, baseSnapshotId, writerId);
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED || writerId == null) {
+        throw e;
+      }
+      WriterCommit original =
+          table.readHead().snapshot().getLastWriterCommit(writerId).orElseThrow(() -> e);
+      if (baseSnapshotId == null
+          && original.contentHash()
+              == CommitterProtocol.CommitDescriptor.computeRestoreHash(snapshotId)) {
+        return new Result(
+            original.snapshotId(), original.snapshotId() - 1, UNKNOWN_COUNT, UNKNOWN_COUNT);
+      }
+      throw new FoldlakeException(
+          ErrorCode.COMMIT_UNKNOWN,
+          "writer_id=%s has published snapshot_id=%d, which can no longer be compared with this restore: %s"
+              .formatted(writerId, original.snapshotId(), e.getDetail()),
+          e);
+    }
+  }
+
+  private static Result runAttempts(
       TableHandle table,
       long snapshotId,
       @Nullable Long baseSnapshotId,

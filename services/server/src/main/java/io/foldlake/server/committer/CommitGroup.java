@@ -158,6 +158,9 @@ final class CommitGroup {
   private void sequenceTakeover(PendingCommit commit, String writerId) {
     if (commit.conflictsWithEpoch(getBaseEpoch(writerId))) {
       refuseFencedCommit(commit, writerId);
+    } else if (commit.getDescriptor().isImport() && findBaseCommit(writerId).isPresent()) {
+      historyAnswers.add(() ->
+          commit.failSequence(tableName, ErrorCode.SEQUENCE_REUSED, "the writer has commits"));
     } else if (lastCommitByWriter.containsKey(writerId)) {
       hasBacklog = true;
     } else if (admitCommit(commit)) {

@@ -103,7 +103,15 @@ public final class CommitterProtocol {
      * base.
      */
     public CommitDescriptor withRestore(long targetSnapshotId, RestoreCondition condition) {
-      return replaceContent(RESTORE_HASH + targetSnapshotId, null, false, condition);
+      return replaceContent(computeRestoreHash(targetSnapshotId), null, false, condition);
+    }
+
+    public boolean isImport() {
+      return isTakeover && contentHash == TAKEOVER_HASH;
+    }
+
+    public static long computeRestoreHash(long targetSnapshotId) {
+      return RESTORE_HASH + targetSnapshotId;
     }
 
     private CommitDescriptor replaceContent(

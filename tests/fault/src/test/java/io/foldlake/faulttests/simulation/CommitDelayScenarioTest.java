@@ -9,13 +9,17 @@ import static io.foldlake.faulttests.simulation.Scenario.runWideScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
+import io.foldlake.table.metadata.MergeOptions.Rule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds of the delay that other work causes to a commit. */
 class CommitDelayScenarioTest {
@@ -88,6 +92,70 @@ class CommitDelayScenarioTest {
           restore.join();
           assertThat(scenario.scanRows(null)).containsEntry(0L, "b").containsEntry(100L, "c");
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K30: only last write prepares a large commit in the background",
+      withExceptions = AssertionError.class)
+  void publishesASmallCommitBesideALargeOneUnderAMergeRule() {
+    List<Boolean> outcomes = new ArrayList<>();
+    runScenario(
+        Rule.FIRST_ROW,
+        scenario -> {
+          Scenario.HeldCall write = holdNextDataWrite(scenario);
+          var large =
+              scenario.cluster.startTask(() ->
+                  scenario.tryCommit(
+                      scenario.findCommitter(), putRange(0, 40, "a".repeat(10_000))));
+          write.arrival().join();
+          var small = scenario.cluster.startTask(() -> scenario.commitSequence(1, put(100, "b")));
+          scenario.sleepSeconds(2);
+          outcomes.add(small.isDone());
+          write.release().complete(null);
+          large.join();
+          small.join();
+        });
+    assertThat(outcomes).containsExactly(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K18: an unreadable file fails its whole group",
+      withExceptions = AssertionError.class)
+  void publishesACommitWhoseGroupHasOneThatNeedsAnUnreadableFile() {
+    List<Boolean> outcomes = new ArrayList<>();
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          scenario.cluster.cutPower();
+          scenario.cluster.setInterceptor(call -> {
+            if (isDataCall(call, "read")) {
+              throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no intact copy");
+            }
+            return call.invokeMethod();
+          });
+          scenario.cluster.awaitStart();
+          scenario.sleepSeconds(10);
+          SimulatedNode committer = scenario.findCommitter();
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          var first = scenario.cluster.startTask(() -> scenario.tryCommit(committer));
+          update.arrival().join();
+          var group =
+              scenario.callTable(
+                  committer,
+                  table ->
+                      List.of(
+                          TABLE.submitCommit(table, null, 0, List.of(put(1, "b"))),
+                          TABLE.submitCommit(table, null, 0, List.of(put(1000, "b")))));
+          scenario.sleepSeconds(1);
+          update.release().complete(null);
+          first.join();
+          group.forEach(
+              commit -> outcomes.add(commit.handle((result, _) -> result != null).join()));
+        });
+    assertThat(outcomes).containsExactly(false, true);
   }
 
   private static Scenario.HeldCall holdNextDataWrite(Scenario scenario) {

@@ -93,6 +93,21 @@ class CommitOriginScenarioTest {
   }
 
   @Test
+  void importsNoWriterThatHasACommit() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitSequence(1, put(1, "a"));
+          assertFailure(
+              ErrorCode.SEQUENCE_REUSED,
+              () ->
+                  scenario.queryTable(
+                      table -> Futures.join(table.importWriter(WRITER_ID, 100, null))));
+          assertThat(scenario.commitSequence(2, put(2, "a")).isDuplicate()).isFalse();
+        });
+  }
+
+  @Test
   void publishesNoCommitToAFormerName() {
     runScenario(
         Map.of(),

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,22 @@ class RestoreScenarioTest {
               .usingRecursiveComparison()
               .ignoringFields("baseSnapshotId")
               .isEqualTo(result);
+        });
+  }
+
+  @Test
+  void answersARepetitionAfterItsSnapshotsHaveExpired() {
+    runScenario(
+        Scenario.SHORT_RETENTION,
+        scenario -> {
+          long targetId = scenario.commitRows(put(1, "a"));
+          scenario.commitRows(put(1, "b"));
+          TableRestore.Result result = restoreTable(scenario, targetId);
+          scenario.readChanges();
+          scenario.sleepSeconds(5);
+          assertThat(restoreTable(scenario, targetId))
+              .isEqualTo(
+                  new TableRestore.Result(result.snapshotId(), result.baseSnapshotId(), -1, -1));
         });
   }
 
