@@ -59,7 +59,7 @@ def test_restores_small_rows_over_large_ones(client, table):
     for first_id in range(0, 7000, 500):
         grown.upsert_rows({"id": list(range(first_id, first_id + 500)), "value": ["b" * 20_000] * 500})
     grown.restore_table(snapshot_id=target_id)
-    assert grown.scan_rows()["value"].to_pylist() == ["a"] * 7000
+    assert grown.scan_rows().to_arrow()["value"].to_pylist() == ["a"] * 7000
     grown.drop_table()
 
 
@@ -77,7 +77,8 @@ def test_keeps_the_snapshot_of_a_lookup_batch_whose_reader_pauses(cluster, clien
         row_count = reader.read_chunk().data.num_rows
         wide.upsert_rows([{"id": 1, "value": "b"}])
         time.sleep(1.2)
-        wide.expire_snapshots()
+        expiry = json.dumps({"table": wide.name, "task": "expire"}).encode()
+        list(connection.do_action(flight.Action("run_maintenance", expiry)))
         assert row_count + sum(chunk.data.num_rows for chunk in reader) == len(keys)
         writer.close()
 

@@ -99,6 +99,19 @@ def test_reads_exact_snapshots_during_writes_and_compaction(client, engine):
         assert engine.read_table(table.name, table.schema, f"id = {row['id']}")[1].to_pylist() == [row]
 
 
+def test_reads_a_required_version_column_after_a_restore(client, engine):
+    schema = COUNTER_SCHEMA.append(pa.field("version", pa.int64(), nullable=False))
+    options = {"merge_rule": "version", "version_column": "version"}
+    table = create_table(client, schema, bucket_count=1, options=options)
+    expected_rows = [{"id": 1, "value": "a", "version": 5}]
+    target_id = table.upsert_rows(expected_rows).snapshot_id
+    table.upsert_rows({"id": [0, 1, 2], "value": ["b"] * 3, "version": [6] * 3})
+    # Its file has the restored row between two tombstones, whose versions are null.
+    table.restore_table(snapshot_id=target_id)
+    assert engine.read_table(table.name, table.schema)[1].to_pylist() == expected_rows
+    assert engine.read_table(table.name, table.schema, "version = 5")[1].to_pylist() == expected_rows
+
+
 def test_reads_files_of_earlier_schemas(client, engine):
     types = {"id": pa.int32(), "x": pa.int8(), "y": pa.string(), "f": pa.float32(), "d": pa.decimal128(5, 2)}
     table = create_table(client, pa.schema(types), bucket_count=2)

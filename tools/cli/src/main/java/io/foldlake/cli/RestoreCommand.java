@@ -22,9 +22,11 @@ final class RestoreCommand extends SingleTableCommand {
     RestoreResult result = table.restoreTable(snapshotId);
     printer.printResult(
         result,
-        "Restored snapshot %d as snapshot %d, with %d upserts and %d deletes"
-            .formatted(
-                snapshotId, result.snapshotId(), result.upsertCount(), result.deleteCount()));
+        "Restored snapshot %d as snapshot %d".formatted(snapshotId, result.snapshotId())
+            + (result.upsertCount() < 0
+                ? ""
+                : ", with %d upserts and %d deletes"
+                    .formatted(result.upsertCount(), result.deleteCount())));
     return 0;
   }
 }

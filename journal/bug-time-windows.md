@@ -1,0 +1,26 @@
+# WRONG-1: a time resolved to two snapshots
+
+**Found by** five independent tests. Adjacent windows that ended at the present missed about a tenth of the commits, and `at_time(now())`
+changed its answer later.
+
+**Cause.** A snapshot gets its timestamp before its manifest and head update, and the search used the published head. SQL also used the head
+of the query's first reference, which precedes `now()`, and accepted future times.
+
+**Fix.** `CommitTimes`, which every interface uses, answers only when the head or the table's `timestampFloor` is after the time. Otherwise
+it asks the committer to raise the floor. `SnapshotTimestamps` fixes its own least timestamp, waits for the publication in flight, and stores
+the floor in the coordinator, on condition of its term, and in a catalog copy. A successor starts from that floor. After a head update without a
+known outcome it refuses, since only a new term fences that update.
+
+| Rejected | Reason |
+|---|---|
+| The coordinator refuses a head update below the floor | A reader that polls the present would make every round fail |
+| Publishing an empty snapshot | A reader would create snapshots, and need free disk space |
+| A floor only in the committer's memory | A successor's clock can be behind |
+
+**Cost.** A time after the head needs a running committer, one log entry and one catalog copy; concurrent requests share them. The copy is
+skipped if it fails, so that reads continue on a full disk. SQL refuses a time more than 1 s ahead.
+
+**Open.** A reference to a table without a time reads the head of a moment before the query's `now()`. Making the two equal would put the cost
+above on every query that calls `now()`, and a gateway whose clock is behind would then miss acknowledged commits. Not attempted.
+
+**Tests.** `CommitTimeScenarioTest`, `test_reads_every_commit_up_to_now`; expected to fail: `test_reads_the_latest_snapshot_as_of_now`.
