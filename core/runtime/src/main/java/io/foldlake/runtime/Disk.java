@@ -51,6 +51,16 @@ public interface Disk {
   /** Renames a file atomically, replacing {@code targetPath} if it exists. */
   void rename(String sourcePath, String targetPath) throws IOException;
 
+  /** Replaces a file of the root directory atomically and durably. */
+  default void replaceFile(String name, ByteBuffer content) throws IOException {
+    try (OutputFile file = createFile(name + ".tmp")) {
+      file.write(content);
+      file.sync();
+    }
+    rename(name + ".tmp", name);
+    syncDirectory("");
+  }
+
   /** Syncs what any writer, also of an earlier process, has written to an existing file. */
   void syncFile(String path) throws IOException;
 

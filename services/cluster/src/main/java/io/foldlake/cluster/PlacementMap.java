@@ -22,6 +22,13 @@ public record PlacementMap(long version, int replicaCount, List<Generation> gene
     return new PlacementMap(0, replicaCount, List.of());
   }
 
+  /** With fewer failure domains than replicas, each node counts as a domain of its own. */
+  public static List<Member> resolveFailureDomains(List<Member> members, int replicaCount) {
+    return members.stream().map(Member::failureDomain).distinct().count() >= replicaCount
+        ? members
+        : members.stream().map(member -> new Member(member.nodeId(), member.nodeId())).toList();
+  }
+
   /** Returns the newest generation; that of an empty map has version 0 and no members. */
   public Generation getCurrentGeneration() {
     return generations.isEmpty() ? new Generation(0, List.of()) : generations.getFirst();

@@ -46,12 +46,7 @@ final class RendezvousRanking {
           requireNonNull(indexByDomain.get(generationMembers.get(index).failureDomain()));
     }
     domainCount = indexByDomain.size();
-    members =
-        domainCount >= replicaCount
-            ? generationMembers
-            : generationMembers.stream()
-                .map(member -> new Member(member.nodeId(), member.nodeId()))
-                .toList();
+    members = PlacementMap.resolveFailureDomains(generationMembers, replicaCount);
   }
 
   int getReplicaCount() {

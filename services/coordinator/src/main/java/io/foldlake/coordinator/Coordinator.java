@@ -60,8 +60,21 @@ public interface Coordinator {
   /** Lets the leader of {@code check} apply {@code commands}, and then serve its catalog. */
   void finishCatalogCheck(CatalogCheck check, List<Command> commands);
 
-  /** Tells the leader of {@code check} what to give as the cause of its refusals. */
-  void reportCatalogProblem(CatalogCheck check, String problem);
+  /**
+   * Tells the leader of {@code check} what to give as the cause of its refusals, and the tokens of
+   * the latest catalog copy that it lacks.
+   */
+  void reportCatalogProblem(
+      CatalogCheck check, String problem, @Nullable List<TokenState> laterTokens);
+
+  /** Stops all requests for tables, and all deletions, until a catalog check has passed. */
+  void markCatalogOutdated();
+
+  /**
+   * Returns the latest tokens that are known while a catalog check fails. They can include revoked
+   * ones, so they admit only the requests that an operator needs to end the check.
+   */
+  List<TokenState> listUnconfirmedTokens();
 
   /** Returns the id that the coordinators chose when they formed the cluster. */
   String getClusterId();

@@ -129,12 +129,28 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public void finishCatalogCheck(CatalogCheck check, List<Command> commands) {
-    reportCheckResult(new CheckResult(check.term(), null, commands));
+    reportCheckResult(new CheckResult(check.term(), check.outdatedVersion(), null, null, commands));
   }
 
   @Override
-  public void reportCatalogProblem(CatalogCheck check, String problem) {
-    reportCheckResult(new CheckResult(check.term(), problem, List.of()));
+  public void reportCatalogProblem(
+      CatalogCheck check, String problem, @Nullable List<TokenState> laterTokens) {
+    reportCheckResult(
+        new CheckResult(check.term(), check.outdatedVersion(), problem, laterTokens, List.of()));
+  }
+
+  @Override
+  public void markCatalogOutdated() {
+    if (!isCatalogCheckPending) {
+      submitCommand(new Command.MarkOutdated(null));
+    }
+  }
+
+  @Override
+  public List<TokenState> listUnconfirmedTokens() {
+    return requireNonNull(
+        readState(CoordinatorProtocol.LIST_UNCONFIRMED_TOKENS, "", _ -> ViewDelta.NO_VERSION)
+            .tokens());
   }
 
   private void reportCheckResult(CheckResult result) {
@@ -295,7 +311,7 @@ public final class CoordinatorClient implements Coordinator {
       Duration leaseDuration,
       @Nullable Long expectedVersion,
       Requester requester) {
-    return describeUpdate(
+    Outcome outcome =
         submitCommand(
             snapshotId == null
                 ? new Command.DeletePin(tableId, pinId, expectedVersion, requester)
@@ -306,7 +322,23 @@ public final class CoordinatorClient implements Coordinator {
                     leaseDuration.toMillis(),
                     PinKind.CLIENT,
                     expectedVersion,
-                    requester)));
+                    requester));
+    if (snapshotId != null) {
+      copyPins(tableId);
+    }
+    return describeUpdate(outcome);
+  }
+
+  /** Reads must continue on full disks, and some of them begin with a pin. */
+  private void copyPins(String tableId) {
+    try {
+      copyCatalog(tableId);
+    } catch (FoldlakeException e) {
+      if (!(e.getCause() instanceof FoldlakeException cause)
+          || cause.getCode() != ErrorCode.BACKPRESSURE) {
+        throw e;
+      }
+    }
   }
 
   @Override
@@ -319,6 +351,7 @@ public final class CoordinatorClient implements Coordinator {
   @Override
   public void setPin(String tableId, String pinId, long snapshotId, Duration leaseDuration) {
     submitCommand(new Command.SetPin(tableId, pinId, snapshotId, leaseDuration.toMillis()));
+    copyPins(tableId);
   }
 
   @Override

@@ -54,6 +54,8 @@ final class CoordinatorProtocol {
       new RpcMethod<>("coordinator.reportCatalogCheck", CheckResult.class, Empty.class);
   static final RpcMethod<ReadRequest, TokenList> LIST_TOKENS =
       createReadMethod("listTokens", TokenList.class);
+  static final RpcMethod<ReadRequest, TokenList> LIST_UNCONFIRMED_TOKENS =
+      createReadMethod("listUnconfirmedTokens", TokenList.class);
   static final RpcMethod<ReadRequest, ViewUpdate> GET_VIEW =
       createReadMethod("getView", ViewUpdate.class);
   static final RpcMethod<ReadRequest, ClusterStatus> GET_STATUS =
@@ -105,8 +107,18 @@ final class CoordinatorProtocol {
   /** {@code check} is null if the leader serves its catalog. */
   record PendingCheck(@Nullable CatalogCheck check) {}
 
-  /** Has either a {@code problem}, or the commands that make the catalog current, if any. */
-  record CheckResult(long term, @Nullable String problem, List<Command> commands) {}
+  /**
+   * Answers the {@link CatalogCheck} of {@code term} and {@code outdatedVersion}. It has either a
+   * {@code problem}, or the commands that make the catalog current, if any.
+   *
+   * @param laterTokens with a problem, the tokens of the latest catalog copy that the leader lacks
+   */
+  record CheckResult(
+      long term,
+      long outdatedVersion,
+      @Nullable String problem,
+      @Nullable List<TokenState> laterTokens,
+      List<Command> commands) {}
 
   /**
    * @param suspicionVersion the last one received in {@code term}, or -1

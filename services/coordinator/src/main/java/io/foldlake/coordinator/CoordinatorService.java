@@ -1,5 +1,7 @@
 package io.foldlake.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -26,6 +28,7 @@ import io.foldlake.coordinator.state.Limits;
 import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import io.foldlake.coordinator.state.RequestId;
+import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.NodeVersion;
 import io.foldlake.rpc.RpcMethod;
@@ -130,7 +133,9 @@ public final class CoordinatorService implements AutoCloseable {
     registerRead(
         CoordinatorProtocol.GET_VIEW,
         (request, current) -> current.createUpdate(request.knownVersion(), -1));
-    registerRead(CoordinatorProtocol.LIST_TOKENS, CoordinatorService::readTokens);
+    registerCatalogRead(CoordinatorProtocol.LIST_TOKENS, CoordinatorService::readTokens);
+    registerRead(
+        CoordinatorProtocol.LIST_UNCONFIRMED_TOKENS, CoordinatorService::readUnconfirmedTokens);
     registerRead(CoordinatorProtocol.GET_STATUS, (_, current) -> current.getStatus(nodeId));
     log.setLeadershipListener(() -> scheduler.execute(this::beginTerm));
     beginTerm();
@@ -225,7 +230,7 @@ public final class CoordinatorService implements AutoCloseable {
     return new PendingCheck(
         current.getGate().isOpen()
             ? null
-            : new CatalogCheck(request.term(), current.getLeadership().state().getCatalog(null)));
+            : current.getLeadership().state().createCatalogCheck(request.term()));
   }
 
   private Empty applyCheckResult(CheckResult result) {
@@ -235,24 +240,35 @@ public final class CoordinatorService implements AutoCloseable {
       return new Empty();
     }
     CatalogGate gate = current.getGate();
+    CoordinatorState state = current.getLeadership().state();
     if (result.problem() != null) {
-      gate.setProblem(result.problem());
+      gate.setProblem(result.problem(), result.laterTokens());
     } else if (gate.beginRestore()) {
+      boolean isConfirmed = false;
       try {
-        for (Command command : result.commands()) {
-          if (command instanceof Command.ImportClock clock) {
-            restoreClock(getMonitor(result.term()), clock);
-          } else {
-            Futures.join(appendCommand(getMonitor(result.term()), null, command));
-          }
+        if (result.outdatedVersion() == state.getOutdatedVersion()) {
+          appendCheckCommands(result);
+          isConfirmed = state.getOutdatedVersion() == 0;
         }
-        gate.openGate();
-      } catch (RuntimeException e) {
-        gate.abortRestore();
-        throw e;
+      } finally {
+        if (isConfirmed) {
+          gate.openGate();
+        } else {
+          gate.closeGate();
+        }
       }
     }
     return new Empty();
+  }
+
+  private void appendCheckCommands(CheckResult result) {
+    for (Command command : result.commands()) {
+      if (command instanceof Command.ImportClock clock) {
+        restoreClock(getMonitor(result.term()), clock);
+      } else {
+        Futures.join(appendCommand(getMonitor(result.term()), null, command));
+      }
+    }
   }
 
   /** Replaces the step that took the time of the lost entries for an outage. */
@@ -285,6 +301,12 @@ public final class CoordinatorService implements AutoCloseable {
       return new TokenList(
           request.term(), state.getVersion(), state.listTokensIfModified(request.knownVersion()));
     }
+  }
+
+  private static TokenList readUnconfirmedTokens(ReadRequest request, ClusterMonitor current) {
+    List<TokenState> tokens = requireNonNull(readTokens(request, current).tokens());
+    return new TokenList(
+        request.term(), ViewDelta.NO_VERSION, current.getGate().selectLatestTokens(tokens));
   }
 
   private CompletableFuture<WriteResponse> applyWrite(WriteRequest request) {
@@ -324,6 +346,9 @@ public final class CoordinatorService implements AutoCloseable {
     long viewVersion = state.getViewVersion();
     return log.appendEntry(new LogEntry(current.getClock().getTimeMillis(), requestId, command))
         .thenApply(outcome -> {
+          if (command instanceof Command.MarkOutdated && current.getGate().isOpen()) {
+            current.getGate().closeGate();
+          }
           if (state.getViewVersion() != viewVersion) {
             current.publishChanges();
           }
@@ -414,6 +439,8 @@ public final class CoordinatorService implements AutoCloseable {
       started = new ClusterMonitor(leadership, replicaCount, clock);
       if (!checksCatalog || leadership.state().getVersion() == 0) {
         started.getGate().openGate();
+      } else if (leadership.state().getOutdatedVersion() != 0) {
+        started.getGate().closeGate();
       }
       confirmedAnswerNanos = scheduler.getNanoTime();
       monitor = started;
@@ -472,6 +499,8 @@ public final class CoordinatorService implements AutoCloseable {
       try {
         planner
             .planPlacement(status.view(), status.storage(), scheduler.getNanoTime())
+            // An old state would repeat the versions of later maps, and so hide them.
+            .filter(_ -> current.getGate().isOpen())
             .ifPresent(placement ->
                 Futures.join(
                     appendCommand(current, null, new Command.SetPlacement(version, placement))));

@@ -66,6 +66,58 @@ public record TableState(
   /** The outcome of a conditional update, and the version of the consumer, tag or pin after it. */
   public record ConsumerUpdate(boolean isApplied, long version) {}
 
+  /**
+   * A recovery skips this many terms: more than the lost ones, whose manifests can still appear.
+   */
+  public static final long RECOVERY_TERM_GAP = 1_000_000;
+
+  public TableState replaceName(String newName) {
+    return new TableState(
+        tableId,
+        newName,
+        definition,
+        createdAtMillis,
+        committerNodeId,
+        term,
+        headSnapshotId,
+        headManifest,
+        snapshotFloor,
+        changelogFloor,
+        collectionEpoch,
+        orphanFloor,
+        consumers,
+        tags,
+        maxDroppedSnapshotId,
+        renameCount + 1,
+        timestampFloor,
+        deletionVersion,
+        pinnedSnapshotIds);
+  }
+
+  /** Returns this state with {@code epoch} as its collection epoch and its orphan floor. */
+  public TableState startEpoch(long epoch) {
+    return new TableState(
+        tableId,
+        tableName,
+        definition,
+        createdAtMillis,
+        committerNodeId,
+        term,
+        headSnapshotId,
+        headManifest,
+        snapshotFloor,
+        changelogFloor,
+        epoch,
+        epoch,
+        consumers,
+        tags,
+        maxDroppedSnapshotId,
+        renameCount,
+        timestampFloor,
+        deletionVersion,
+        pinnedSnapshotIds);
+  }
+
   /** Returns this state with another head, in a term that has no committer yet. */
   public TableState startTerm(long newTerm, long snapshotId, @Nullable String manifestName) {
     return new TableState(

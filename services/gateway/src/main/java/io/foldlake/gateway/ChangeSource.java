@@ -48,7 +48,8 @@ final class ChangeSource implements MessageSource {
   /** What a listing and a parsed segment are assumed to hold on the heap. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
 
-  private record ListingKey(String tableId, long snapshotId, FileSelection files) {}
+  private record ListingKey(
+      String tableId, long recoveryCount, long snapshotId, FileSelection files) {}
 
   private record Listing(long snapshotId, Entry<SnapshotChanges> changes) {}
 
@@ -213,7 +214,7 @@ final class ChangeSource implements MessageSource {
           context
               .changelogCache()
               .acquireEntry(
-                  new ListingKey(table.getTableId(), snapshotId, files),
+                  new ListingKey(table.getTableId(), table.getRecoveryCount(), snapshotId, files),
                   isLive(snapshotId),
                   new Loader<>(
                       // Commits and lookups share the manifests that a listing loads.

@@ -71,7 +71,7 @@ final class OperationRights {
           entry("rename_table", BOTH_NAMES_ADMIN),
           entry("drain_node", CLUSTER_ADMIN),
           entry("remove_node", CLUSTER_ADMIN),
-          entry("recover_tables", CLUSTER_ADMIN),
+          entry("recover_tables", (caller, _) -> caller.checkRecoveryRight()),
           entry("create_token", CLUSTER_ADMIN),
           entry("list_tokens", CLUSTER_ADMIN),
           entry("revoke_token", CLUSTER_ADMIN));

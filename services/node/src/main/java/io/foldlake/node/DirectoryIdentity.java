@@ -1,7 +1,6 @@
 package io.foldlake.node;
 
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.Reader;
@@ -74,12 +73,6 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
                 + "\ncount="
                 + directoryCount
                 + "\n";
-    Disk disk = new LocalDisk(directory);
-    try (Disk.OutputFile file = disk.createFile(FILE_NAME + ".tmp")) {
-      file.write(StandardCharsets.ISO_8859_1.encode(content));
-      file.sync();
-    }
-    disk.rename(FILE_NAME + ".tmp", FILE_NAME);
-    disk.syncDirectory("");
+    new LocalDisk(directory).replaceFile(FILE_NAME, StandardCharsets.ISO_8859_1.encode(content));
   }
 }

@@ -27,6 +27,8 @@ import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
+import io.foldlake.server.recovery.FencedObjectStore;
+import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
@@ -143,6 +145,8 @@ public final class Node implements AutoCloseable {
     if (hasRole(NodeRole.STORAGE)) {
       List<Disk> roots = openRoots("storage", statistics);
       ServedClusters.startRecording(scheduler, transport, roots, coordinator::getClusterId);
+      PlacementHistory.startRecording(
+          scheduler, transport, startedMembership, coordinator, roots.getFirst());
       storageNode =
           addComponent(
               new StorageNode(
@@ -160,7 +164,11 @@ public final class Node implements AutoCloseable {
       ObjectStore store =
           config.objectStore() == null
               ? new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode)
-              : openRemoteStore(config.objectStore(), scheduler, statistics);
+              : addComponent(
+                  new FencedObjectStore(
+                      openRemoteStore(config.objectStore(), scheduler, statistics),
+                      coordinator,
+                      scheduler));
       var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));

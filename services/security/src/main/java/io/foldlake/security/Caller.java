@@ -65,7 +65,7 @@ public final class Caller {
   /** Checks that the token is not revoked, as far as this node knows. Works during an outage. */
   public void checkKnownToken() {
     if (tokens != null) {
-      tokens.checkToken(tokenId, false);
+      var _ = tokens.checkUnconfirmedToken(tokenId);
     }
   }
 
@@ -84,6 +84,13 @@ public final class Caller {
     checkGrant(() -> hasClusterRight(right), right, Grants.WILDCARD);
   }
 
+  /** As {@link #checkClusterRight}, for a request that must work while a catalog check fails. */
+  public void checkRecoveryRight() {
+    if (tokens != null && !tokens.checkRecoveryToken(tokenId).hasClusterRight(Right.ADMIN)) {
+      throw createDenial(Right.ADMIN, Grants.WILDCARD);
+    }
+  }
+
   /** Returns why a request that has passed a check must end now, or null if it can continue. */
   public @Nullable FoldlakeException findRejection() {
     return tokens == null ? null : tokens.findRejection(tokenId);
@@ -92,9 +99,13 @@ public final class Caller {
   private void checkGrant(BooleanSupplier isGranted, Right right, String pattern) {
     checkToken();
     if (!isGranted.getAsBoolean()) {
-      throw new FoldlakeException(
-          ErrorCode.PERMISSION_DENIED,
-          "token_id=%s lacks right=%s on table=%s".formatted(tokenId, right.getName(), pattern));
+      throw createDenial(right, pattern);
     }
+  }
+
+  private FoldlakeException createDenial(Right right, String pattern) {
+    return new FoldlakeException(
+        ErrorCode.PERMISSION_DENIED,
+        "token_id=%s lacks right=%s on table=%s".formatted(tokenId, right.getName(), pattern));
   }
 }

@@ -55,6 +55,8 @@ public final class TokenService implements AutoCloseable {
   private final Coordinator coordinator;
   private final Scheduler scheduler;
   private final SharedRead<TokenList> listReader = new SharedRead<>(this::readList);
+  private final SharedRead<TokenList> unconfirmedListReader =
+      new SharedRead<>(this::readUnconfirmedList);
   private final List<Runnable> refreshListeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable TokenList knownList;
   private final boolean refreshesOnDemand;
@@ -189,6 +191,37 @@ public final class TokenService implements AutoCloseable {
         .findFirst()
         .orElseThrow(() -> createRevokedError(tokenId))
         .name();
+  }
+
+  /**
+   * Returns the grants for a request that must work while the catalog is unconfirmed. Only a node
+   * that has never read a confirmed list uses an unconfirmed one. Throws UNAUTHENTICATED.
+   */
+  Grants checkUnconfirmedToken(String tokenId) {
+    if (knownList != null || !coordinator.isCatalogCheckPending()) {
+      checkToken(tokenId, false);
+      return getKnownGrants(tokenId);
+    }
+    Grants grants = unconfirmedListReader.getValue().getGrants(tokenId);
+    if (grants.equals(Grants.NONE)) {
+      throw createRevokedError(tokenId);
+    }
+    return grants;
+  }
+
+  /** Returns the grants for a recovery, which can be what ends a catalog check. */
+  Grants checkRecoveryToken(String tokenId) {
+    if (!coordinator.isCatalogCheckPending()) {
+      checkToken(tokenId, true);
+      return getKnownGrants(tokenId);
+    }
+    var _ = checkUnconfirmedToken(tokenId);
+    return unconfirmedListReader.getValue().getGrants(tokenId);
+  }
+
+  private TokenList readUnconfirmedList() {
+    List<TokenState> states = coordinator.listUnconfirmedTokens();
+    return new TokenList(states, parseGrants(states), scheduler.getNanoTime());
   }
 
   void checkToken(String tokenId, boolean requiresRecentList) {

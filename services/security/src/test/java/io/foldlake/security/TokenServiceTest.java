@@ -51,6 +51,9 @@ class TokenServiceTest {
   }
 
   private Object callCoordinator(String method, Object[] arguments) {
+    if (method.equals("isCatalogCheckPending")) {
+      return false;
+    }
     if (isCoordinatorDown) {
       throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "no leader");
     }

@@ -5,9 +5,15 @@ import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.function.Supplier;
 
-/** What one node caches of one table, shared by its committer, owner and gateway roles. */
+/**
+ * What one node caches of one table, shared by its committer, owner and gateway roles.
+ *
+ * @param recoveryCount rises when the table is recovered, after which a snapshot id can name
+ *     another snapshot
+ */
 public record LocalTable(
     String tableId,
+    long recoveryCount,
     Supplier<String> nameLookup,
     TableDefinition initialDefinition,
     SnapshotLog snapshotLog,

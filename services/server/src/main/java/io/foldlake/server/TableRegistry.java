@@ -36,7 +36,8 @@ public final class TableRegistry {
   /** Returns the table, reading its definition from the coordinator on first use. */
   public LocalTable getTable(String tableId) {
     LocalTable table = tables.get(tableId);
-    if (table != null) {
+    TableAssignment assignment = context.membership().getView().tables().get(tableId);
+    if (table != null && (assignment == null || isCurrent(table, assignment.term()))) {
       return table;
     }
     NonBlocking.checkBlockingAllowed();
@@ -45,8 +46,11 @@ public final class TableRegistry {
 
   public LocalTable getTable(TableState state) {
     LocalTable table = tables.get(state.tableId());
-    if (table != null) {
+    if (table != null && isCurrent(table, state.term())) {
       return table;
+    }
+    if (table != null && tables.remove(state.tableId(), table)) {
+      table.engine().releaseMemory();
     }
     TableDefinition definition = TableDefinition.decodeDefinition(state.definition());
     SnapshotLog log =
@@ -64,11 +68,20 @@ public final class TableRegistry {
         id ->
             new LocalTable(
                 id,
+                computeRecoveryCount(state.term()),
                 () -> findTableName(id, state.tableName()),
                 definition,
                 log,
                 engine,
                 new BucketStateCache(log, metadata)));
+  }
+
+  private static boolean isCurrent(LocalTable table, long term) {
+    return table.recoveryCount() >= computeRecoveryCount(term);
+  }
+
+  private static long computeRecoveryCount(long term) {
+    return term / TableState.RECOVERY_TERM_GAP;
   }
 
   private String findTableName(String tableId, String defaultName) {

@@ -146,7 +146,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
       }
     }
     cluster
-        .listDrainedNodeIds(placement)
+        .listUnmappedNodeIds(placement)
         .forEach(nodeId -> namesByNodeId.put(nodeId, List.copyOf(names)));
     cluster.runOnLiveNodes(
         namesByNodeId.keySet(),
@@ -200,7 +200,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     ReentrantLock visitorLock = new ReentrantLock();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
     Placement placement = cluster.getPlacement();
-    Set<String> nodeIds = cluster.listDrainedNodeIds(placement);
+    Set<String> nodeIds = cluster.listUnmappedNodeIds(placement);
     nodeIds.addAll(placement.getMap().listNodeIds());
     cluster.runOnLiveNodes(
         nodeIds,

@@ -1,16 +1,19 @@
 package io.foldlake.storage;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.segment.SegmentPaths;
+import io.foldlake.storage.segment.TornRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +25,11 @@ import org.slf4j.LoggerFactory;
  * repair has copied some to it.
  */
 public final class ServedClusters {
-  /** {@code clusterIds} is null for a directory that had objects before it had this record. */
-  public record Report(@Nullable List<String> clusterIds) {
+  /**
+   * {@code clusterIds} is null for a directory that had objects before it had this record. {@code
+   * tornNames} are the {@link TornRecords}.
+   */
+  public record Report(@Nullable List<String> clusterIds, List<String> tornNames) {
     public boolean includesCluster(String clusterId) {
       return clusterIds == null || clusterIds.contains(clusterId);
     }
@@ -35,6 +41,8 @@ public final class ServedClusters {
   private static final Logger LOG = LoggerFactory.getLogger(ServedClusters.class);
   private static final String DIRECTORY = "clusters";
   private static final String ROOT_DIRECTORY = "roots";
+  private static final String SEGMENT_DIRECTORY = SegmentPaths.DIRECTORY;
+  private static final String MARKER = "segment-marker";
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private ServedClusters() {}
@@ -62,11 +70,12 @@ public final class ServedClusters {
         if (!isRootRecorded(disk, index)) {
           disk.createDirectories(ROOT_DIRECTORY + "/" + index);
         }
+        markSegmentDirectory(root);
       }
       // The current cluster is never the subject of a recovery, so the report need not have it.
-      var report = new Report(disk.list("").contains(DIRECTORY) ? disk.list(DIRECTORY) : null);
-      transport.registerAsync(GET_REPORT, _ -> CompletableFuture.completedFuture(report));
-      if (report.clusterIds() != null) {
+      List<String> clusterIds = disk.list("").contains(DIRECTORY) ? disk.list(DIRECTORY) : null;
+      transport.register(GET_REPORT, _ -> new Report(clusterIds, listTornNames(roots)));
+      if (clusterIds != null) {
         scheduler.execute(() -> recordCluster(scheduler, disk, getClusterId));
       }
     } catch (IOException e) {
@@ -77,11 +86,46 @@ public final class ServedClusters {
   /** An added root is empty too, but has lost nothing. */
   private static boolean hasEmptiedRoot(List<Disk> roots) throws IOException {
     for (int index = 0; index < roots.size(); index++) {
-      if (!hasObjectDirectory(roots.get(index)) && isRootRecorded(roots.getFirst(), index)) {
+      Disk root = roots.get(index);
+      if ((!hasObjectDirectory(root) && isRootRecorded(roots.getFirst(), index))
+          || (hasMarker(root, "") && !hasMarker(root, SEGMENT_DIRECTORY))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** The outer marker without the inner one shows that the segments were deleted. */
+  private static void markSegmentDirectory(Disk root) throws IOException {
+    if (hasMarker(root, "") && hasMarker(root, SEGMENT_DIRECTORY)) {
+      return;
+    }
+    try {
+      root.createDirectories(SEGMENT_DIRECTORY + "/" + MARKER);
+      root.createDirectories(MARKER);
+    } catch (IOException e) {
+      LOG.warn(
+          "Cannot mark storage/{}; the next start tries again: {}",
+          SEGMENT_DIRECTORY,
+          e.toString());
+    }
+  }
+
+  private static boolean hasMarker(Disk root, String directory) throws IOException {
+    return root.list(directory).contains(MARKER);
+  }
+
+  private static List<String> listTornNames(List<Disk> roots) {
+    List<String> names = new ArrayList<>();
+    try {
+      for (Disk root : roots) {
+        names.addAll(TornRecords.listNames(root));
+      }
+    } catch (IOException e) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED, "cannot list the torn records: " + e, e);
+    }
+    return names;
   }
 
   private static boolean hasObjectDirectory(Disk root) throws IOException {

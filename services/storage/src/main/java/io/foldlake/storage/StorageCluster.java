@@ -60,13 +60,13 @@ final class StorageCluster {
   }
 
   /**
-   * Returns the draining nodes that the map no longer has. A power loss or an old disk can bring
-   * back copies that they had trimmed.
+   * Returns the storage nodes that the map lacks. A power loss or an old disk can bring back copies
+   * that a drained node had trimmed, and the map of old coordinators can lack any holder.
    */
-  Set<String> listDrainedNodeIds(Placement currentPlacement) {
+  Set<String> listUnmappedNodeIds(Placement currentPlacement) {
     Set<String> nodeIds = new TreeSet<>();
     for (NodeInfo node : membership.getView().nodes().values()) {
-      if (node.isDraining() && node.roles().contains(NodeRole.STORAGE)) {
+      if (node.roles().contains(NodeRole.STORAGE)) {
         nodeIds.add(node.nodeId());
       }
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.ImportTable.class),
   @JsonSubTypes.Type(Command.RestoreTable.class),
   @JsonSubTypes.Type(Command.MergeDroppedNames.class),
+  @JsonSubTypes.Type(Command.RestoreDrops.class),
+  @JsonSubTypes.Type(Command.RestoreTokens.class),
   @JsonSubTypes.Type(Command.FinishRestore.class),
+  @JsonSubTypes.Type(Command.MarkOutdated.class),
   @JsonSubTypes.Type(Command.DropTable.class),
   @JsonSubTypes.Type(Command.RenameTable.class),
   @JsonSubTypes.Type(Command.ForgetDroppedTable.class),
@@ -58,16 +62,41 @@ public sealed interface Command {
   record ImportTable(TableState table) implements Command {}
 
   /** Adds or replaces a table of a coordinator that is behind the object store. */
-  record RestoreTable(TableState table) implements Command {}
+  record RestoreTable(TableState table, @Nullable PinSummary pinSummary) implements Command {}
 
   record MergeDroppedNames(DroppedNames.Image names) implements Command {}
 
+  record RestoreDrops(List<String> tableIds) implements Command {}
+
+  /** Adds tokens. With {@code isFirstPart}, it deletes all others. */
+  record RestoreTokens(List<TokenState> tokens, boolean isFirstPart) implements Command {}
+
+  /** How much of the object store a catalog check has covered. */
+  enum CheckCoverage {
+    COMPLETE,
+    /** Storage nodes were missing, and can still show that the state is old. */
+    PARTIAL,
+    /** An operator has accepted the loss of whatever was not covered. */
+    LOSS_ACCEPTED
+  }
+
   /**
-   * Ends a series of {@link RestoreTable}. Only this command raises the catalog's version, so an
-   * interrupted restore is repeated.
+   * Ends a series of restoring commands. Only this command raises the catalog's version, so an
+   * interrupted restore is repeated. Format versions 2 and 3 have {@code droppedTableIds} and
+   * {@code tokens}, and later ones {@code coverage}.
    */
-  record FinishRestore(long catalogVersion, List<String> droppedTableIds, List<TokenState> tokens)
+  record FinishRestore(
+      long catalogVersion,
+      @Nullable List<String> droppedTableIds,
+      @Nullable List<TokenState> tokens,
+      @Nullable CheckCoverage coverage)
       implements Command {}
+
+  /**
+   * Records that the object store has shown the state to be old, until the next {@link
+   * FinishRestore}. A {@code placement} is a later map, which replaces the state's.
+   */
+  record MarkOutdated(@Nullable PlacementMap placement) implements Command {}
 
   record DropTable(String tableId, @Nullable Long expectedSnapshotId) implements Command {}
 

@@ -6,11 +6,16 @@ import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.CatalogCheck;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.ClockSteps;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -48,6 +53,8 @@ public final class CoordinatorState {
       long clockChangeVersion,
       @Nullable ClockSteps clockSteps,
       RequestHistory.Image requests,
+      long outdatedVersion,
+      @Nullable List<Catalog.VersionGap> versionGaps,
       DroppedNames.@Nullable Image droppedNames) {}
 
   private final SortedMap<String, NodeRecord> nodes = new TreeMap<>();
@@ -57,6 +64,8 @@ public final class CoordinatorState {
   private final DroppedNames droppedNames = new DroppedNames(Limits.MAX_DROPPED_TABLE_COUNT);
   private final SortedMap<String, TokenState> tokens = new TreeMap<>();
   private final RequestHistory requests = new RequestHistory();
+  private final List<Catalog.VersionGap> versionGaps = new ArrayList<>();
+  private long outdatedVersion;
   private @Nullable PlacementMap placement;
   private @Nullable String objectStore;
   private long version;
@@ -98,12 +107,19 @@ public final class CoordinatorState {
                     version));
         case Command.ImportTable command ->
             addTable(TableRecord.importTable(command.table(), version));
-        case Command.RestoreTable command -> restoreTable(command.table());
+        case Command.RestoreTable command -> restoreTable(command.table(), command.pinSummary());
         case Command.MergeDroppedNames command -> {
           droppedNames.mergeImage(command.names());
           yield Outcome.APPLIED;
         }
+        case Command.RestoreDrops command -> restoreDrops(command.tableIds());
+        case Command.RestoreTokens command ->
+            restoreTokens(command.tokens(), command.isFirstPart());
         case Command.FinishRestore command -> finishRestore(command);
+        case Command.MarkOutdated(PlacementMap laterPlacement) -> {
+          outdatedVersion = version;
+          yield laterPlacement == null ? Outcome.APPLIED : replacePlacement(laterPlacement);
+        }
         case Command.DropTable(String tableId, Long expectedSnapshotId) ->
             expectedSnapshotId == null
                     || expectedSnapshotId == getTableRecord(tableId).getState().headSnapshotId()
@@ -183,7 +199,7 @@ public final class CoordinatorState {
     return new Outcome(true, state, null, "");
   }
 
-  private Outcome restoreTable(TableState state) {
+  private Outcome restoreTable(TableState state, @Nullable PinSummary pinSummary) {
     TableRecord previous = tablesById.get(state.tableId());
     TableRecord namesake = tablesByName.get(state.tableName());
     if (namesake != null && !namesake.getState().tableId().equals(state.tableId())) {
@@ -193,25 +209,47 @@ public final class CoordinatorState {
       tablesByName.remove(previous.getState().tableName());
     }
     droppedTableIds.remove(state.tableId());
-    indexTable(TableRecord.restoreTable(state, previous, version));
+    indexTable(TableRecord.restoreTable(state, pinSummary, previous, version));
     viewVersion = version;
+    return Outcome.APPLIED;
+  }
+
+  private Outcome restoreDrops(List<String> tableIds) {
+    for (String tableId : tableIds) {
+      if (tablesById.containsKey(tableId)) {
+        removeTable(getTableRecord(tableId).getState());
+      }
+    }
+    droppedTableIds.addAll(tableIds);
+    return Outcome.APPLIED;
+  }
+
+  private Outcome restoreTokens(List<TokenState> restoredTokens, boolean isFirstPart) {
+    if (isFirstPart) {
+      tokens.clear();
+    }
+    restoredTokens.forEach(token -> tokens.put(token.tokenId(), token));
     return Outcome.APPLIED;
   }
 
   /** Skips the versions of the lost entries, which clients and running nodes can still hold. */
   private Outcome finishRestore(Command.FinishRestore command) {
     version = Math.max(version, command.catalogVersion()) + RESTORE_VERSION_GAP;
-    command.droppedTableIds().stream()
-        .filter(tableId -> tablesById.containsKey(tableId))
-        .forEach(this::dropTable);
-    droppedTableIds.addAll(command.droppedTableIds());
+    outdatedVersion = 0;
+    if (command.coverage() == Command.CheckCoverage.PARTIAL) {
+      versionGaps.add(new Catalog.VersionGap(command.catalogVersion(), version));
+    } else if (command.coverage() == Command.CheckCoverage.LOSS_ACCEPTED) {
+      versionGaps.clear();
+    }
+    if (command.droppedTableIds() != null && command.tokens() != null) {
+      restoreDrops(command.droppedTableIds());
+      restoreTokens(command.tokens(), true);
+    }
     tablesById.values().forEach(table -> table.markChanged(version));
     List.copyOf(nodes.values())
         .forEach(
             record -> nodes.put(record.node().nodeId(), new NodeRecord(record.node(), version)));
     clockChangeVersion = version;
-    tokens.clear();
-    command.tokens().forEach(token -> tokens.put(token.tokenId(), token));
     tokenChangeVersion = version;
     nodeRemovalVersion = version;
     tableRemovalVersion = version;
@@ -293,7 +331,11 @@ public final class CoordinatorState {
     if (command.expectedVersion() != (placement == null ? 0 : placement.version())) {
       return Outcome.NOT_APPLIED;
     }
-    placement = command.placement();
+    return replacePlacement(command.placement());
+  }
+
+  private Outcome replacePlacement(PlacementMap newPlacement) {
+    placement = newPlacement;
     placementChangeVersion = version;
     viewVersion = version;
     return Outcome.APPLIED;
@@ -364,7 +406,14 @@ public final class CoordinatorState {
   public synchronized Catalog getCatalog(@Nullable String tableId) {
     if (tableId != null) {
       TableRecord table = getTableRecord(tableId);
-      return Catalog.ofTables(table.getModifiedVersion(), List.of(table.getState()));
+      return new Catalog(
+          table.getModifiedVersion(),
+          List.of(table.getState()),
+          List.of(),
+          DroppedNames.Image.EMPTY,
+          List.of(),
+          summarizePins(List.of(table)),
+          List.of());
     }
     return new Catalog(
         tablesById.values().stream()
@@ -373,7 +422,32 @@ public final class CoordinatorState {
         listTables(),
         listDroppedTableIds(),
         droppedNames.createImage(),
-        List.copyOf(tokens.values()));
+        List.copyOf(tokens.values()),
+        summarizePins(tablesById.values()),
+        List.copyOf(versionGaps));
+  }
+
+  private NavigableMap<String, PinSummary> summarizePins(Collection<TableRecord> tables) {
+    NavigableMap<String, PinSummary> summaries = new TreeMap<>();
+    for (TableRecord table : tables) {
+      table
+          .summarizePins(timeMillis)
+          .ifPresent(summary -> summaries.put(table.getAssignment().tableId(), summary));
+    }
+    return summaries;
+  }
+
+  /** Returns the version of the last {@link Command.MarkOutdated}, or 0 after a restore. */
+  public synchronized long getOutdatedVersion() {
+    return outdatedVersion;
+  }
+
+  public synchronized CatalogCheck createCatalogCheck(long term) {
+    return new CatalogCheck(
+        term,
+        getCatalog(null),
+        Objects.requireNonNullElse(placement, PlacementMap.createEmpty(0)),
+        outdatedVersion);
   }
 
   /** Returns the tokens, or null if they have not changed after {@code knownVersion}. */
@@ -429,6 +503,8 @@ public final class CoordinatorState {
         clockChangeVersion,
         clockSteps,
         requests.createImage(),
+        outdatedVersion,
+        List.copyOf(versionGaps),
         droppedNames.createImage());
   }
 
@@ -461,6 +537,9 @@ public final class CoordinatorState {
     clockChangeVersion = image.clockChangeVersion();
     clockSteps = Objects.requireNonNullElse(image.clockSteps(), ClockSteps.NONE);
     requests.restoreImage(image.requests());
+    outdatedVersion = image.outdatedVersion();
+    versionGaps.clear();
+    versionGaps.addAll(Objects.requireNonNullElse(image.versionGaps(), List.of()));
     droppedNames.restoreImage(
         Objects.requireNonNullElse(image.droppedNames(), DroppedNames.Image.EMPTY));
   }

@@ -60,6 +60,9 @@ public final class Limits {
           Command.ImportClock _,
           Command.RestoreTable _,
           Command.MergeDroppedNames _,
+          Command.RestoreDrops _,
+          Command.RestoreTokens _,
+          Command.MarkOutdated _,
           Command.FinishRestore _ -> {}
     }
   }

@@ -6,12 +6,14 @@ import io.foldlake.cluster.TableAssignment;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -154,11 +156,36 @@ final class TableRecord {
   }
 
   /** Keeps the pins and the modified version of {@code previous}. */
-  static TableRecord restoreTable(TableState state, @Nullable TableRecord previous, long version) {
+  static TableRecord restoreTable(
+      TableState state,
+      @Nullable PinSummary lostPins,
+      @Nullable TableRecord previous,
+      long version) {
+    SortedMap<String, Pin> restoredPins =
+        previous == null ? new TreeMap<>() : new TreeMap<>(previous.pins);
+    if (lostPins != null) {
+      restoredPins.put(
+          "restored",
+          new Pin(
+              lostPins.snapshotId(),
+              lostPins.renewedAtMillis(),
+              lostPins.leaseMillis(),
+              null,
+              0,
+              null));
+    }
     return new TableRecord(
-        previous == null
-            ? new Image(state, new TreeMap<>(), 0, version, 0)
-            : new Image(state, previous.pins, previous.modifiedVersion, version, 0));
+        new Image(
+            state, restoredPins, previous == null ? 0 : previous.modifiedVersion, version, 0));
+  }
+
+  /** Leaves out the pins of running reads, which end with their gateways. */
+  Optional<PinSummary> summarizePins(long timeMillis) {
+    return pins.values().stream()
+        .filter(pin ->
+            (pin.kind() == null || pin.kind() == PinKind.CLIENT) && !pin.hasExpired(timeMillis))
+        .map(pin -> new PinSummary(pin.snapshotId(), pin.renewedAtMillis(), pin.leaseMillis()))
+        .reduce(PinSummary::mergeSummary);
   }
 
   /** Makes every cached copy of the table outdated. */

@@ -59,7 +59,7 @@ class TableRecordTest {
       assertThat(applyCommand(createDeleteCommand(kind, "other" + index, 0)).isApplied()).isTrue();
     }
     assertThat(applyCommand(creation).isApplied()).isFalse();
-    applyCommand(new Command.RestoreTable(state.listTables().getFirst()));
+    applyCommand(new Command.RestoreTable(state.listTables().getFirst(), null));
     Outcome refusal = applyCommand(creation);
     assertThat(refusal.isApplied()).isFalse();
 

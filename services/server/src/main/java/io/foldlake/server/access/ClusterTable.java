@@ -82,6 +82,11 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
+  public long getRecoveryCount() {
+    return table.recoveryCount();
+  }
+
+  @Override
   public String getTableId() {
     return table.tableId();
   }

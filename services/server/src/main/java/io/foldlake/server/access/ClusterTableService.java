@@ -55,6 +55,9 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableHandle createTable(
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
+    if (context.membership().getView().tables().isEmpty()) {
+      new CatalogRecovery(context).inheritClusterTime();
+    }
     return openTable(
         context
             .coordinator()
@@ -77,9 +80,12 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   public TableHandle openTable(TableState state) {
     LocalTable table = registry.getTable(state);
     ClusterTable handle =
-        tables.computeIfAbsent(
+        tables.compute(
             state.tableId(),
-            _ -> new ClusterTable(context, table, stagingArea, counters, openChannels));
+            (_, known) ->
+                known != null && known.getRecoveryCount() >= table.recoveryCount()
+                    ? known
+                    : new ClusterTable(context, table, stagingArea, counters, openChannels));
     handle.observeState(state);
     return handle;
   }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public interface TableHandle {
   String getTableId();
 
+  /** Belongs in the key of whatever is cached by snapshot id, which a recovery can issue again. */
+  long getRecoveryCount();
+
   /** Returns the name that this node has last heard of, which can be outdated after a rename. */
   String getTableName();
 

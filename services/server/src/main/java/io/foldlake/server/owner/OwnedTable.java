@@ -56,6 +56,10 @@ final class OwnedTable {
     lastRequestNanos = context.scheduler().getNanoTime();
   }
 
+  long getRecoveryCount() {
+    return table.recoveryCount();
+  }
+
   OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
     planningLock.lock();
     try {

@@ -89,8 +89,12 @@ public final class OwnerService {
   private OwnerProtocol.AssignResponse assignBuckets(OwnerProtocol.AssignRequest request) {
     LocalTable table = registry.getTable(request.tableId());
     return ownedTables
-        .computeIfAbsent(
-            request.tableId(), _ -> new OwnedTable(context, table, compactionRunner, mergeBudget))
+        .compute(
+            request.tableId(),
+            (_, known) ->
+                known != null && known.getRecoveryCount() >= table.recoveryCount()
+                    ? known
+                    : new OwnedTable(context, table, compactionRunner, mergeBudget))
         .assignBuckets(request);
   }
 

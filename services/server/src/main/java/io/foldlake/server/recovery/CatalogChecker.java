@@ -9,6 +9,7 @@ import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link CatalogComparison} that a coordinator leader waits for after most members have
@@ -22,9 +23,15 @@ public final class CatalogChecker implements AutoCloseable {
 
   private static final int POLLS_PER_RANK = 20;
 
+  /** How long a check that finds no sign of an old state waits for missing storage nodes. */
+  private static final long MISSING_NODE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
   private final ServerContext context;
   private final PeriodicTask task;
   private int pendingPollCount;
+
+  /** Since when enough storage nodes to serve tables have answered this node's checks. */
+  private @Nullable Long servableSinceNanos;
 
   /** Starts polling, on a worker or a gateway. */
   public CatalogChecker(ServerContext context) {
@@ -36,6 +43,7 @@ public final class CatalogChecker implements AutoCloseable {
   private void poll() {
     if (!context.coordinator().isCatalogCheckPending()) {
       pendingPollCount = 0;
+      servableSinceNanos = null;
       return;
     }
     ClusterView view = context.membership().getView();
@@ -55,12 +63,29 @@ public final class CatalogChecker implements AutoCloseable {
   }
 
   private void runCheck(CatalogCheck check) {
+    CatalogComparison comparison = null;
     try {
-      var _ = new CatalogComparison(context, check, false).finishCheck();
+      comparison = new CatalogComparison(context, check, false);
+      var _ = comparison.finishCheck(hasWaitEnded(comparison.canServeTables()));
     } catch (FoldlakeException e) {
       // The leader gives it as the cause of its refusals, and the next poll tries again.
-      context.coordinator().reportCatalogProblem(check, e.getDetail());
+      context
+          .coordinator()
+          .reportCatalogProblem(
+              check, e.getDetail(), comparison == null ? null : comparison.findLaterTokens());
     }
+  }
+
+  private boolean hasWaitEnded(boolean canServeTables) {
+    long nowNanos = context.scheduler().getNanoTime();
+    if (!canServeTables) {
+      servableSinceNanos = null;
+      return false;
+    }
+    if (servableSinceNanos == null) {
+      servableSinceNanos = nowNanos;
+    }
+    return nowNanos - servableSinceNanos >= MISSING_NODE_TIMEOUT_NANOS;
   }
 
   /**
@@ -70,7 +95,7 @@ public final class CatalogChecker implements AutoCloseable {
     return context
         .coordinator()
         .findCatalogCheck()
-        .map(check -> new CatalogComparison(context, check, true).finishCheck())
+        .map(check -> new CatalogComparison(context, check, true).finishCheck(true))
         .orElse(List.of());
   }
 

@@ -1,13 +1,15 @@
 package io.foldlake.server.recovery;
 
-import io.foldlake.cluster.ClusterView;
-import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.CatalogCheck;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.Command.CheckCoverage;
 import io.foldlake.server.ServerContext;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +25,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,67 +36,84 @@ import org.slf4j.LoggerFactory;
  * <p>A later catalog copy, or a manifest that only a later state can have produced, proves that the
  * coordinators were started from old directories. Every table is then recovered. A single manifest
  * after a head proves nothing: it was acknowledged or in flight, and either allows publishing it.
+ *
+ * <p>An old state does not know which storage nodes to ask, so it first gets the latest placement
+ * map that any node has recorded.
  */
 final class CatalogComparison {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogComparison.class);
 
+  /** These counts keep a command within the size of a log entry. */
+  private static final int PART_TOKEN_COUNT = 10;
+
+  private static final int PART_TABLE_ID_COUNT = 10_000;
+
+  /** Exceeds the number of lost placement maps, which missing nodes can have recorded. */
+  private static final long PLACEMENT_VERSION_GAP = 1_000_000;
+
   private final ServerContext context;
   private final CatalogCheck check;
   private final boolean acceptsLoss;
-  private final ClusterView view;
-  private final Set<String> storageNodeIds = new TreeSet<>();
+  private final String clusterId;
+  private final int replicaCount;
+  private final StorageSurvey survey;
+  private final List<CatalogCopy.Name> storedNames;
   private final Map<String, TableState> restoredTables = new ConcurrentSkipListMap<>();
   private final AtomicLong restoredTimeMillis = new AtomicLong();
-  private List<CatalogCopy.Name> storedNames = List.of();
   private final Map<String, RecoveryReport> reports = new ConcurrentSkipListMap<>();
+  private StorageQuorum quorum;
+  private CheckCoverage coverage;
 
   CatalogComparison(ServerContext context, CatalogCheck check, boolean acceptsLoss) {
     this.context = context;
     this.check = check;
     this.acceptsLoss = acceptsLoss;
-    view = context.membership().refreshView();
-    view.placement()
-        .getCurrentGeneration()
-        .members()
-        .forEach(member -> storageNodeIds.add(member.nodeId()));
-    // An old placement map lacks the nodes that joined later.
-    view.listLiveNodes(NodeRole.STORAGE).stream()
-        .filter(node -> !node.isDraining())
-        .forEach(node -> storageNodeIds.add(node.nodeId()));
+    replicaCount = context.membership().refreshView().placement().replicaCount();
+    clusterId = context.coordinator().getClusterId();
+    survey = new StorageSurvey(context);
+    storedNames = survey.listCopies(clusterId);
+    quorum =
+        acceptsLoss ? StorageQuorum.NONE : StorageQuorum.ofPlacement(check.placement(), Set.of());
+    coverage = acceptsLoss ? CheckCoverage.LOSS_ACCEPTED : CheckCoverage.COMPLETE;
   }
 
-  /** Lets the leader serve its catalog, or throws the reason why it must not. */
-  List<RecoveryReport> finishCheck() {
-    Catalog catalog = check.catalog();
-    List<CatalogCopy.Name> laterNames = listLaterCopies();
-    if (!laterNames.isEmpty()) {
-      CatalogCopy.Merged merged = CatalogCopy.mergeCopies(context.store(), catalog, laterNames);
-      storageNodeIds.addAll(merged.newestCopy().storageNodeIds());
-      // The further nodes can hold a still later copy.
-      List<CatalogCopy.Name> allNames = listLaterCopies();
-      catalog =
-          allNames.isEmpty()
-              ? merged.catalog()
-              : CatalogCopy.mergeCopies(context.store(), catalog, allNames).catalog();
+  /** Returns whether the storage nodes that have answered suffice for commits. */
+  boolean canServeTables() {
+    return quorum.canServeWith(survey.getListing());
+  }
+
+  /**
+   * Lets the leader serve its catalog, or throws the reason why it must not. With {@code
+   * hasWaitEnded}, missing storage nodes count only if the state is known to be old.
+   */
+  List<RecoveryReport> finishCheck(boolean hasWaitEnded) {
+    RecoveryMarker.checkNotSuperseded(survey.getMarkers(), clusterId);
+    restoreLaterPlacement();
+    if (!acceptsLoss) {
+      checkSurvey(hasWaitEnded);
     }
+    Catalog catalog = check.catalog();
+    List<CatalogCopy.Name> laterNames =
+        acceptsLoss
+            ? CatalogCopy.filterReadable(context.store(), listLaterCopies())
+            : listLaterCopies();
     if (!laterNames.isEmpty() || !publishLastManifests()) {
+      requireAllHolders();
+      if (!laterNames.isEmpty()) {
+        catalog = CatalogCopy.mergeCopies(context.store(), catalog, laterNames).catalog();
+      }
       recoverTables(catalog);
     }
     if (acceptsLoss) {
-      // What the missing nodes hold must not count as a later state when they return.
       for (TableState table : catalog.tables()) {
-        TableState state = restoredTables.getOrDefault(table.tableName(), table);
         restoredTables.put(
             table.tableName(),
-            state.startTerm(
-                state.term() + TableRecovery.TERM_GAP,
-                state.headSnapshotId(),
-                state.headManifest()));
+            TableRecovery.excludeLostObjects(
+                restoredTables.getOrDefault(table.tableName(), table)));
       }
     }
-    List<Command> commands = createCommands(catalog);
-    context.coordinator().finishCatalogCheck(check, commands);
-    if (!commands.isEmpty()) {
+    context.coordinator().finishCatalogCheck(check, createCommands(catalog));
+    if (!restoredTables.isEmpty() || !laterNames.isEmpty()) {
       LOG.warn(
           "The coordinators were behind the object store: restored tables={} and catalogVersion={} over {}",
           restoredTables.keySet(),
@@ -101,26 +123,79 @@ final class CatalogComparison {
     return List.copyOf(reports.values());
   }
 
-  private StorageQuorum getQuorum() {
-    return acceptsLoss
-        ? StorageQuorum.NONE
-        : new StorageQuorum(view.placement().replicaCount(), storageNodeIds, Set.of());
+  /** Returns the tokens of the latest readable whole copy that the leader lacks, if any. */
+  @Nullable List<TokenState> findLaterTokens() {
+    List<CatalogCopy.Name> names =
+        CatalogCopy.filterReadable(
+            context.store(),
+            listLaterCopies().stream()
+                .filter(name -> name.kind() == CatalogCopy.Kind.CATALOG)
+                .toList());
+    return names.isEmpty() ? null : CatalogCopy.readCopy(context.store(), names.getLast()).tokens();
   }
 
   private List<CatalogCopy.Name> listLaterCopies() {
-    ObjectStore.Listing listing =
-        StorageQuorum.listMovingObjects(context.store(), CatalogCopy.NAMESPACE);
-    if (listing.nodeIds() != null && view.placement().version() == 0 && !acceptsLoss) {
+    return storedNames.stream()
+        .filter(name -> name.getVersion() > check.catalog().version())
+        .toList();
+  }
+
+  /** Ends this check if a node has a later map. The next check asks the members of that map. */
+  private void restoreLaterPlacement() {
+    PlacementMap latest = survey.findLatestPlacement(clusterId).orElse(check.placement());
+    if (latest.version() > check.placement().version()) {
+      context.coordinator().finishCatalogCheck(check, List.of(new Command.MarkOutdated(latest)));
+      throw createRefusal(
+          "the coordinators had placement_version=%d and the storage nodes have %d, so the check starts again"
+              .formatted(check.placement().version(), latest.version()));
+    }
+  }
+
+  /** Throws unless the survey is enough to tell whether the state is old. */
+  private void checkSurvey(boolean hasWaitEnded) {
+    ObjectStore.Listing listing = survey.getListing();
+    if (storedNames.stream()
+        .anyMatch(name -> check.catalog().hasSkippedVersion(name.getVersion()))) {
+      throw createRefusal(
+          "the coordinators started from old copies while storage nodes were missing, and have served tables without the"
+              + " changes that those nodes hold; accept the loss of these changes with cluster recover --allow-missing-nodes");
+    }
+    Set<String> listedIds = listing.nodeIds();
+    if (listedIds != null && check.placement().version() == 0 && listedIds.size() < replicaCount) {
       throw createRefusal("the storage nodes have not registered");
     }
-    String clusterId = context.coordinator().getClusterId();
-    storedNames =
-        CatalogCopy.parseNames(getQuorum().requireComplete(listing)).stream()
-            .filter(name -> name.clusterId().equals(clusterId))
-            .toList();
-    List<CatalogCopy.Name> names =
-        storedNames.stream().filter(name -> name.getVersion() > check.catalog().version()).toList();
-    return acceptsLoss ? CatalogCopy.filterReadable(context.store(), names) : names;
+    // A later cluster can have recovered this one, and has the marker on its own nodes.
+    for (String laterId : survey.listLaterClusterIds(clusterId)) {
+      survey.createQuorum(laterId, null).requireComplete(listing);
+    }
+    if (check.outdatedVersion() != 0 || !listLaterCopies().isEmpty()) {
+      requireAllHolders();
+    } else if (hasWaitEnded && !quorum.findMissingNodes(listing).isEmpty()) {
+      coverage = CheckCoverage.PARTIAL;
+      quorum = quorum.retainListedNodes(listing);
+      return;
+    }
+    quorum.requireComplete(listing);
+    if (storedNames.isEmpty()
+        && check.catalog().tables().stream().anyMatch(table -> table.headSnapshotId() > 0)) {
+      throw createRefusal(
+          "the object store has no catalog copy of cluster_id=%s, so storage nodes are missing or were emptied"
+              .formatted(clusterId));
+    }
+  }
+
+  /** An old state is restored only from listings that show every acknowledged object. */
+  private void requireAllHolders() {
+    if (!acceptsLoss) {
+      coverage = CheckCoverage.COMPLETE;
+      quorum = StorageQuorum.ofPlacement(check.placement(), survey.findEmptyNodes(clusterId));
+      quorum.requireComplete(survey.getListing());
+      if (survey.findLatestPlacement(clusterId).isEmpty()) {
+        survey
+            .createQuorum(clusterId, findNewestCopy().orElse(null))
+            .requireComplete(survey.getListing());
+      }
+    }
   }
 
   /** Returns false if a manifest proves that the catalog is old. */
@@ -137,7 +212,8 @@ final class CatalogComparison {
               new TableRecovery(
                   context,
                   table,
-                  getQuorum(),
+                  quorum,
+                  acceptsLoss,
                   TableRecovery.listPublishableObjects(context.store(), table));
           if (recovery.provesLaterState()) {
             isOld.set(true);
@@ -180,7 +256,7 @@ final class CatalogComparison {
         catalog,
         table -> {
           try {
-            var recovery = new TableRecovery(context, table, getQuorum());
+            var recovery = new TableRecovery(context, table, quorum, acceptsLoss);
             TableState state = recovery.computeState();
             addRestoredTable(recovery, state);
             if (newestCopy != null) {
@@ -205,11 +281,25 @@ final class CatalogComparison {
   }
 
   private List<Command> createCommands(Catalog catalog) {
-    if (!acceptsLoss
-        && restoredTables.isEmpty()
-        && catalog.version() == check.catalog().version()) {
+    boolean hasChanges =
+        !restoredTables.isEmpty() || catalog.version() != check.catalog().version();
+    if (!hasChanges && coverage == CheckCoverage.COMPLETE && check.outdatedVersion() == 0) {
       return List.of();
     }
+    List<Command> commands = hasChanges ? createRestoreCommands(catalog) : new ArrayList<>();
+    PlacementMap map = check.placement();
+    if (coverage != CheckCoverage.COMPLETE && map.version() > 0) {
+      commands.add(
+          new Command.SetPlacement(
+              map.version(),
+              new PlacementMap(
+                  map.version() + PLACEMENT_VERSION_GAP, map.replicaCount(), map.generations())));
+    }
+    commands.add(new Command.FinishRestore(catalog.version(), null, null, coverage));
+    return commands;
+  }
+
+  private List<Command> createRestoreCommands(Catalog catalog) {
     List<Command> commands = new ArrayList<>();
     findNewestCopy()
         .ifPresent(copy ->
@@ -217,13 +307,24 @@ final class CatalogComparison {
                 new Command.ImportClock(
                     Math.max(copy.timeMillis(), restoredTimeMillis.get()), copy.getClockSteps())));
     commands.addAll(catalog.droppedNames().createMergeCommands());
-    restoredTables.values().forEach(table -> commands.add(new Command.RestoreTable(table)));
+    for (TableState table : restoredTables.values()) {
+      PinSummary pins = catalog.pins().get(table.tableId());
+      boolean hasLostPins = !Objects.equals(pins, check.catalog().pins().get(table.tableId()));
+      commands.add(new Command.RestoreTable(table, hasLostPins ? pins : null));
+    }
     Set<String> droppedIds = new TreeSet<>(catalog.droppedTableIds());
     check.catalog().tables().forEach(table -> droppedIds.add(table.tableId()));
     check.catalog().droppedTableIds().forEach(droppedIds::remove);
     catalog.tables().forEach(table -> droppedIds.remove(table.tableId()));
-    commands.add(
-        new Command.FinishRestore(catalog.version(), List.copyOf(droppedIds), catalog.tokens()));
+    droppedIds.stream()
+        .gather(Gatherers.windowFixed(PART_TABLE_ID_COUNT))
+        .forEach(ids -> commands.add(new Command.RestoreDrops(ids)));
+    if (!catalog.tokens().equals(check.catalog().tokens())) {
+      commands.add(new Command.RestoreTokens(List.of(), true));
+      catalog.tokens().stream()
+          .gather(Gatherers.windowFixed(PART_TOKEN_COUNT))
+          .forEach(tokens -> commands.add(new Command.RestoreTokens(tokens, false)));
+    }
     return commands;
   }
 

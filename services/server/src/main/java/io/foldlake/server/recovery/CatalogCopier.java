@@ -6,7 +6,8 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
-import io.foldlake.common.ChangelogPosition;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.SharedRead;
 import io.foldlake.coordinator.TableState;
@@ -66,10 +67,7 @@ public final class CatalogCopier implements AutoCloseable {
    * that concern this name, even if the call that made one has failed to write that.
    */
   private boolean needsWholeCopy(TableState table) {
-    boolean canFollowRename =
-        table.renameCount() > 0
-            || table.maxDroppedSnapshotId() == ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID;
-    return canFollowRename
+    return CatalogCopy.canFollowRename(table)
         && copiedRenameCounts.getOrDefault(table.tableId(), -1L) != table.renameCount();
   }
 
@@ -111,6 +109,11 @@ public final class CatalogCopier implements AutoCloseable {
             .filter(name ->
                 name.clusterId().equals(clusterId) && name.getVersion() <= catalog.version())
             .toList();
+    if (includedNames.stream().anyMatch(name -> catalog.hasSkippedVersion(name.getVersion()))) {
+      context.coordinator().markCatalogOutdated();
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED, "a catalog copy has changes that the coordinators lack");
+    }
     WrittenCopy written = writeCopy(Kind.CATALOG, catalog);
     copiedRenameCounts =
         catalog.tables().stream().collect(toMap(TableState::tableId, TableState::renameCount));
@@ -132,7 +135,8 @@ public final class CatalogCopier implements AutoCloseable {
             catalog.tables(),
             catalog.droppedTableIds(),
             catalog.droppedNames(),
-            catalog.tokens())
+            catalog.tokens(),
+            catalog.pins())
         .writeCopy(
             context.store(),
             new CatalogCopy.Name(

@@ -2,8 +2,10 @@ package io.foldlake.server.recovery;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
+import io.foldlake.coordinator.PinSummary;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.DroppedNames;
@@ -15,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +36,8 @@ record CatalogCopy(
     List<TableState> tables,
     List<String> droppedTableIds,
     DroppedNames.@Nullable Image droppedNames,
-    @Nullable List<TokenState> tokens) {
+    @Nullable List<TokenState> tokens,
+    @Nullable NavigableMap<String, PinSummary> pins) {
   static final String NAMESPACE = "catalog";
   private static final Pattern NAME =
       Pattern.compile(NAMESPACE + "/([0-2])/([\\w-]+)\\.([0-9a-f]{16})\\.([0-9a-f]{16})");
@@ -70,6 +76,10 @@ record CatalogCopy(
 
   ClockSteps getClockSteps() {
     return requireNonNullElse(clockSteps, ClockSteps.NONE);
+  }
+
+  private NavigableMap<String, PinSummary> getPins() {
+    return requireNonNullElse(pins, new TreeMap<>());
   }
 
   long getWallTimeMillis() {
@@ -125,19 +135,29 @@ record CatalogCopy(
                 copy.tables,
                 copy.droppedTableIds,
                 requireNonNullElse(copy.droppedNames, DroppedNames.Image.EMPTY),
-                requireNonNullElse(copy.tokens, List.of()));
+                requireNonNullElse(copy.tokens, List.of()),
+                copy.getPins(),
+                base.versionGaps());
         break;
       }
     }
     List<TableState> tables = new ArrayList<>(catalog.tables());
     List<String> droppedTableIds = new ArrayList<>(catalog.droppedTableIds());
+    NavigableMap<String, PinSummary> pins = new TreeMap<>(catalog.pins());
     for (Name name : names) {
       if (name.getVersion() > minVersion) {
-        TableState table = readCopy(store, name).tables.getFirst();
+        CatalogCopy copy = readCopy(store, name);
+        TableState table = copy.tables.getFirst();
+        pins.remove(table.tableId());
+        pins.putAll(copy.getPins());
+        tables.removeIf(previous -> previous.tableId().equals(table.tableId()));
         for (TableState previous : List.copyOf(tables)) {
           if (previous.tableName().equals(table.tableName())) {
             tables.remove(previous);
-            if (!previous.tableId().equals(table.tableId())) {
+            if (canFollowRename(table)) {
+              // The whole copy with its new name, or its drop, is lost.
+              tables.add(previous.replaceName("recovered_" + previous.tableId()));
+            } else {
               droppedTableIds.add(previous.tableId());
             }
           }
@@ -152,8 +172,30 @@ record CatalogCopy(
             tables,
             droppedTableIds,
             catalog.droppedNames(),
-            catalog.tokens()),
+            catalog.tokens(),
+            pins,
+            base.versionGaps()),
         readCopy(store, names.getLast()));
+  }
+
+  /** Returns false if every former table of this table's name was dropped, and not renamed. */
+  static boolean canFollowRename(TableState table) {
+    return table.renameCount() > 0
+        || table.maxDroppedSnapshotId() == ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID;
+  }
+
+  /** Returns a copy of the same time and nodes, with the selected tables of {@code catalog}. */
+  CatalogCopy replaceCatalog(Catalog catalog, Predicate<String> isTableIdSelected) {
+    return new CatalogCopy(
+        timeMillis,
+        clockSteps,
+        replicaCount,
+        storageNodeIds,
+        catalog.tables().stream().filter(table -> isTableIdSelected.test(table.tableId())).toList(),
+        catalog.droppedTableIds(),
+        catalog.droppedNames(),
+        catalog.tokens(),
+        catalog.pins());
   }
 
   static CatalogCopy readCopy(ObjectStore store, Name name) {

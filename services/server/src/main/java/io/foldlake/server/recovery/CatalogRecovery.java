@@ -9,37 +9,38 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.rpc.Empty;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.ServerContext;
-import io.foldlake.storage.ObjectStore;
-import io.foldlake.storage.ServedClusters;
-import java.time.Duration;
+import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds the tables that lost coordinators left in the object store to a new cluster's catalog. */
 public final class CatalogRecovery {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-
-  /** {@code missingNodeIds} are empty unless the object store can lack acknowledged objects. */
-  private record LostCluster(
-      Catalog catalog, CatalogCopy newestCopy, StorageQuorum quorum, List<String> missingNodeIds) {}
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
 
   /**
    * @param state null if the table cannot be recovered
    * @param timeMillis the latest cluster time that the table is known to have reached
    */
   private record RecoveredTable(
-      @Nullable TableState state, long timeMillis, RecoveryReport report) {}
+      LostCluster cluster,
+      String tableId,
+      @Nullable TableState state,
+      long timeMillis,
+      RecoveryReport report) {}
+
+  private record Plan(
+      StorageSurvey survey,
+      List<String> clusterIds,
+      List<LostCluster> clusters,
+      List<RecoveredTable> tables) {}
 
   private final ServerContext context;
 
@@ -47,64 +48,159 @@ public final class CatalogRecovery {
     this.context = context;
   }
 
-  /** Can be repeated: it skips the tables that the cluster has, or has dropped. */
+  /** Can be repeated: it skips the clusters and the tables that were recovered before. */
   public List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
     ClusterStatus status = context.coordinator().getClusterStatus();
     if (status.catalogProblem() != null && allowsMissingNodes && !isDryRun) {
       return CatalogChecker.restoreReachableChanges(context);
     }
-    Set<String> knownTableIds = new HashSet<>(context.coordinator().listDroppedTableIds());
-    context.coordinator().listTables().forEach(table -> knownTableIds.add(table.tableId()));
-    checkPlacement(status);
-    ObjectStore.Listing listing =
-        StorageQuorum.listMovingObjects(context.store(), CatalogCopy.NAMESPACE);
-    String clusterId = context.coordinator().getClusterId();
-    List<CatalogCopy.Name> names =
-        CatalogCopy.parseNames(listing.names()).stream()
-            .filter(name -> !name.clusterId().equals(clusterId))
-            .toList();
-    if (names.isEmpty() && status.view().tables().isEmpty()) {
-      throw FoldlakeException.invalidArgument(
-          "the object store has no catalog of an earlier cluster; start all its storage nodes, of which storageNodeCount=%d are running",
-          status.view().listLiveNodes(NodeRole.STORAGE).size());
+    Plan plan = planRecovery(status, allowsMissingNodes);
+    if (isDryRun) {
+      return plan.tables().stream().map(RecoveredTable::report).toList();
     }
+    writeMarkers(plan, false);
+    if (plan.survey().getListing().nodeIds() == null) {
+      // A cluster that shares a store without nodes can have run until it found the marker.
+      plan = planRecovery(status, allowsMissingNodes);
+    }
+    return applyPlan(plan);
+  }
+
+  /**
+   * Continues the time of a lost cluster, which must precede this cluster's first table: the tables
+   * of one cluster share one time. It does not prevent that table if the lost files are unreadable.
+   */
+  public void inheritClusterTime() {
+    try {
+      if (new LostClusterProbe(context).hasLostCluster()) {
+        var survey = new StorageSurvey(context);
+        List<LostCluster> clusters = new LostClusters(context, survey).readClusters(true);
+        importClock(computeStates(survey, clusters, new HashSet<>(), true));
+      }
+    } catch (FoldlakeException e) {
+      LOG.warn("Cannot continue the time of a lost cluster: {}", e.getMessage());
+    }
+  }
+
+  private Plan planRecovery(ClusterStatus status, boolean allowsMissingNodes) {
+    Set<String> knownTableIds = new HashSet<>(context.coordinator().listDroppedTableIds());
+    Set<String> servedTableIds = listServedTableIds();
+    knownTableIds.addAll(servedTableIds);
+    PlacementMap placement = checkPlacement(status);
+    var survey = new StorageSurvey(context);
+    if (!allowsMissingNodes) {
+      // The markers of earlier recoveries are on this cluster's nodes.
+      StorageQuorum.ofPlacement(placement, Set.of()).requireComplete(survey.getListing());
+    }
+    RecoveryMarker.checkNotSuperseded(survey.getMarkers(), context.coordinator().getClusterId());
+    var lostClusters = new LostClusters(context, survey);
     List<LostCluster> clusters;
     try {
-      clusters = readLostClusters(names, listing, allowsMissingNodes);
+      clusters = lostClusters.readClusters(allowsMissingNodes);
     } catch (FoldlakeException e) {
       checkRepairIsDone(status, e.getCode() == ErrorCode.DATA_UNAVAILABLE);
       throw e;
     }
-    List<RecoveredTable> tables = new ArrayList<>();
-    for (LostCluster cluster : clusters) {
-      knownTableIds.addAll(cluster.catalog().droppedTableIds());
-      cluster.catalog().tables().stream()
-          .filter(table -> knownTableIds.add(table.tableId()))
-          .forEach(table -> tables.add(recoverTable(table, cluster)));
+    if (clusters.isEmpty() && servedTableIds.isEmpty() && survey.getMarkers().isEmpty()) {
+      throw FoldlakeException.invalidArgument(
+          "the object store has no catalog of an earlier cluster; start all its storage nodes, of which storageNodeCount=%d are running",
+          status.view().listLiveNodes(NodeRole.STORAGE).size());
     }
+    List<RecoveredTable> tables =
+        computeStates(survey, clusters, knownTableIds, allowsMissingNodes);
     checkRepairIsDone(
         status, !allowsMissingNodes && tables.stream().anyMatch(table -> table.state() == null));
-    if (isDryRun) {
-      return tables.stream().map(RecoveredTable::report).toList();
+    if (!allowsMissingNodes && !tables.isEmpty()) {
+      checkClockSteps(
+          tables,
+          servedTableIds.isEmpty()
+              ? tables.getFirst().cluster().newestCopy().getClockSteps()
+              : status.view().clockSteps());
     }
+    return new Plan(survey, lostClusters.listClusterIds(), clusters, tables);
+  }
+
+  private List<RecoveryReport> applyPlan(Plan plan) {
+    importClock(plan.tables());
+    plan.clusters().forEach(cluster -> importRemovals(cluster.catalog()));
+    List<RecoveryReport> reports = new ArrayList<>();
+    Set<String> failedTableIds = new HashSet<>();
+    for (RecoveredTable table : plan.tables()) {
+      reports.add(importTable(table));
+      if (reports.getLast().error() != null) {
+        failedTableIds.add(table.tableId());
+      }
+    }
+    context.coordinator().copyCatalog(null);
+    if (!failedTableIds.isEmpty()) {
+      plan.clusters().forEach(cluster -> retainTables(cluster, failedTableIds));
+      return reports;
+    }
+    Set<String> servedTableIds = listServedTableIds();
+    plan.clusters().stream()
+        .flatMap(cluster -> cluster.catalog().droppedTableIds().stream())
+        .filter(tableId -> !servedTableIds.contains(tableId))
+        .forEach(tableId ->
+            context.store().visitPages(tableId, page -> context.store().delete(page.names())));
+    writeMarkers(plan, true);
+    String clusterId = context.coordinator().getClusterId();
+    CatalogCopy.deleteCopies(
+        context.store(),
+        CatalogCopy.parseNames(plan.survey().getListing().names()).stream()
+            .filter(name -> !name.clusterId().equals(clusterId))
+            .toList());
+    return reports;
+  }
+
+  /** A later recovery must not bring back a table that was recovered now and then dropped. */
+  private void retainTables(LostCluster cluster, Set<String> tableIds) {
+    cluster
+        .newestCopy()
+        .replaceCatalog(cluster.catalog(), tableIds::contains)
+        .writeCopy(
+            context.store(),
+            new CatalogCopy.Name(
+                CatalogCopy.Kind.CATALOG,
+                cluster.clusterId(),
+                cluster.catalog().version() + 1,
+                context.scheduler().generateRandomLong()));
+  }
+
+  private void writeMarkers(Plan plan, boolean isComplete) {
+    String clusterId = context.coordinator().getClusterId();
+    for (String formerId : plan.clusterIds()) {
+      new RecoveryMarker(formerId, clusterId, isComplete).writeMarker(context.store());
+    }
+  }
+
+  private Set<String> listServedTableIds() {
+    return context.coordinator().listTables().stream()
+        .map(TableState::tableId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Takes the steps of the first table's cluster, since a later cluster can have had no table. */
+  private void importClock(List<RecoveredTable> tables) {
     if (!tables.isEmpty()) {
       context
           .coordinator()
           .importClock(
               tables.stream().mapToLong(RecoveredTable::timeMillis).max().orElseThrow(),
-              clusters.getFirst().newestCopy().getClockSteps());
+              tables.getFirst().cluster().newestCopy().getClockSteps());
     }
-    clusters.forEach(cluster -> importRemovals(cluster.catalog()));
-    List<RecoveryReport> reports = tables.stream().map(this::importTable).toList();
-    if (reports.stream().allMatch(report -> report.error() == null)) {
-      clusters.stream()
-          .flatMap(cluster -> cluster.catalog().droppedTableIds().stream())
-          .forEach(tableId ->
-              context.store().visitPages(tableId, page -> context.store().delete(page.names())));
-      context.coordinator().copyCatalog(null);
-      CatalogCopy.deleteCopies(context.store(), names);
+  }
+
+  /** Refuses tables whose snapshots would have other wall-clock times under {@code steps}. */
+  private static void checkClockSteps(List<RecoveredTable> tables, ClockSteps steps) {
+    for (RecoveredTable table : tables) {
+      CatalogCopy copy = table.cluster().newestCopy();
+      long shiftMillis = steps.convertToWallTime(copy.timeMillis()) - copy.getWallTimeMillis();
+      if (Math.abs(shiftMillis) > ClockSteps.TOLERANCE_MILLIS) {
+        throw FoldlakeException.invalidArgument(
+            "the snapshot times of table=%s would move by shift_ms=%d, because other tables were created while its files were out of reach; back up and drop those tables, or accept the shift with --allow-missing-nodes",
+            table.report().tableName(), shiftMillis);
+      }
     }
-    return reports;
   }
 
   /** Issued tokens stay lost, but a root token is valid unless its revocation is recorded. */
@@ -115,68 +211,37 @@ public final class CatalogRecovery {
         .forEach(context.coordinator()::putToken);
   }
 
-  /** Returns the most recent cluster first. */
-  private List<LostCluster> readLostClusters(
-      List<CatalogCopy.Name> names, ObjectStore.Listing listing, boolean allowsMissingNodes) {
-    return (allowsMissingNodes ? CatalogCopy.filterReadable(context.store(), names) : names)
-        .stream()
-            .collect(
-                Collectors.groupingBy(
-                    CatalogCopy.Name::clusterId, TreeMap::new, Collectors.toList()))
-            .values()
-            .stream()
-            .map(clusterNames -> readLostCluster(clusterNames, listing, allowsMissingNodes))
-            .sorted(Comparator.comparingLong(cluster -> -cluster.newestCopy().getWallTimeMillis()))
-            .toList();
-  }
-
-  private LostCluster readLostCluster(
-      List<CatalogCopy.Name> names, ObjectStore.Listing listing, boolean allowsMissingNodes) {
-    CatalogCopy.Merged merged =
-        CatalogCopy.mergeCopies(context.store(), Catalog.ofTables(0, List.of()), names);
-    CatalogCopy copy = merged.newestCopy();
-    var quorum =
-        new StorageQuorum(
-            copy.replicaCount(),
-            copy.storageNodeIds(),
-            findEmptyNodes(copy.storageNodeIds(), names.getFirst().clusterId()));
-    List<String> missingNodeIds = quorum.findMissingNodes(listing);
-    if (!missingNodeIds.isEmpty() && !allowsMissingNodes) {
-      throw FoldlakeException.invalidArgument(
-          "%s; start them with their disks, or accept that loss with --allow-missing-nodes",
-          StorageQuorum.describeMissingNodes(missingNodeIds));
+  private List<RecoveredTable> computeStates(
+      StorageSurvey survey,
+      List<LostCluster> clusters,
+      Set<String> knownTableIds,
+      boolean acceptsLoss) {
+    List<RecoveredTable> tables = new ArrayList<>();
+    for (LostCluster cluster : clusters) {
+      knownTableIds.addAll(cluster.catalog().droppedTableIds());
+      cluster.catalog().tables().stream()
+          .filter(table -> knownTableIds.add(table.tableId()))
+          .forEach(table -> tables.add(recoverTable(survey, table, cluster, acceptsLoss)));
     }
-    return new LostCluster(
-        merged.catalog(),
-        copy,
-        missingNodeIds.isEmpty() ? quorum : StorageQuorum.NONE,
-        missingNodeIds);
+    return tables;
   }
 
-  /** Returns the nodes that do not confirm that their disks were in use in that cluster. */
-  private Set<String> findEmptyNodes(List<String> nodeIds, String clusterId) {
-    Map<String, CompletableFuture<Boolean>> answers = new TreeMap<>();
-    for (String nodeId : nodeIds) {
-      answers.put(
-          nodeId,
-          context
-              .callNode(nodeId, ServedClusters.GET_REPORT, new Empty(), CALL_TIMEOUT)
-              .handle((report, _) -> report != null && report.includesCluster(clusterId)));
-    }
-    answers.values().removeIf(CompletableFuture::join);
-    return new TreeSet<>(answers.keySet());
-  }
-
-  private RecoveredTable recoverTable(TableState copy, LostCluster cluster) {
+  private RecoveredTable recoverTable(
+      StorageSurvey survey, TableState copy, LostCluster cluster, boolean acceptsLoss) {
     try {
-      var recovery = new TableRecovery(context, copy, cluster.quorum());
+      var recovery = new TableRecovery(context, copy, cluster.quorum(), acceptsLoss);
       TableState state = recovery.computeState();
+      recovery.reportTornManifests(state, survey.listTornObjects(copy.tableId(), cluster.quorum()));
       return new RecoveredTable(
-          state,
+          cluster,
+          copy.tableId(),
+          acceptsLoss ? TableRecovery.excludeLostObjects(state) : state,
           Math.max(cluster.newestCopy().timeMillis(), recovery.getTimestampMillis(state)),
           recovery.createReport(state, cluster.newestCopy(), cluster.missingNodeIds()));
     } catch (FoldlakeException e) {
       return new RecoveredTable(
+          cluster,
+          copy.tableId(),
           null,
           cluster.newestCopy().timeMillis(),
           RecoveryReport.createFailure(
@@ -196,8 +261,8 @@ public final class CatalogRecovery {
     }
   }
 
-  /** A listing asks only the nodes in the placement map. */
-  private void checkPlacement(ClusterStatus status) {
+  /** A read asks only the nodes in the placement map, which this method returns. */
+  private PlacementMap checkPlacement(ClusterStatus status) {
     PlacementMap placement = context.membership().refreshView().placement();
     for (NodeInfo node : status.view().listLiveNodes(NodeRole.STORAGE)) {
       if (!placement.containsNode(node.nodeId()) && !node.isDraining()) {
@@ -206,6 +271,7 @@ public final class CatalogRecovery {
             "node=%s is not yet in the placement map; recover when it is".formatted(node.nodeId()));
       }
     }
+    return placement;
   }
 
   /** A read fails for an object that has not yet moved to its replicas in the new cluster. */

@@ -1,8 +1,9 @@
 package io.foldlake.server.recovery;
 
 import io.foldlake.server.ServerContext;
+import java.util.List;
 
-/** Tells whether the object store has the catalog of another cluster id. Thread-safe. */
+/** Tells whether the object store has the catalog of an unrecovered cluster. Thread-safe. */
 public final class LostClusterProbe {
   private final ServerContext context;
 
@@ -19,9 +20,14 @@ public final class LostClusterProbe {
       return false;
     }
     String clusterId = context.coordinator().getClusterId();
-    boolean isFound =
+    List<String> otherIds =
         CatalogCopy.parseNames(context.store().list(CatalogCopy.NAMESPACE)).stream()
-            .anyMatch(name -> !name.clusterId().equals(clusterId));
+            .map(CatalogCopy.Name::clusterId)
+            .filter(id -> !id.equals(clusterId))
+            .toList();
+    List<RecoveryMarker> markers =
+        otherIds.isEmpty() ? List.of() : RecoveryMarker.listMarkers(context.store());
+    boolean isFound = otherIds.stream().anyMatch(id -> !RecoveryMarker.isRecovered(markers, id));
     if (!isFound) {
       cleanGenerationVersion = version;
     }

@@ -1,43 +1,103 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.storage.ObjectStore;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * The storage nodes that a listing needs in order to show every acknowledged object, which is on a
- * majority of {@code replicaCount} nodes.
+ * The storage nodes that a listing needs in order to show every acknowledged object. Under the
+ * generation of its put, such an object is in a majority of {@code replicaCount} failure domains.
  *
- * @param emptyNodeIds those of {@code nodeIds} that have lost their files, and so do not count
+ * @param emptyNodeIds the nodes that have lost their files, and so do not count
  */
-record StorageQuorum(int replicaCount, Collection<String> nodeIds, Set<String> emptyNodeIds) {
+record StorageQuorum(List<MemberSet> memberSets, Set<String> emptyNodeIds) {
   /** Accepts every listing. */
-  static final StorageQuorum NONE = new StorageQuorum(0, List.of(), Set.of());
+  static final StorageQuorum NONE = new StorageQuorum(List.of(), Set.of());
+
+  /** The members of one generation, with the failure domains that separate its copies. */
+  record MemberSet(int replicaCount, List<Member> members) {
+    MemberSet selectMembers(Predicate<String> isSelected) {
+      return new MemberSet(
+          replicaCount,
+          members.stream().filter(member -> isSelected.test(member.nodeId())).toList());
+    }
+
+    /** Returns whether these members and {@code otherCopyCount} copies can acknowledge a put. */
+    boolean canAcknowledgePut(int otherCopyCount) {
+      return members.stream().map(Member::failureDomain).distinct().count() + otherCopyCount
+          > replicaCount / 2;
+    }
+  }
+
+  static StorageQuorum ofPlacement(PlacementMap map, Set<String> emptyNodeIds) {
+    return new StorageQuorum(
+        map.generations().stream()
+            .map(generation ->
+                PlacementMap.resolveFailureDomains(generation.members(), map.replicaCount()))
+            .map(members -> new MemberSet(map.replicaCount(), members))
+            .toList(),
+        emptyNodeIds);
+  }
+
+  /** A catalog copy does not have the failure domains, so each node counts as one. */
+  static StorageQuorum ofCopy(CatalogCopy copy, Set<String> emptyNodeIds) {
+    List<Member> members = copy.storageNodeIds().stream().map(id -> new Member(id, id)).toList();
+    return new StorageQuorum(List.of(new MemberSet(copy.replicaCount(), members)), emptyNodeIds);
+  }
 
   /** Returns the nodes without which {@code listing} can lack an object, or none if it cannot. */
   List<String> findMissingNodes(ObjectStore.Listing listing) {
-    List<String> missingIds = findUnlistedNodes(listing);
-    return missingIds.size() > replicaCount / 2 ? missingIds : List.of();
+    return selectMembers(listing, false).stream()
+        .filter(missing -> missing.canAcknowledgePut(0))
+        .flatMap(missing -> missing.members().stream())
+        .map(Member::nodeId)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /**
    * Returns whether an object has only damaged copies, and too few for an acknowledged put even if
-   * each missing node had one.
+   * each missing failure domain had one.
    */
   boolean isDamagedLeftover(ObjectStore.Listing listing, String name) {
     Integer copyCount = listing.damagedCopyCounts().get(name);
-    return copyCount != null && copyCount + findUnlistedNodes(listing).size() <= replicaCount / 2;
+    return copyCount != null && !canHaveAcknowledged(listing, copyCount);
   }
 
-  private List<String> findUnlistedNodes(ObjectStore.Listing listing) {
+  /** Returns whether {@code copyCount} copies and the missing failure domains suffice for a put. */
+  boolean canHaveAcknowledged(ObjectStore.Listing listing, int copyCount) {
+    return memberSets.isEmpty()
+        || selectMembers(listing, false).stream()
+            .anyMatch(missing -> missing.canAcknowledgePut(copyCount));
+  }
+
+  /** Returns whether the listed members of the current generation can acknowledge a put. */
+  boolean canServeWith(ObjectStore.Listing listing) {
+    return selectMembers(listing, true).stream()
+        .limit(1)
+        .allMatch(listed -> listed.canAcknowledgePut(0));
+  }
+
+  /** Returns the quorum of a cluster that has only the nodes of {@code listing}. */
+  StorageQuorum retainListedNodes(ObjectStore.Listing listing) {
+    return new StorageQuorum(selectMembers(listing, true), emptyNodeIds);
+  }
+
+  private List<MemberSet> selectMembers(ObjectStore.Listing listing, boolean isListed) {
     Set<String> listedIds = listing.nodeIds();
-    return nodeIds.stream()
-        .filter(id -> listedIds != null && (!listedIds.contains(id) || emptyNodeIds.contains(id)))
-        .sorted()
+    return memberSets.stream()
+        .map(set ->
+            set.selectMembers(id ->
+                isListed
+                    == (listedIds == null
+                        || (listedIds.contains(id) && !emptyNodeIds.contains(id)))))
         .toList();
   }
 

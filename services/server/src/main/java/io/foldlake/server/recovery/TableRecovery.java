@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * of the highest term can have been published, and every id but the highest certainly was.
  */
 final class TableRecovery {
-  /** Exceeds the number of lost terms, whose committers and manifests can still appear. */
-  static final long TERM_GAP = 1_000_000;
+  /** Exceeds the number of lost epochs. */
+  private static final long EPOCH_GAP = 1_000_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(TableRecovery.class);
 
@@ -54,6 +54,7 @@ final class TableRecovery {
 
   private final ServerContext context;
   private final StorageQuorum quorum;
+  private final boolean acceptsLoss;
   private final TableState copy;
   private final ListedObjects objects;
   private final SnapshotLog log;
@@ -62,12 +63,22 @@ final class TableRecovery {
   private @Nullable List<Candidate> intactCandidates;
 
   /** Prepares {@link #computeState}. */
-  TableRecovery(ServerContext context, TableState copy, StorageQuorum quorum) {
-    this(context, copy, quorum, StorageQuorum.listMovingObjects(context.store(), copy.tableId()));
+  TableRecovery(ServerContext context, TableState copy, StorageQuorum quorum, boolean acceptsLoss) {
+    this(
+        context,
+        copy,
+        quorum,
+        acceptsLoss,
+        StorageQuorum.listMovingObjects(context.store(), copy.tableId()));
   }
 
   TableRecovery(
-      ServerContext context, TableState copy, StorageQuorum quorum, ObjectStore.Listing listing) {
+      ServerContext context,
+      TableState copy,
+      StorageQuorum quorum,
+      boolean acceptsLoss,
+      ObjectStore.Listing listing) {
+    this.acceptsLoss = acceptsLoss;
     this.context = context;
     this.quorum = quorum;
     this.copy = copy;
@@ -98,11 +109,35 @@ final class TableRecovery {
                 .isPresent());
   }
 
+  /**
+   * Returns a state for which no lost or damaged object counts as a sign of a later one, when it is
+   * listed again: its term and its epoch are beyond theirs.
+   */
+  static TableState excludeLostObjects(TableState state) {
+    return state
+        .startTerm(
+            state.term() + TableState.RECOVERY_TERM_GAP,
+            state.headSnapshotId(),
+            state.headManifest())
+        .startEpoch(state.collectionEpoch() + EPOCH_GAP);
+  }
+
   /** Returns the cluster time of the head. */
   long getTimestampMillis(TableState state) {
     return state.headManifest() == null
         ? state.createdAtMillis()
         : createLog(context.store()).readSummary(state.headManifest()).timestampMillis();
+  }
+
+  /** Reports those of {@code tornNames} that can be the only trace of a commit after the head. */
+  void reportTornManifests(TableState state, List<String> tornNames) {
+    List<String> listedNames = tornNames.isEmpty() ? List.of() : objects.list(copy.tableId());
+    selectLaterManifests(state, tornNames).stream()
+        .filter(name -> !listedNames.contains(name))
+        .forEach(name ->
+            notes.add(
+                "manifest %s is left out: its copies are incomplete, as after a power loss. If they were damaged instead, the commits after snapshot_id=%d are lost"
+                    .formatted(name, state.headSnapshotId())));
   }
 
   boolean hasNotes() {
@@ -125,12 +160,13 @@ final class TableRecovery {
         notes);
   }
 
-  /** Returns whether a manifest shows that the copy is not the coordinators' last state. */
+  /** Returns whether an object shows that the copy is not the coordinators' last state. */
   boolean provesLaterState() {
-    return getIntactCandidates().stream()
-        .map(Candidate::attempt)
-        .anyMatch(attempt ->
-            attempt.snapshotId() > copy.headSnapshotId() + 1 || attempt.term() > copy.term());
+    return objects.findMaxEpoch(0) > copy.collectionEpoch()
+        || getIntactCandidates().stream()
+            .map(Candidate::attempt)
+            .anyMatch(attempt ->
+                attempt.snapshotId() > copy.headSnapshotId() + 1 || attempt.term() > copy.term());
   }
 
   /**
@@ -208,7 +244,7 @@ final class TableRecovery {
     String description =
         "an unreadable manifest of table=%s can hold acknowledged commits after snapshot_id=%d (%s)"
             .formatted(copy.tableName(), copy.headSnapshotId(), readFailure.getDetail());
-    if (!quorum.equals(StorageQuorum.NONE)) {
+    if (!acceptsLoss) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,
           description
@@ -263,10 +299,11 @@ final class TableRecovery {
     }
   }
 
-  /** Throws DATA_UNAVAILABLE rather than return a head that is known to be outdated. */
+  /** Throws DATA_UNAVAILABLE rather than return an outdated head, unless that loss is accepted. */
   TableState computeState() {
-    List<Candidate> candidates = listCandidates(this::readPublishableAttempt);
-    Snapshot head = findHead(candidates);
+    List<Candidate> candidates =
+        acceptsLoss ? getIntactCandidates() : listCandidates(this::readPublishableAttempt);
+    Snapshot head = acceptsLoss ? findReadableHead(candidates) : findHead(candidates);
     long headId = head.getSnapshotId();
     long snapshotFloor =
         findLowestId(copy.snapshotFloor(), headId, id -> isComplete(head, id, id, List.of()));
@@ -301,7 +338,7 @@ final class TableRecovery {
         copy.createdAtMillis(),
         null,
         candidates.stream().mapToLong(each -> each.attempt().term()).reduce(copy.term(), Math::max)
-            + TERM_GAP,
+            + TableState.RECOVERY_TERM_GAP,
         headId,
         head.getManifestName(),
         snapshotFloor,
@@ -319,20 +356,7 @@ final class TableRecovery {
 
   /** Returns the manifests that can have been published after the copy, the latest first. */
   private List<Candidate> listCandidates(Function<String, @Nullable WriteAttempt> readAttempt) {
-    // The epoch of a table's manifests never falls.
-    long minEpoch =
-        Optional.ofNullable(copy.headManifest())
-            .flatMap(ObjectRef::parseName)
-            .map(head -> Math.max(head.epoch(), copy.orphanFloor()))
-            .orElse(copy.orphanFloor());
-    List<String> names =
-        objects.list(copy.tableId()).stream()
-            .filter(name ->
-                ObjectRef.parseName(name)
-                    .filter(object ->
-                        object.kind() == ObjectRef.Kind.MANIFEST && object.epoch() >= minEpoch)
-                    .isPresent())
-            .toList();
+    List<String> names = selectLaterManifests(copy, objects.list(copy.tableId()));
     Queue<Candidate> candidates = new ConcurrentLinkedQueue<>();
     ParallelLoop.runIterations(
         context.scheduler(),
@@ -350,6 +374,22 @@ final class TableRecovery {
         .toList();
   }
 
+  /** Selects by the epoch, which never falls from one manifest of a table to the next. */
+  private static List<String> selectLaterManifests(TableState state, List<String> names) {
+    long minEpoch =
+        Optional.ofNullable(state.headManifest())
+            .flatMap(ObjectRef::parseName)
+            .map(head -> Math.max(head.epoch(), state.orphanFloor()))
+            .orElse(state.orphanFloor());
+    return names.stream()
+        .filter(name ->
+            ObjectRef.parseName(name)
+                .filter(object ->
+                    object.kind() == ObjectRef.Kind.MANIFEST && object.epoch() >= minEpoch)
+                .isPresent())
+        .toList();
+  }
+
   private Snapshot findHead(List<Candidate> candidates) {
     long publishedId = copy.headSnapshotId();
     if (!candidates.isEmpty()) {
@@ -359,9 +399,6 @@ final class TableRecovery {
       }
       // Orphan collection can have deleted part of an attempt that was not published.
       publishedId = candidates.getFirst().attempt().snapshotId() - 1;
-      notes.add(
-          "snapshot_id=%d is left out: it lacks objects, so it was not published, or storage nodes are missing"
-              .formatted(publishedId + 1));
     }
     long headId = publishedId;
     String manifestName =
@@ -377,7 +414,35 @@ final class TableRecovery {
           "snapshot_id=%d of table=%s was published, but its objects are incomplete: the table was dropped, or storage nodes are missing"
               .formatted(headId, copy.tableName()));
     }
+    if (!candidates.isEmpty()) {
+      notes.add(
+          "snapshot_id=%d is left out: it lacks objects, so it was not published, or storage nodes are missing"
+              .formatted(headId + 1));
+    }
     return head;
+  }
+
+  /** Returns the latest snapshot that can have been published and can still be loaded. */
+  private Snapshot findReadableHead(List<Candidate> candidates) {
+    List<Candidate> remaining = candidates;
+    while (true) {
+      try {
+        Snapshot head = findHead(remaining);
+        if (remaining.size() < candidates.size()) {
+          notes.add(
+              "the commits after snapshot_id=%d, up to snapshot_id=%d, are lost: their objects are missing or damaged"
+                  .formatted(head.getSnapshotId(), candidates.getFirst().attempt().snapshotId()));
+        }
+        return head;
+      } catch (FoldlakeException e) {
+        if (e.getCode() != ErrorCode.DATA_UNAVAILABLE || remaining.isEmpty()) {
+          throw e;
+        }
+        long lostId = remaining.getFirst().attempt().snapshotId();
+        remaining =
+            remaining.stream().dropWhile(each -> each.attempt().snapshotId() == lostId).toList();
+      }
+    }
   }
 
   private @Nullable Snapshot loadCompleteSnapshot(@Nullable String manifestName) {

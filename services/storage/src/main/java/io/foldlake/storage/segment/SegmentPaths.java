@@ -6,8 +6,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /** The names of the files in the segment directory. */
-final class SegmentPaths {
-  static final String DIRECTORY = "segments";
+public final class SegmentPaths {
+  public static final String DIRECTORY = "segments";
   static final String CHECKPOINT_PATH = DIRECTORY + "/checkpoint";
   static final String SEGMENT_EXTENSION = ".segment";
   static final String RUN_EXTENSION = ".run";

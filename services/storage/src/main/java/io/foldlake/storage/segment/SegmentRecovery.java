@@ -161,6 +161,9 @@ final class SegmentRecovery {
         BodyState state = record.isDeletion() ? BodyState.INTACT : readBodyState(record, file);
         if (state == BodyState.TORN) {
           records.remove(index);
+          if (!isReadOnly) {
+            TornRecords.addName(disk, record.name());
+          }
         } else if (state == BodyState.DAMAGED) {
           damagedRecords.add(record);
         }

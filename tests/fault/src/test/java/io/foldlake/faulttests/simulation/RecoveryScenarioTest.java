@@ -313,8 +313,11 @@ class RecoveryScenarioTest {
           scenario.cluster.replaceCoordinators();
           assertThatThrownBy(() -> recoverTables(scenario, false))
               .hasMessageContaining("an object is unavailable");
-          assertThat(recoverTables(scenario, true).getFirst().error())
-              .contains("DATA_UNAVAILABLE", name);
+          RecoveryReport report =
+              callService(scenario, service -> service.recoverTables(true, true)).getFirst();
+          assertThat(report.snapshotId()).isEqualTo(1);
+          assertThat(report.notes())
+              .anyMatch(note -> note.contains(name) && note.contains("acknowledged commits"));
 
           scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
           assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
@@ -439,7 +442,7 @@ class RecoveryScenarioTest {
         });
   }
 
-  private static byte[] copyCoordinatorState(Scenario scenario) {
+  static byte[] copyCoordinatorState(Scenario scenario) {
     return scenario.cluster.getLogGroup().getState().encodeSnapshot();
   }
 
@@ -449,13 +452,13 @@ class RecoveryScenarioTest {
         .forEach(node -> node.replaceDisk(new SimulatedDisk(scenario.cluster.getLoop())));
   }
 
-  private static List<RecoveryReport> recoverTables(Scenario scenario, boolean allowsMissingNodes) {
+  static List<RecoveryReport> recoverTables(Scenario scenario, boolean allowsMissingNodes) {
     scenario.sleepSeconds(10);
     return callService(scenario, service -> service.recoverTables(false, allowsMissingNodes));
   }
 
   /** Creates a table with one row, whose value is the table's name. */
-  private static String createTable(Scenario scenario, String name) {
+  static String createTable(Scenario scenario, String name) {
     return callService(
         scenario,
         service -> {
@@ -465,7 +468,7 @@ class RecoveryScenarioTest {
         });
   }
 
-  private static Map<Long, String> scanTable(Scenario scenario, String name) {
+  static Map<Long, String> scanTable(Scenario scenario, String name) {
     return callService(
         scenario,
         service -> {
@@ -475,11 +478,11 @@ class RecoveryScenarioTest {
         });
   }
 
-  private static <T> T readCoordinator(Scenario scenario, Function<Coordinator, T> request) {
+  static <T> T readCoordinator(Scenario scenario, Function<Coordinator, T> request) {
     return callService(scenario, service -> request.apply(service.getCoordinator()));
   }
 
-  private static <T> T callService(Scenario scenario, Function<TableService, T> request) {
+  static <T> T callService(Scenario scenario, Function<TableService, T> request) {
     return scenario.cluster.callGateway(scenario.cluster.chooseNode(), request);
   }
 }

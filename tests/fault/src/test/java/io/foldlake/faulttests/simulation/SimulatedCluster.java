@@ -38,6 +38,7 @@ final class SimulatedCluster {
   private final List<TableServer> startedServers = new ArrayList<>();
   private CallInterceptor interceptor = CallInterceptor.Call::invokeMethod;
   private int addedNodeCount;
+  private int replacementCount;
   private InMemoryLogGroup logGroup = new InMemoryLogGroup();
   private boolean acceptsClients = true;
   private SimulatedNode leader;
@@ -119,8 +120,14 @@ final class SimulatedCluster {
 
   /** Cuts the power of all nodes, and restarts them with empty coordinators. */
   void replaceCoordinators() {
+    replaceCoordinators(new InMemoryLogGroup("replacement" + replacementCount++));
+  }
+
+  /** Cuts the power of all nodes, and restarts them with the coordinators of {@code group}. */
+  void replaceCoordinators(InMemoryLogGroup group) {
     cutPower();
-    logGroup = new InMemoryLogGroup("replacement");
+    group.deposeLeader();
+    logGroup = group;
   }
 
   /** Cuts the power of all nodes, and restarts the coordinators from a snapshot of their state. */

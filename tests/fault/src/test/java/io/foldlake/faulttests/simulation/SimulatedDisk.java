@@ -159,6 +159,17 @@ final class SimulatedDisk {
     files.get(path).bytes[offset] ^= 1;
   }
 
+  void zeroBytes(String path, int offset, int length) {
+    Arrays.fill(files.get(path).bytes, offset, offset + length, (byte) 0);
+  }
+
+  /** Deletes a directory with its content, durably. */
+  void deleteDirectory(String directory) {
+    for (var paths : List.of(directories, files.keySet(), durableFiles.keySet(), changedPaths)) {
+      paths.removeIf(path -> path.equals(directory) || path.startsWith(directory + "/"));
+    }
+  }
+
   /** Returns what a power loss would leave of each existing file, by path. */
   NavigableMap<String, ByteBuffer> getDurableFiles() {
     NavigableMap<String, ByteBuffer> contents = new TreeMap<>();

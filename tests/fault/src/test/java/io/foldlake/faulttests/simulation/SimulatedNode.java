@@ -16,6 +16,7 @@ import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
+import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.storage.CopyRemover;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
@@ -37,6 +38,7 @@ import java.util.TreeMap;
 final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final String nodeId;
+  private String failureDomain;
   private final SimulatedHardware hardware;
   private final List<SimulatedDisk> disks = new ArrayList<>();
   private final SimulatedDisk spillDisk;
@@ -51,6 +53,7 @@ final class SimulatedNode {
   SimulatedNode(SimulatedCluster cluster, String nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
+    failureDomain = nodeId;
     hardware = new SimulatedHardware(cluster.getLoop());
     spillDisk = new SimulatedDisk(cluster.getLoop());
     addDisk();
@@ -62,6 +65,11 @@ final class SimulatedNode {
 
   String getAddress() {
     return nodeId + ":1";
+  }
+
+  /** Applies from the next start. */
+  void setFailureDomain(String domain) {
+    failureDomain = domain;
   }
 
   SimulatedHardware getHardware() {
@@ -115,6 +123,15 @@ final class SimulatedNode {
       getDisk().flipBit(range.path(), range.offset() + range.sizeBytes() / 2);
     }
     return range != null;
+  }
+
+  /** Zeroes the last bytes of the copy of an object on the first disk, if there is one. */
+  void zeroCopyEnd(String name) {
+    StoredCopies.CopyRange range = new DurableFiles(disks).locateCopies().get(name);
+    if (range != null) {
+      getDisk()
+          .zeroBytes(range.path(), range.offset() + range.sizeBytes() - Long.BYTES, Long.BYTES);
+    }
   }
 
   /** Removes this node's copy of an object, without a tombstone. */
@@ -197,9 +214,10 @@ final class SimulatedNode {
     ClusterMembership membership =
         ClusterMembership.start(
             coordinator,
-            new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, nodeId, false));
+            new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, failureDomain, false));
     List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
     ServedClusters.startRecording(started, transport, roots, coordinator::getClusterId);
+    PlacementHistory.startRecording(started, transport, membership, coordinator, roots.getFirst());
     storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());

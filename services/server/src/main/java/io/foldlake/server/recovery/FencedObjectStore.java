@@ -1,0 +1,92 @@
+package io.foldlake.server.recovery;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.server.PeriodicTask;
+import io.foldlake.storage.ObjectStore;
+import io.foldlake.table.metadata.ObjectRef;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A store without nodes, which two running clusters can share. It acknowledges and deletes nothing
+ * once another cluster has begun to recover this one.
+ *
+ * <p>A recovery stores its {@link RecoveryMarker} before it lists the objects. A manifest or
+ * catalog copy that is followed by a listing without the marker is therefore recovered. Likewise,
+ * names that are chosen before such a listing include none of the successor's.
+ */
+public final class FencedObjectStore implements ObjectStore, AutoCloseable {
+  /** Bounds the time for which a cluster that writes nothing answers reads after its recovery. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  private final ObjectStore store;
+  private final Coordinator coordinator;
+  private final PeriodicTask task;
+
+  public FencedObjectStore(ObjectStore store, Coordinator coordinator, Scheduler scheduler) {
+    this.store = store;
+    this.coordinator = coordinator;
+    task = new PeriodicTask(scheduler, "look for a recovery", POLL_INTERVAL, this::pollMarkers);
+    task.start();
+  }
+
+  private void pollMarkers() {
+    if (!coordinator.isCatalogCheckPending()) {
+      checkNotSuperseded();
+    }
+  }
+
+  private void checkNotSuperseded() {
+    String clusterId = coordinator.getClusterId();
+    List<RecoveryMarker> markers = RecoveryMarker.listMarkers(store);
+    try {
+      RecoveryMarker.checkNotSuperseded(markers, clusterId);
+    } catch (FoldlakeException e) {
+      coordinator.markCatalogOutdated();
+      throw e;
+    }
+  }
+
+  @Override
+  public void put(String name, List<ByteBuffer> content) {
+    store.put(name, content);
+    if (name.startsWith(CatalogCopy.NAMESPACE + "/")
+        || ObjectRef.parseName(name)
+            .filter(object -> object.kind() == ObjectRef.Kind.MANIFEST)
+            .isPresent()) {
+      checkNotSuperseded();
+    }
+  }
+
+  @Override
+  public void delete(Collection<String> names) {
+    if (!names.isEmpty()) {
+      checkNotSuperseded();
+      store.delete(names);
+    }
+  }
+
+  @Override
+  public ByteBuffer readRange(String name, long offset, int length) {
+    return store.readRange(name, offset, length);
+  }
+
+  @Override
+  public ByteBuffer readObject(String name) {
+    return store.readObject(name);
+  }
+
+  @Override
+  public List<String> list(String namespace) {
+    return store.list(namespace);
+  }
+
+  @Override
+  public void close() {
+    task.close();
+  }
+}

@@ -1,0 +1,79 @@
+package io.foldlake.server.recovery;
+
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Catalog;
+import io.foldlake.server.ServerContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads the catalogs of the other clusters that have used the object store and await recovery. */
+final class LostClusters {
+  /** {@code missingNodeIds} are empty unless the object store can lack acknowledged objects. */
+  record LostCluster(
+      String clusterId,
+      Catalog catalog,
+      CatalogCopy newestCopy,
+      StorageQuorum quorum,
+      List<String> missingNodeIds) {}
+
+  private final ServerContext context;
+  private final StorageSurvey survey;
+  private final String localClusterId;
+
+  LostClusters(ServerContext context, StorageSurvey survey) {
+    this.context = context;
+    this.survey = survey;
+    localClusterId = context.coordinator().getClusterId();
+  }
+
+  /** Includes the clusters that have stored no catalog copy. */
+  List<String> listClusterIds() {
+    return survey.listClusterIds().stream()
+        .filter(id ->
+            !id.equals(localClusterId) && !RecoveryMarker.isRecovered(survey.getMarkers(), id))
+        .toList();
+  }
+
+  /** Returns a cluster before those that it has begun to recover, and else the latest first. */
+  List<LostCluster> readClusters(boolean allowsMissingNodes) {
+    List<LostCluster> clusters = new ArrayList<>();
+    for (String clusterId : listClusterIds()) {
+      List<CatalogCopy.Name> names = survey.listCopies(clusterId);
+      if (allowsMissingNodes) {
+        names = CatalogCopy.filterReadable(context.store(), names);
+      }
+      CatalogCopy.Merged merged =
+          names.isEmpty()
+              ? null
+              : CatalogCopy.mergeCopies(context.store(), Catalog.ofTables(0, List.of()), names);
+      StorageQuorum quorum =
+          survey.createQuorum(clusterId, merged == null ? null : merged.newestCopy());
+      List<String> missingNodeIds = quorum.findMissingNodes(survey.getListing());
+      if (!missingNodeIds.isEmpty() && !allowsMissingNodes) {
+        throw FoldlakeException.invalidArgument(
+            "%s; start them with their disks, or accept that loss with --allow-missing-nodes",
+            StorageQuorum.describeMissingNodes(missingNodeIds));
+      }
+      if (merged != null) {
+        clusters.add(
+            new LostCluster(
+                clusterId,
+                merged.catalog(),
+                merged.newestCopy(),
+                missingNodeIds.isEmpty() ? quorum : StorageQuorum.NONE,
+                missingNodeIds));
+      }
+    }
+    clusters.sort(
+        Comparator.comparingLong(this::countSuccessors)
+            .thenComparingLong(cluster -> -cluster.newestCopy().getWallTimeMillis()));
+    return clusters;
+  }
+
+  private long countSuccessors(LostCluster cluster) {
+    return survey.getMarkers().stream()
+        .filter(marker -> marker.formerId().equals(cluster.clusterId()))
+        .count();
+  }
+}

@@ -1,0 +1,546 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.RecoveryReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Coordinators are lost or reverted after the nodes have changed, or after another recovery. */
+class RecoverySequenceScenarioTest {
+  private static final String OTHER = "other";
+
+  @Test
+  void revertedCoordinatorsWaitForTheNodesThatJoinedLater() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          byte[] oldState = copyCoordinatorState(scenario);
+          List<SimulatedNode> addedNodes = replaceStorageNodes(scenario);
+          long snapshotId = scenario.commitRows(put(1, "later"));
+          createTable(scenario, OTHER);
+          addedNodes.forEach(node -> node.crashNode(true, Duration.ofSeconds(60)));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(45);
+
+          assertRefusal(scenario, "[added0, added1, added2]");
+          scenario.sleepSeconds(20);
+          assertThat(scanTable(scenario, OTHER)).hasSize(1);
+          assertThat(scenario.commitSequence(1, put(2, "last")).snapshotId())
+              .isGreaterThan(snapshotId);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorsFromBeforeARecoveryServeNothing(boolean movesObjects) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(70);
+          var formerGroup = scenario.cluster.getLogGroup();
+          scenario.cluster.replaceCoordinators();
+          recoverTables(scenario, false);
+          scenario.commitRows(put(1, "later"));
+          if (movesObjects) {
+            replaceStorageNodes(scenario)
+                .forEach(node -> node.crashNode(true, Duration.ofSeconds(60)));
+          }
+          scenario.cluster.replaceCoordinators(formerGroup);
+          scenario.sleepSeconds(45);
+          assertRefusal(
+              scenario, movesObjects ? "[added0, added1, added2]" : "has moved the tables");
+          scenario.sleepSeconds(20);
+
+          assertRefusal(scenario, "has moved the tables");
+          assertThatThrownBy(() -> recoverTables(scenario, true))
+              .hasMessageContaining("has moved the tables");
+          scenario.cluster.replaceCoordinators();
+          recoverTables(scenario, false);
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(0L, 1L);
+        });
+  }
+
+  @Test
+  void staleCatalogOfARecoveredClusterChangesNothing() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String droppedId = createTable(scenario, "dropped");
+          String renamedId = createTable(scenario, "orders");
+          scenario.sleepSeconds(12);
+          SimulatedNode holder = findCatalogHolders(scenario).getFirst();
+          SimulatedDisk oldDisk = holder.getDisk().copyDisk();
+          scenario.callCoordinator((coordinator, _) -> {
+            coordinator.dropTable(droppedId);
+            coordinator.renameTable(renamedId, "orders_2026", 0);
+          });
+          createTable(scenario, "orders");
+          scenario.cluster.replaceCoordinators();
+          recoverTables(scenario, false);
+          scenario.cluster.cutPower();
+          holder.replaceDisk(oldDisk);
+          scenario.sleepSeconds(10);
+
+          assertThat(callService(scenario, TableService::hasLostCluster)).isFalse();
+          assertThat(recoverTables(scenario, false)).isEmpty();
+          assertThat(listTableNames(scenario))
+              .containsExactlyInAnyOrder(SimulatedTable.NAME, "orders", "orders_2026");
+        });
+  }
+
+  @Test
+  void keepsARenamedTableWhoseRenameIsLost() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String renamedId = createTable(scenario, "orders");
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.callCoordinator(
+              (coordinator, _) -> coordinator.renameTable(renamedId, "orders_2026", 0));
+          String newId = createTable(scenario, "orders");
+          scenario.callCoordinator((coordinator, _) -> {
+            coordinator.setConsumer(newId, "billing", 0);
+            coordinator.setConsumer(newId, "billing", 1);
+          });
+          SimulatedNode gateway = scenario.cluster.chooseNode();
+          for (String name :
+              scenario.cluster.callGateway(gateway, _ -> gateway.getStore().list("catalog"))) {
+            if (name.startsWith("catalog/1/")) {
+              scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
+            }
+          }
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(30);
+
+          assertThat(scanTable(scenario, "recovered_" + renamedId)).isEqualTo(Map.of(1L, "orders"));
+        });
+  }
+
+  @Test
+  void secondRecoveryDoesNotRestoreATableThatWasDroppedAfterTheFirst() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          String emptyId =
+              callService(
+                  scenario,
+                  service ->
+                      service
+                          .createTable("empty", Scenario.TABLE.createDefinition(1, Map.of()))
+                          .getTableId());
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+          String namesakeId = createTable(scenario, OTHER);
+          assertThat(recoverTables(scenario, false))
+              .filteredOn(report -> report.error() != null)
+              .hasSize(1);
+          scenario.callCoordinator((coordinator, _) -> {
+            coordinator.dropTable(namesakeId);
+            coordinator.dropTable(emptyId);
+            coordinator.forgetDroppedTable(emptyId);
+          });
+
+          assertThat(recoverTables(scenario, false))
+              .extracting(RecoveryReport::tableName)
+              .containsExactly(OTHER);
+        });
+  }
+
+  @Test
+  void epochDoesNotFallWhenOneManifestIsRestored() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          byte[] oldState = copyCoordinatorState(scenario);
+          for (int index = 0; index < 3; index++) {
+            scenario.runTableTask(TableHandle::expireSnapshots);
+          }
+          scenario.commitRows(put(1, "later"));
+          long epoch = scenario.readState().collectionEpoch();
+          scenario.cluster.revertCoordinators(oldState);
+
+          assertThat(scenario.readState().collectionEpoch()).isGreaterThanOrEqualTo(epoch);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryKeepsSnapshotTimes(boolean createsTableFirst) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario
+              .cluster
+              .getNodes()
+              .forEach(node -> node.crashNode(true, Duration.ofSeconds(100)));
+          scenario.sleepSeconds(110);
+          scenario.commitRows(put(0, "first"));
+          long expectedMillis = readHeadWallTime(scenario);
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+          if (createsTableFirst) {
+            createTable(scenario, OTHER);
+          } else {
+            scenario.cluster.replaceCoordinators();
+          }
+          recoverTables(scenario, false);
+          scenario.sleepSeconds(2);
+
+          assertThat(readHeadWallTime(scenario)).isCloseTo(expectedMillis, within(1000L));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedLossOfOneManifestKeepsTheCommitsBeforeIt(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          commitKey(scenario, 2);
+          commitKey(scenario, 3);
+          String name = commitKey(scenario, 4);
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+          }
+
+          List<RecoveryReport> reports = recoverTables(scenario, true);
+          assertThat(reports).extracting(RecoveryReport::error).containsOnlyNulls();
+          assertThat(reports)
+              .flatExtracting(RecoveryReport::notes)
+              .anyMatch(note -> note.contains(name));
+          // The manifest that was given up does not stop the next check.
+          commitKey(scenario, 5);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(5);
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L, 2L, 3L, 5L);
+        });
+  }
+
+  @Test
+  void runningNodeForgetsALostSnapshotWhoseIdIsIssuedAgain() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitKey(scenario, 2);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          assertThat(readChangedKeys(scenario, nodes.getLast())).containsExactly(2L);
+          nodes.forEach(node -> node.damageCopy(name));
+          nodes.stream().limit(3).forEach(node -> node.crashNode(false, Duration.ofSeconds(1)));
+          scenario.cluster.getLogGroup().getState().restoreSnapshot(oldState);
+          recoverTables(scenario, true);
+          commitKey(scenario, 3);
+
+          assertThat(readChangedKeys(scenario, nodes.getLast())).containsExactly(3L);
+        });
+  }
+
+  private static List<Long> readChangedKeys(Scenario scenario, SimulatedNode gateway) {
+    return scenario.cluster.callGateway(
+        gateway,
+        service -> {
+          TableHandle table = service.openTable(OTHER, null);
+          assertThat(table.readHead().state().headSnapshotId()).isEqualTo(2);
+          return Scenario.TABLE.readChanges(table, 2).stream().map(History.Change::key).toList();
+        });
+  }
+
+  @Test
+  void recoveryRefusesWhenTwoNodesHaveLostTheirSegments() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(12);
+          scenario.cluster.replaceCoordinators();
+          scenario.cluster.getNodes().stream()
+              .limit(2)
+              .forEach(node -> node.getDisk().deleteDirectory("segments"));
+
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContainingAll("[n0, n1]", "--allow-missing-nodes");
+          recoverTables(scenario, true);
+        });
+  }
+
+  @Test
+  void recoveryReportsAManifestWhoseCopiesLookTorn() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          String name = commitKey(scenario, 2);
+          scenario.cluster.getNodes().forEach(node -> node.zeroCopyEnd(name));
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(15);
+          scenario.cluster.cutPower();
+
+          assertThat(recoverTables(scenario, false))
+              .flatExtracting(RecoveryReport::notes)
+              .anyMatch(note -> note.contains(name));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K1: zeroed copies equal those that a power loss tears",
+      withExceptions = AssertionError.class)
+  void revertedCoordinatorsRefuseAManifestWhoseCopiesLookTorn() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitKey(scenario, 2);
+          scenario.cluster.getNodes().forEach(node -> node.zeroCopyEnd(name));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+
+          assertRefusal(scenario, name);
+          recoverTables(scenario, true);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K2: no disk has a trace of the commit",
+      withExceptions = AssertionError.class)
+  void recoveryReportsACommitThatOnlyTwoRevertedDisksHeld() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          List<SimulatedDisk> oldDisks =
+              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          nodes.stream().skip(2).forEach(node -> node.crashNode(true, Duration.ofSeconds(8)));
+          scenario.sleepSeconds(4);
+          scenario.cluster.callGateway(nodes.getFirst(), service -> commitKey(service, 2));
+          scenario.cluster.replaceCoordinators();
+          nodes.get(0).replaceDisk(oldDisks.get(0));
+          nodes.get(1).replaceDisk(oldDisks.get(1));
+
+          assertThat(recoverTables(scenario, true))
+              .flatExtracting(RecoveryReport::notes)
+              .isNotEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K17: the catalog check refuses for all tables",
+      withExceptions = AssertionError.class)
+  void damagedManifestOfOneTableStopsNoOtherTable() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitKey(scenario, 2);
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+
+          assertThat(scenario.tryCommit(scenario.cluster.chooseNode(), put(0, "first"))).isTrue();
+        });
+  }
+
+  @Test
+  void returningNodesWithLaterChangesStopTheCluster() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          List<SimulatedDisk> oldDisks =
+              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          createTable(scenario, OTHER);
+          nodes.stream().skip(2).forEach(node -> node.crashNode(true, Duration.ofSeconds(60)));
+          scenario.cluster.revertCoordinators(oldState);
+          nodes.get(0).replaceDisk(oldDisks.get(0));
+          nodes.get(1).replaceDisk(oldDisks.get(1));
+          scenario.sleepSeconds(40);
+          assertThat(scenario.tryCommit(nodes.getFirst(), put(1, "diverged"))).isTrue();
+          scenario.sleepSeconds(40);
+
+          assertRefusal(scenario, "have served tables without the changes");
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+          assertRefusal(scenario, "have served tables without the changes");
+          recoverTables(scenario, true);
+          scenario.sleepSeconds(30);
+          assertThat(scenario.tryCommit(nodes.getFirst(), put(2, "accepted"))).isTrue();
+        });
+  }
+
+  @Test
+  void nodesThatReturnToCurrentCoordinatorsStopNothing() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          scenario.sleepSeconds(1);
+          nodes.stream().skip(2).forEach(node -> node.crashNode(true, Duration.ofSeconds(60)));
+          scenario.cluster.cutPower();
+          for (int key = 1; key <= 3; key++) {
+            scenario.sleepSeconds(35);
+            assertThat(scenario.tryCommit(nodes.getFirst(), put(key, "later"))).isTrue();
+          }
+        });
+  }
+
+  @Test
+  void restartWithoutOneFailureDomainServesTablesAtOnce() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          nodes.stream().skip(2).forEach(node -> node.setFailureDomain("rack"));
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(30);
+          scenario.commitRows(put(0, "first"));
+          nodes.stream().skip(2).forEach(node -> node.crashNode(true, Duration.ofSeconds(20)));
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(8);
+
+          assertThat(scenario.tryCommit(nodes.getFirst(), put(1, "later"))).isTrue();
+          scenario.sleepSeconds(15);
+        });
+  }
+
+  @Test
+  void unconfirmedCoordinatorsDoNotListARevokedToken() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          var token = new TokenState("leaked", "job", new TreeMap<>(Map.of("*", "admin")), 0);
+          scenario.callCoordinator((coordinator, _) -> coordinator.putToken(token));
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.callCoordinator((coordinator, _) -> coordinator.deleteToken(token.tokenId()));
+          String name = commitKey(scenario, 2);
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+
+          assertThatThrownBy(() -> readCoordinator(scenario, Coordinator::listTokens))
+              .hasMessageContaining("not confirmed");
+          assertThat(readCoordinator(scenario, Coordinator::listUnconfirmedTokens)).isEmpty();
+          recoverTables(scenario, true);
+          assertThat(readCoordinator(scenario, Coordinator::listTokens)).isEmpty();
+        });
+  }
+
+  @Test
+  void revertedCoordinatorsKeepAPin() {
+    runScenario(
+        Scenario.SHORT_RETENTION,
+        scenario -> {
+          long pinnedId = scenario.commitRows(put(0, "first"));
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.setPin(tableId, "pin", pinnedId, Duration.ofSeconds(60)));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.commitSequence(1, put(0, "second"));
+          scenario.readChanges();
+          scenario.sleepSeconds(10);
+          assertThat(scenario.scanRows(pinnedId)).isEqualTo(Map.of(0L, "first"));
+
+          scenario.sleepSeconds(60);
+          scenario.runTableTask(TableHandle::expireSnapshots);
+          assertThat(scenario.readState().snapshotFloor()).isGreaterThan(pinnedId);
+        });
+  }
+
+  /** Adds three nodes and drains all others. Returns the added ones. */
+  private static List<SimulatedNode> replaceStorageNodes(Scenario scenario) {
+    List<SimulatedNode> formerNodes = List.copyOf(scenario.cluster.getNodes());
+    for (int index = 0; index < SimulatedCluster.REPLICA_COUNT; index++) {
+      scenario.cluster.addNode();
+    }
+    scenario.sleepSeconds(5);
+    scenario.callCoordinator((coordinator, _) ->
+        formerNodes.forEach(node -> coordinator.setNodeDraining(node.getNodeId(), true)));
+    scenario.sleepSeconds(30);
+    return scenario.cluster.getNodes().stream().skip(formerNodes.size()).toList();
+  }
+
+  private static List<SimulatedNode> findCatalogHolders(Scenario scenario) {
+    List<String> nodeIds = scenario.cluster.chooseNode().getStore().getReplicaNodeIds("catalog", 1);
+    return scenario.cluster.getNodes().stream()
+        .filter(node -> nodeIds.contains(node.getNodeId()))
+        .toList();
+  }
+
+  private static void assertRefusal(Scenario scenario, String expectedCause) {
+    SimulatedNode gateway = scenario.cluster.getNodes().getFirst();
+    assertThatThrownBy(() -> scenario.callTable(gateway, TableHandle::readHead))
+        .hasMessageContainingAll("TEMPORARILY_REFUSED", expectedCause);
+  }
+
+  /** Commits to {@link #OTHER}, and returns the manifest's name once every replica has it. */
+  private static String commitKey(Scenario scenario, long key) {
+    String name = callService(scenario, service -> commitKey(service, key));
+    scenario.cluster.getClient().sleep(Duration.ofMillis(20));
+    return name;
+  }
+
+  private static String commitKey(TableService service, long key) {
+    TableHandle table = service.openTable(OTHER, null);
+    Futures.join(Scenario.TABLE.submitCommit(table, null, 0, List.of(put(key, "value"))));
+    return table.readHead().state().headManifest();
+  }
+
+  private static List<String> listTableNames(Scenario scenario) {
+    return readCoordinator(scenario, Coordinator::listTables).stream()
+        .map(TableState::tableName)
+        .toList();
+  }
+
+  private static long readHeadWallTime(Scenario scenario) {
+    long timeMillis =
+        scenario.queryTable(table -> table.readHead().snapshot().getTimestampMillis());
+    return readCoordinator(scenario, Coordinator::getClusterStatus)
+        .view()
+        .clockSteps()
+        .convertToWallTime(timeMillis);
+  }
+}
