@@ -25,6 +25,7 @@ import org.apache.flink.table.catalog.exceptions.TableAlreadyExistException;
 import org.apache.flink.table.catalog.exceptions.TableNotExistException;
 import org.apache.flink.table.catalog.stats.CatalogTableStatistics;
 import org.apache.flink.table.factories.FactoryUtil;
+import org.apache.flink.table.operations.ReplaceTableAsOperation;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of one cluster, as the database {@code default}. */
@@ -122,9 +123,27 @@ final class FoldlakeCatalog extends TablesOnlyCatalog {
 
   @Override
   public void dropTable(ObjectPath path, boolean ignoreIfNotExists) throws TableNotExistException {
+    if (isReplacingTable()) {
+      throw new ValidationException(
+          ("table=%s exists, and Flink would drop it before it validates the replacement. Write the"
+                  + " result to a new table, or run DROP TABLE first")
+              .formatted(path.getObjectName()));
+    }
     if (!ignoreIfNotExists || tableExists(path)) {
       openTable(path).dropTable();
     }
+  }
+
+  /**
+   * Returns whether the caller executes {@code REPLACE TABLE}. Flink drops the table, creates the
+   * new one, and only then plans the query, and it tells a catalog neither the statement nor its
+   * outcome.
+   */
+  private static boolean isReplacingTable() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(frames ->
+            frames.anyMatch(frame ->
+                frame.getDescriptor().contains(ReplaceTableAsOperation.class.descriptorString())));
   }
 
   @Override
