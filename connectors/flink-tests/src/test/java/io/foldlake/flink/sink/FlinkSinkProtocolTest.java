@@ -10,9 +10,14 @@ import io.foldlake.integration.FlinkTestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
@@ -127,6 +132,32 @@ class FlinkSinkProtocolTest {
     assertThatThrownBy(() -> recovery.recoverWriters(getHistory(5), states))
         .hasMessageContaining("writer_id=flink-a-1");
     assertThat(readTotal()).isEqualTo(1L);
+  }
+
+  @Test
+  void registersCheckpointsOfOnlyOneOfTwoConcurrentRuns() throws Exception {
+    List<Callable<String>> subtasks = new ArrayList<>();
+    for (String runId : List.of("b", "c", "b", "c", "b", "c")) {
+      Transaction transaction = createTransaction(runId, 6 + subtasks.size(), 1);
+      subtasks.add(() -> {
+        CheckpointRegister.registerCheckpoint(
+            table, getHistory(5).addCheckpoint(runId, transaction.checkpointId()), transaction);
+        return runId;
+      });
+    }
+    List<String> registeredRunIds = new ArrayList<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(subtasks.size())) {
+      for (Future<String> result : executor.invokeAll(subtasks)) {
+        if (result.state() == Future.State.SUCCESS) {
+          registeredRunIds.add(result.resultNow());
+        } else {
+          assertThat(result.exceptionNow()).isInstanceOf(UnrecoverableException.class);
+        }
+      }
+    }
+    assertThat(registeredRunIds).hasSize(3).containsOnly(registeredRunIds.getFirst());
+    assertThatThrownBy(() -> recovery.recoverWriters(getHistory(5), List.of()))
+        .hasMessageContaining("writer_id=flink-a-checkpoint");
   }
 
   @Test

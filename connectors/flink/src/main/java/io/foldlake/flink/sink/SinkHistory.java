@@ -56,6 +56,11 @@ record SinkHistory(String sinkId, String tableId, Map<String, Long> lastCheckpoi
     return getRegistryId() + "-" + writerIndex;
   }
 
+  /** Returns the writer of the {@link CheckpointRegister}. */
+  String getCheckpointWriterId() {
+    return getRegistryId() + "-checkpoint";
+  }
+
   /** Returns the writer whose source position is the highest parallelism that the sink has had. */
   String getRegistryId() {
     return "flink-" + sinkId;

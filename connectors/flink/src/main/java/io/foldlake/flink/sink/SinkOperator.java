@@ -60,6 +60,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   private transient boolean isCheckpointing;
   private transient Path directory;
   private transient FoldlakeClient client;
+  private transient Table table;
   private transient TransactionBuffer buffer;
   private transient TransactionCommitter committer;
   private transient ExecutorService commitExecutor;
@@ -96,8 +97,8 @@ final class SinkOperator extends AbstractStreamOperator<Void>
         Files.createTempDirectory(
             environment.getIOManager().getSpillingDirectories()[0].toPath(), "foldlake-sink");
     client = settings.table().connection().connectClient();
-    Table table = settings.table().openTable(client);
-    restoreState(context, table);
+    table = settings.table().openTable(client);
+    restoreState(context);
     committer =
         new TransactionCommitter(table, client.getAllocator(), history.getWriterId(writerIndex));
     buffer =
@@ -115,7 +116,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
    * Flink starts no checkpoint until every subtask has returned from here. So the restored rows of
    * a key precede its new ones, also when rescaling has moved the key to another subtask.
    */
-  private void restoreState(StateInitializationContext context, Table table) throws Exception {
+  private void restoreState(StateInitializationContext context) throws Exception {
     historyState =
         context
             .getOperatorStateStore()
@@ -129,7 +130,8 @@ final class SinkOperator extends AbstractStreamOperator<Void>
         throw new UnrecoverableException(
             ("table=%s has rows, and Flink's ChangelogNormalize would drop the upsert stream's"
                     + " deletes of keys that this job has not seen. Start with an empty table, or"
-                    + " add the hint 'sink.before-images' = 'true' if the stream has every key")
+                    + " add the hint 'sink.before-images': 'false' for a copy without a filter, or"
+                    + " 'true' if the stream has every key")
                 .formatted(table.getName()));
       }
       history = new SinkHistory(runId, table.getTableId(), Map.of());
@@ -219,6 +221,10 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     lastCommit =
         commitExecutor.submit(() -> {
           try {
+            if (!completed.isEmpty()) {
+              CheckpointRegister.registerCheckpoint(
+                  table, completedHistory, completed.get(completed.size() - 1));
+            }
             committer.commitTransactions(completed, completedHistory);
             return null;
           } catch (IOException | RuntimeException | Error e) {

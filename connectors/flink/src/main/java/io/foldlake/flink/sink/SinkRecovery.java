@@ -5,6 +5,8 @@ import io.foldlake.client.TableWriter;
 import io.foldlake.flink.UnrecoverableException;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,10 +60,15 @@ final class SinkRecovery {
     SinkHistory history = restoredHistory;
     int writerCount =
         parseWriterCount(table.describeWriter(history.getRegistryId()).sourcePosition());
-    for (int writerIndex = 0; writerIndex < writerCount; writerIndex++) {
-      CommitPosition position = readPosition(history.getWriterId(writerIndex));
+    List<String> writerIds =
+        Stream.concat(
+                IntStream.range(0, writerCount).mapToObj(history::getWriterId),
+                Stream.of(history.getCheckpointWriterId()))
+            .toList();
+    for (String writerId : writerIds) {
+      CommitPosition position = readPosition(writerId);
       if (position != null && !history.containsPosition(position)) {
-        handleConflict(history.getWriterId(writerIndex), position);
+        handleConflict(writerId, position);
         history = history.addCheckpoint(position.runId(), position.checkpointId());
       }
     }
