@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
@@ -110,6 +111,29 @@ public final class FlinkTestCluster implements AutoCloseable {
   String stopWithSavepoint(JobClient job) {
     return job.stopWithSavepoint(false, getSavepointDirectory(), SavepointFormatType.CANONICAL)
         .join();
+  }
+
+  /** Waits for a condition, and throws the job's error if it fails before. */
+  static void waitUntil(JobClient job, BooleanSupplier condition) throws InterruptedException {
+    ProcessCluster.waitUntil(() -> {
+      if (job.getJobStatus().join().isGloballyTerminalState()) {
+        job.getJobExecutionResult().join();
+      }
+      return condition.getAsBoolean();
+    });
+  }
+
+  /** Waits until a completed checkpoint of the job has the latest snapshot of a table. */
+  void awaitConsumer(JobClient job, String tableName, String consumer) throws InterruptedException {
+    Table table = client.openTable(tableName);
+    long snapshotId = table.describeTable().snapshotId();
+    waitUntil(
+        job,
+        () ->
+            table
+                .findConsumer(consumer)
+                .filter(found -> found.snapshotId() >= snapshotId)
+                .isPresent());
   }
 
   /** Upserts rows that have every column, and returns the snapshot id. */

@@ -102,6 +102,20 @@ class FlinkWatermarkTest {
   }
 
   @Test
+  void countsEveryRowOfSnapshotAfterIdleTimeout() throws Exception {
+    createTable("resumed", "WATERMARK FOR updated_at AS updated_at", "on-periodic");
+    commitHours("resumed", 0);
+    tables.getConfig().set("table.exec.source.idle-timeout", "100 ms");
+    try (var counts = countRowsByHour("updated_at")) {
+      assertCompleteWindows(counts);
+      // A reader detects the timeout at its third check, 200 ms apart.
+      Thread.sleep(1000);
+      commitHours("resumed", HOUR_COUNT);
+      assertCompleteWindows(counts);
+    }
+  }
+
+  @Test
   void ignoresSubtaskWithoutRowsAfterIdleTimeout() throws Exception {
     createTable(
         "sparse", "WATERMARK FOR updated_at AS updated_at + INTERVAL '1' HOUR", "on-periodic");

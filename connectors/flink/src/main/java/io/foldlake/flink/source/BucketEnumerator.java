@@ -73,11 +73,12 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   }
 
   private static EnumeratorState createState(FoldlakeSource source, Table table) {
-    long snapshotId = selectStartSnapshot(source.settings(), table);
+    SubmissionSnapshot submission = source.submissionSnapshot();
+    long snapshotId = selectStartSnapshot(source.settings(), submission, table);
     boolean isScanning = source.settings().mode() == ScanMode.SNAPSHOT;
     return new EnumeratorState(
         table.getTableId(),
-        "flink-" + UUID.randomUUID(),
+        submission == null ? createPinName() : submission.getPinName(),
         snapshotId,
         isScanning,
         source.hashFilters(),
@@ -87,7 +88,12 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
         source.fieldIds());
   }
 
-  private static long selectStartSnapshot(ScanSettings settings, Table table) {
+  static String createPinName() {
+    return "flink-" + UUID.randomUUID();
+  }
+
+  private static long selectStartSnapshot(
+      ScanSettings settings, @Nullable SubmissionSnapshot submission, Table table) {
     if (settings.mode() == ScanMode.CONSUMER) {
       return table
           .findConsumer(requireNonNull(settings.consumer()))
@@ -103,7 +109,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       return settings.snapshotId();
     }
     return Math.min(
-        table.describeTable().snapshotId(),
+        submission == null ? table.describeTable().snapshotId() : submission.resolveSnapshotId(),
         Objects.requireNonNullElse(settings.stopSnapshotId(), Long.MAX_VALUE));
   }
 

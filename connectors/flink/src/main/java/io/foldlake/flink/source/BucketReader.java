@@ -55,7 +55,11 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     this.context = context;
     rowCounter = context.metricGroup().getIOMetricGroup().getNumRecordsInCounter();
     WatermarkStrategy<RowData> strategy = source.watermarkStrategy();
-    watermarks = strategy == null ? null : new SnapshotWatermarks(strategy, context.metricGroup());
+    watermarks =
+        strategy == null
+            ? null
+            : new SnapshotWatermarks(
+                strategy, context.metricGroup(), context.currentParallelism() == 1);
   }
 
   @Override
@@ -112,6 +116,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
       return InputStatus.NOTHING_AVAILABLE;
     }
     while (fetched instanceof FetchedRows.ChangeBatch changes) {
+      output.markActive();
       emitRows(changes.rows(), 0, changes.rows().getRowCount(), output);
       fetched = queue.take();
     }

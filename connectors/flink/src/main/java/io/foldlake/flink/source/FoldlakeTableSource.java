@@ -1,9 +1,12 @@
 package io.foldlake.flink.source;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableDescription.ColumnDescription;
+import io.foldlake.common.ChangelogPosition;
+import io.foldlake.flink.SerializedFields;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.lookup.KeyLookupFunction;
 import java.util.ArrayList;
@@ -66,6 +69,12 @@ public final class FoldlakeTableSource
         ScanSettings.parseOptions(
             options,
             jobConfiguration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH);
+    if (settings.tableId() != null) {
+      new ChangelogPosition(
+              settings.tableId(),
+              requireNonNullElse(settings.snapshotId(), description.snapshotId()))
+          .checkTable(table.name(), table.tableId(), description.maxDroppedSnapshotId());
+    }
   }
 
   @Override
@@ -81,7 +90,7 @@ public final class FoldlakeTableSource
         description.columns().stream()
             .filter(column -> rowType.getFieldNames().contains(column.name()))
             .collect(toMap(ColumnDescription::name, ColumnDescription::fieldId));
-    return SourceProvider.of(
+    FoldlakeSource source =
         new FoldlakeSource(
             table,
             description.bucketCount(),
@@ -89,7 +98,14 @@ public final class FoldlakeTableSource
             fieldIds,
             serverFilters,
             watermarkStrategy,
-            settings));
+            settings,
+            settings.startsAtSubmission()
+                ? new SubmissionSnapshot(table, settings.isBatch())
+                : null);
+    boolean hasIdleTimeout =
+        watermarkStrategy != null
+            && !SerializedFields.findValues(watermarkStrategy, "idlenessTimeout").isEmpty();
+    return hasIdleTimeout ? new SingleReaderProvider(source) : SourceProvider.of(source);
   }
 
   @Override

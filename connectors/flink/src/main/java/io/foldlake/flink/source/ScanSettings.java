@@ -42,4 +42,12 @@ record ScanSettings(
     }
     return settings;
   }
+
+  /**
+   * Returns whether the result depends on which snapshot is the latest. That of a streaming scan
+   * does not, since the later changes follow it.
+   */
+  boolean startsAtSubmission() {
+    return snapshotId == null && (isBatch || mode == ScanMode.CHANGES);
+  }
 }

@@ -18,25 +18,35 @@ import org.apache.flink.util.clock.SystemClock;
 final class SnapshotWatermarks {
   private final WatermarkGenerator<RowData> generator;
   private final DeferredOutput deferredOutput = new DeferredOutput();
+  private final boolean canBecomeIdle;
 
-  /** Keeps the highest watermark of a generator that emits on events. */
+  /** Keeps what the generator reports until the end of a snapshot. */
   private static final class DeferredOutput implements WatermarkOutput {
     long timestamp = Long.MIN_VALUE;
+    boolean isIdle;
 
     @Override
     public void emitWatermark(Watermark watermark) {
       timestamp = Math.max(timestamp, watermark.getTimestamp());
     }
 
-    /** A generator reports idleness only in its periodic call, which is not deferred. */
     @Override
-    public void markIdle() {}
+    public void markIdle() {
+      isIdle = true;
+    }
 
     @Override
-    public void markActive() {}
+    public void markActive() {
+      isIdle = false;
+    }
   }
 
-  SnapshotWatermarks(WatermarkStrategy<RowData> strategy, MetricGroup metrics) {
+  /**
+   * @param canBecomeIdle false if the source has other subtasks; see {@link SingleReaderProvider}
+   */
+  SnapshotWatermarks(
+      WatermarkStrategy<RowData> strategy, MetricGroup metrics, boolean canBecomeIdle) {
+    this.canBecomeIdle = canBecomeIdle;
     generator =
         strategy.createWatermarkGenerator(
             new WatermarkGeneratorSupplier.Context() {
@@ -53,12 +63,16 @@ final class SnapshotWatermarks {
   }
 
   void observeRow(RowData row) {
+    deferredOutput.markActive();
     generator.onEvent(row, TimestampAssigner.NO_TIMESTAMP, deferredOutput);
   }
 
   /** Emits the watermark of the observed rows, or reports idleness. Call it between snapshots. */
   void emitWatermark(WatermarkOutput output) {
+    generator.onPeriodicEmit(deferredOutput);
     output.emitWatermark(new Watermark(deferredOutput.timestamp));
-    generator.onPeriodicEmit(output);
+    if (deferredOutput.isIdle && canBecomeIdle) {
+      output.markIdle();
+    }
   }
 }

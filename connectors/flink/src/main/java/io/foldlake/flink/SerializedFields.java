@@ -1,0 +1,58 @@
+package io.foldlake.flink;
+
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads the planner's decisions that Flink stores only in private fields of its runtime objects,
+ * such as whether an aggregate emits before-images.
+ */
+public final class SerializedFields {
+  private SerializedFields() {}
+
+  /** Returns the value of {@code fieldName} in each Flink object that {@code root} serializes. */
+  public static List<Object> findValues(Serializable root, String fieldName) {
+    List<Object> values = new ArrayList<>();
+    try (ObjectOutputStream visitor =
+        new ObjectOutputStream(OutputStream.nullOutputStream()) {
+          {
+            enableReplaceObject(true);
+          }
+
+          @Override
+          protected Object replaceObject(Object object) throws IOException {
+            collectValues(object, fieldName, values);
+            return object;
+          }
+        }) {
+      visitor.writeObject(root);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return values;
+  }
+
+  private static void collectValues(Object object, String fieldName, List<Object> values)
+      throws IOException {
+    for (Class<?> type = object.getClass();
+        type.getName().startsWith("org.apache.flink.");
+        type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (field.getName().equals(fieldName)) {
+          field.setAccessible(true);
+          try {
+            values.add(field.get(object));
+          } catch (IllegalAccessException e) {
+            throw new IOException("Could not read field=" + field, e);
+          }
+        }
+      }
+    }
+  }
+}
