@@ -25,6 +25,7 @@ import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink table equals the batch result of its query, or the query is refused. */
@@ -49,12 +50,20 @@ class FlinkGeneratedQueryTest {
             "streaming",
             Map.of("execution.checkpointing.interval", "200 ms", "restart-strategy.type", "none"));
     batch = cluster.createEnvironment("batch", Map.of("parallelism.default", "1"));
-    batch.executeSql(
-        ("CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, group_id INT NOT NULL,"
-                + " label STRING NOT NULL, version INT NOT NULL, amount BIGINT)"
-                + " WITH ('bucket_count' = '2')")
-            .formatted(prefix));
+    for (String name : List.of(prefix, prefix + "_constant")) {
+      batch.executeSql(
+          ("CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, group_id INT NOT NULL,"
+                  + " label STRING NOT NULL, version INT NOT NULL, amount BIGINT)"
+                  + " WITH ('bucket_count' = '2')")
+              .formatted(name));
+    }
     source = cluster.client.openTable(prefix);
+    cluster.commitRows(
+        prefix + "_constant",
+        IntStream.range(0, GeneratedQuery.KEY_COUNT)
+            .filter(id -> id % 4 != 0)
+            .mapToObj(id -> List.of(id, 0, "sent", id % 3, 2 * id))
+            .toArray(List<?>[]::new));
   }
 
   /** Versions rise, fall and repeat. */
@@ -100,36 +109,33 @@ class FlinkGeneratedQueryTest {
 
   private String formatBatchInsert(String sink, GeneratedQuery query) {
     return "INSERT INTO %s (id, label, version, amount) %s"
-        .formatted(sink, query.sql().replace("$source", prefix));
+        .formatted(sink, query.sql().replace("$source", prefix))
+        .replace("$constant", prefix + "_constant");
   }
 
   /** Gives each reference to the source a consumer, which shows its progress. */
   private String formatStreamingInsert(String sink, GeneratedQuery query) {
-    return "INSERT INTO %s %s (id, label, version, amount) %s %s"
+    return "INSERT INTO %s (id, label, version, amount) %s %s"
         .formatted(
             sink,
-            query.sql().contains(GeneratedQuery.FILTERING_JOIN)
-                ? "/*+ OPTIONS('sink.before-images' = 'true') */"
-                : "",
             SOURCE_REFERENCE
                 .matcher(query.sql())
                 .replaceAll(_ ->
                     "%s /*+ OPTIONS('scan.consumer' = 'c%d') */"
                         .formatted(prefix, consumerCount++)),
-            query.needsConflictClause() ? "ON CONFLICT DO DEDUPLICATE" : "");
+            query.needsConflictClause() ? "ON CONFLICT DO DEDUPLICATE" : "")
+        .replace("$constant", prefix + "_constant");
   }
 
   private void awaitCheckpointedSnapshot(JobClient job, long snapshotId)
       throws InterruptedException {
-    ProcessCluster.waitUntil(() -> {
-      if (job.getJobStatus().join().isGloballyTerminalState()) {
-        job.getJobExecutionResult().join();
-      }
-      return source.listConsumers().stream()
-              .filter(consumer -> consumer.snapshotId() >= snapshotId)
-              .count()
-          == consumerCount;
-    });
+    FlinkTestCluster.waitUntil(
+        job,
+        () ->
+            source.listConsumers().stream()
+                    .filter(consumer -> consumer.snapshotId() >= snapshotId)
+                    .count()
+                == consumerCount);
   }
 
   @ParameterizedTest
@@ -146,6 +152,35 @@ class FlinkGeneratedQueryTest {
         GeneratedQuery.generateQueries(random).stream()
             .filter(query -> !query.needsConflictClause() || !options.contains(VERSION_OPTION))
             .toList();
+    assertBatchResults(queries, options);
+  }
+
+  static Stream<Map<String, String>> listPlannerSettings() {
+    return Stream.of(
+        Map.of(),
+        Map.of(
+            "table.optimizer.multi-join.enabled",
+            "true",
+            "table.exec.sink.upsert-materialize",
+            "FORCE",
+            "table.exec.mini-batch.enabled",
+            "true",
+            "table.exec.mini-batch.allow-latency",
+            "100 ms",
+            "table.exec.mini-batch.size",
+            "1000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPlannerSettings")
+  void writesBatchResultOfEachJoinAndRank(Map<String, String> settings) throws Exception {
+    settings.forEach(streaming.getConfig()::set);
+    List<GeneratedQuery> queries = new ArrayList<>(GeneratedQuery.generateJoins(random));
+    queries.addAll(GeneratedQuery.generateRanks(random));
+    assertBatchResults(queries, "'merge_rule' = 'last_write'");
+  }
+
+  private void assertBatchResults(List<GeneratedQuery> queries, String options) throws Exception {
     StatementSet streamingInserts = streaming.createStatementSet();
     StatementSet batchInserts = batch.createStatementSet();
     for (int index = 0; index < queries.size(); index++) {

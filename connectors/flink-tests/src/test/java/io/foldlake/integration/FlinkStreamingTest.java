@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CloseableIterator;
@@ -236,9 +237,13 @@ class FlinkStreamingTest {
             "(SELECT *, PROCTIME() AS arrival FROM ranked) AS a JOIN ranked FOR SYSTEM_TIME AS OF a.arrival AS b ON a.weight = b.id",
             "timed AS a JOIN timed FOR SYSTEM_TIME AS OF a.sent_at AS b ON a.id = b.id")) {
       String query = "SELECT a.id, b.status, a.weight FROM " + join;
-      assertThatThrownBy(() -> tables.explainSql("INSERT INTO ranked " + query))
+      assertThat(tables.explainSql("INSERT INTO ranked " + query, ExplainDetail.CHANGELOG_MODE))
+          .containsPattern("Join\\(.*changelogMode=\\[I,UB,UA,D]");
+      assertThatThrownBy(() ->
+              tables.explainSql(
+                  "INSERT INTO ranked /*+ OPTIONS('sink.before-images' = 'false') */ " + query))
           .as(join)
-          .hasStackTraceContaining("'sink.before-images' = 'true'");
+          .hasStackTraceContaining("needs before-images");
     }
     for (String insert :
         List.of(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.Schema;
@@ -41,15 +42,22 @@ class FlinkUpsertStreamTest {
 
   /** Deletes key 1, and has two rows of key 3, whose version falls. */
   private void writeStream(String target, ChangelogMode mode, String condition) throws Exception {
-    StreamExecutionEnvironment environment = ((StreamTableEnvironmentImpl) tables).execEnv();
     List<Row> rows =
         List.of(
             Row.ofKind(RowKind.DELETE, 1, mode.keyOnlyDeletes() ? null : 6),
             Row.ofKind(RowKind.UPDATE_AFTER, 3, 7),
             Row.ofKind(RowKind.UPDATE_AFTER, 3, 4));
-    tables.dropTemporaryView("upserts");
+    createView("upserts", mode, rows);
+    tables
+        .executeSql("INSERT INTO %s SELECT * FROM upserts WHERE %s".formatted(target, condition))
+        .await();
+  }
+
+  private void createView(String name, ChangelogMode mode, List<Row> rows) {
+    StreamExecutionEnvironment environment = ((StreamTableEnvironmentImpl) tables).execEnv();
+    tables.dropTemporaryView(name);
     tables.createTemporaryView(
-        "upserts",
+        name,
         tables.fromChangelogStream(
             environment.fromData(rows, Types.ROW(Types.INT, Types.INT)).setParallelism(1),
             Schema.newBuilder()
@@ -58,9 +66,6 @@ class FlinkUpsertStreamTest {
                 .primaryKey("f0")
                 .build(),
             mode));
-    tables
-        .executeSql("INSERT INTO %s SELECT * FROM upserts WHERE %s".formatted(target, condition))
-        .await();
   }
 
   private static String addHint(String table, boolean requestsBeforeImages) {
@@ -70,7 +75,9 @@ class FlinkUpsertStreamTest {
   @Test
   void appliesKeyOnlyDeleteOfEarlierRow() throws Exception {
     createTable("key_only", "'merge_rule' = 'last_write'");
-    writeStream("key_only", ChangelogMode.upsert(true), "true");
+    assertThatThrownBy(() -> writeStream("key_only", ChangelogMode.upsert(true), "true"))
+        .hasStackTraceContaining("'false' for a copy");
+    writeStream(addHint("key_only", false), ChangelogMode.upsert(true), "true");
     assertThat(cluster.scanRows("key_only"))
         .containsExactlyInAnyOrder(List.of(2, 5), List.of(3, 4));
   }
@@ -83,6 +90,51 @@ class FlinkUpsertStreamTest {
     assertThat(cluster.scanRows("normalized")).hasSize(2);
     writeStream(addHint("normalized", true), ChangelogMode.upsert(false), "f1 > 0");
     assertThat(cluster.scanRows("normalized")).contains(List.of(3, 4));
+  }
+
+  @Test
+  void findsNormalizerBehindOtherOperators() {
+    createTable("hidden_normalizer", "'merge_rule' = 'last_write'");
+    createView("upserts", ChangelogMode.upsert(false), List.of(Row.ofKind(RowKind.DELETE, 1, 5)));
+    for (String query :
+        List.of(
+            "SELECT f1, MAX(f0) FROM upserts GROUP BY f1",
+            "SELECT f1, f0 FROM upserts ON CONFLICT DO DEDUPLICATE")) {
+      assertThatThrownBy(() -> tables.executeSql("INSERT INTO hidden_normalizer " + query).await())
+          .hasStackTraceContaining("deletes of keys that this job has not seen");
+    }
+  }
+
+  @Test
+  void refusesPlanThatReplacesVersionOfDelete() {
+    createTable("delete_versions", VERSION_OPTIONS);
+    String target = addHint("delete_versions", false);
+    assertThatThrownBy(() -> writeStream(target, ChangelogMode.upsert(true), "true"))
+        .hasStackTraceContaining("the version of the preceding upsert");
+    assertThatThrownBy(() -> writeStream(target, ChangelogMode.upsert(false), "f1 > 0"))
+        .hasStackTraceContaining("the version of the preceding upsert");
+  }
+
+  /** Flink merges both statements into one sink, whose inputs have the parallelism 2 and 1. */
+  @Test
+  void keepsOrderOfUpdatesBehindUnionOfDifferentParallelisms() throws Exception {
+    createTable("merged_sinks", "'merge_rule' = 'last_write'");
+    createView(
+        "updates",
+        ChangelogMode.upsert(false),
+        IntStream.range(0, 11 * 20)
+            .mapToObj(index -> Row.ofKind(RowKind.UPDATE_AFTER, index % 11, index / 11))
+            .toList());
+    createView("others", ChangelogMode.all(), List.of(Row.of(100, 19)));
+    String insert = "INSERT INTO " + addHint("merged_sinks", false);
+    var statements =
+        tables
+            .createStatementSet()
+            .addInsertSql(insert + " SELECT f0 + 1, MAX(f1) FROM others GROUP BY f0 + 1")
+            .addInsertSql(insert + " SELECT * FROM updates");
+    assertThat(statements.explain()).contains("Union(");
+    statements.execute().await();
+    assertThat(cluster.scanRows("merged_sinks")).hasSize(12).map(List::getLast).containsOnly(19);
   }
 
   @Test

@@ -50,10 +50,9 @@ public final class ConnectorOptions {
       key("sink.allow-replay").booleanType().defaultValue(false);
 
   /**
-   * Makes joins that can drop an updated row exact; the sink refuses them without it. Off by
-   * default unless the table has a version column, because each update is then two rows, and Flink
-   * keeps an upsert stream in state and drops its deletes of keys that the job has not seen. See
-   * journal/flink-retractions.md.
+   * The sink requests before-images unless this is false, which it accepts only for plans that are
+   * exact without them. True also lets Flink keep an upsert stream in state, and so drop its
+   * deletes of keys that the job has not seen. See journal/bug-flink-sink-differs-from-batch.md.
    */
   public static final ConfigOption<Boolean> SINK_BEFORE_IMAGES =
       key("sink.before-images").booleanType().noDefaultValue();

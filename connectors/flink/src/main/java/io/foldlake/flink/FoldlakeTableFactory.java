@@ -81,6 +81,7 @@ public final class FoldlakeTableFactory
         table.reference(),
         table.description(),
         getRowType(context),
+        context.getCatalogTable().getResolvedSchema().getColumnNames(),
         table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY),
         table.options().getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null));
   }

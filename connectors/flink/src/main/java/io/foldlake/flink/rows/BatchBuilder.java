@@ -200,7 +200,9 @@ public final class BatchBuilder implements AutoCloseable {
       case DOUBLE -> (row, index) -> ((Float8Vector) vector).setSafe(index, row.getDouble(field));
       case DATE -> (row, index) -> ((DateDayVector) vector).setSafe(index, row.getInt(field));
       case TIME_WITHOUT_TIME_ZONE ->
-          (row, index) -> ((TimeMicroVector) vector).setSafe(index, row.getInt(field) * 1000L);
+          (row, index) ->
+              ((TimeMicroVector) vector)
+                  .setSafe(index, Timestamps.getMicrosOfDay(vector.getName(), row.getInt(field)));
       case DECIMAL -> {
         int precision = LogicalTypeChecks.getPrecision(type);
         int scale = LogicalTypeChecks.getScale(type);

@@ -2,6 +2,7 @@ package io.foldlake.flink.rows;
 
 import io.foldlake.flink.UnrecoverableException;
 import java.time.LocalTime;
+import java.time.temporal.ChronoField;
 import org.apache.flink.table.data.TimestampData;
 
 /** Converts between Flink's timestamps and counts of Arrow's units, of precision 0, 3, 6 or 9. */
@@ -38,6 +39,16 @@ final class Timestamps {
     return millis < 0
         ? Math.addExact(Math.multiplyExact(millis + 1, unitsPerMilli), fraction - unitsPerMilli)
         : Math.addExact(Math.multiplyExact(millis, unitsPerMilli), fraction);
+  }
+
+  /** Flink casts a timestamp before 1970 to a negative time, which no column can store. */
+  static long getMicrosOfDay(String column, int millis) {
+    if (!ChronoField.MILLI_OF_DAY.range().isValidValue(millis)) {
+      throw new UnrecoverableException(
+          "column=%s has a TIME of milliseconds=%d, which is not from 00:00 to before 24:00"
+              .formatted(column, millis));
+    }
+    return millis * 1000L;
   }
 
   /** Flink holds a time of day in milliseconds, whatever its declared precision. */

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.execution.CheckpointingMode;
@@ -16,7 +17,9 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
-import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
+import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
+import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
@@ -33,20 +36,29 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   private final TableReference table;
   private final TableDescription description;
   private final RowType rowType;
+  private final List<String> declaredColumns;
   private final boolean isReplayAllowed;
   private final @Nullable Boolean requestsBeforeImages;
   private int[] fieldIndexes;
-  private boolean isUpdating;
 
+  /** The changes that the query can have. Flink does not report them for a compiled plan. */
+  private ChangelogMode inputMode = ChangelogMode.all();
+
+  /**
+   * @param rowType the physical columns
+   * @param declaredColumns the names of all columns, computed ones included
+   */
   public FoldlakeTableSink(
       TableReference table,
       TableDescription description,
       RowType rowType,
+      List<String> declaredColumns,
       boolean isReplayAllowed,
       @Nullable Boolean requestsBeforeImages) {
     this.table = table;
     this.description = description;
     this.rowType = rowType;
+    this.declaredColumns = declaredColumns;
     this.isReplayAllowed = isReplayAllowed;
     this.requestsBeforeImages = requestsBeforeImages;
     fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
@@ -73,9 +85,8 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     return description.options().getOrDefault("version_column", "");
   }
 
-  /** Only its before-image lets an update lower the version. */
   private boolean needsBeforeImages() {
-    return requestsBeforeImages != null ? requestsBeforeImages : !getVersionColumn().isEmpty();
+    return !Boolean.FALSE.equals(requestsBeforeImages);
   }
 
   /** Returns whether the input's rows are events, which the version column orders. */
@@ -95,18 +106,15 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     return Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
   }
 
-  /**
-   * An update would be added to the old value under aggregation, and lost under first_row. In
-   * upsert mode, Flink still sends before-images where a filter or the key needs them.
-   */
+  /** An update would be added to the old value under aggregation, and lost under first_row. */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
+    inputMode = requestedMode;
     if (requestedMode.containsOnly(RowKind.INSERT)
         || List.of("aggregation", "first_row").contains(getMergeRule())) {
       return ChangelogMode.insertOnly();
     }
     checkRetractableColumns();
-    isUpdating |= requestedMode.contains(RowKind.UPDATE_AFTER);
     if (!needsBeforeImages()) {
       return ChangelogMode.upsert(acceptsKeyOnlyDeletes());
     }
@@ -153,35 +161,33 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " ignores deletes of keys that the job has not seen")
               .formatted(table.name(), getVersionColumn()));
     }
+    if (isOrderedByVersion() && plan.hasNormalizer()) {
+      throw new ValidationException(
+          ("Flink's ChangelogNormalize would give each delete for table=%s the version of the"
+                  + " preceding upsert. With sink.before-images=false, the stream must declare"
+                  + " deletes of whole rows, and the query can filter only by the key")
+              .formatted(table.name()));
+    }
+    boolean isUpdating = inputMode.contains(RowKind.UPDATE_AFTER);
     if (isOrderedByVersion() && isUpdating && plan.hasDerivedUpdates()) {
       throw new ValidationException(
           "sink.before-images=false needs an upsert stream, since table=%s has version_column=%s"
               .formatted(table.name(), getVersionColumn()));
     }
-    String join = isUpdating && !needsBeforeImages() ? plan.findFilteringJoin().orElse(null) : null;
-    if (join != null) {
-      throw new ValidationException(
-          ("A row that an update removes from this join would stay in table=%s; add the hint"
-                  + " /*+ OPTIONS('sink.before-images' = 'true') */ to that table. join=%s")
-              .formatted(table.name(), join));
-    }
-    String rank =
-        plan.findRankOutsideKey(
-                description.primaryKey().stream().map(rowType::getFieldIndex).toList())
-            .orElse(null);
-    if (rank != null) {
-      throw new ValidationException(
-          ("Flink emits the changes of this Top-N by rank, which is not in primary_key=%s of"
-                  + " table=%s; make the partition and the rank the key, or start at rank 1 and"
-                  + " do not select the rank. rank=%s")
-              .formatted(description.primaryKey(), table.name(), rank));
-    }
+    List<Integer> keyIndexes =
+        description.primaryKey().stream().map(rowType::getFieldIndex).toList();
+    new TopNCheck(table.name(), description.primaryKey()).checkNode(plan.input(), keyIndexes);
+    new UpsertCheck(table.name())
+        .checkNode(plan.input(), keyIndexes, !needsBeforeImages() && isUpdating);
   }
 
   @Override
   public boolean applyTargetColumns(int[][] targetColumns) {
     if (canOmitColumns()) {
-      fieldIndexes = Arrays.stream(targetColumns).mapToInt(path -> path[0]).toArray();
+      fieldIndexes =
+          Arrays.stream(targetColumns)
+              .mapToInt(path -> rowType.getFieldIndex(declaredColumns.get(path[0])))
+              .toArray();
     }
     return canOmitColumns();
   }
@@ -193,10 +199,14 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> input) {
-        UpstreamPlan plan = new UpstreamPlan(input.getTransformation());
+        UpstreamPlan plan = new UpstreamPlan(new PlanNode(input.getTransformation()));
         if (!context.isBounded()) {
           checkCheckpointing(input);
           checkPlan(plan);
+          if (!inputMode.containsOnly(RowKind.INSERT)) {
+            ChangeOrder.removeRoundRobinEdges(
+                input.getTransformation(), input.getExecutionEnvironment().getParallelism());
+          }
         }
         return addOperators(provider, input, plan);
       }
@@ -221,9 +231,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     var checkpointing = input.getExecutionEnvironment().getCheckpointConfig();
     if (!checkpointing.isCheckpointingEnabled()) {
       if (input.getTransformation().getTransitivePredecessors().stream()
-          .anyMatch(step ->
-              step instanceof SourceTransformation<?, ?, ?> source
-                  && source.getBoundedness() == Boundedness.CONTINUOUS_UNBOUNDED)) {
+          .anyMatch(FoldlakeTableSink::isUnboundedSource)) {
         throw new ValidationException(
             "The sink of table=%s commits at checkpoints; set execution.checkpointing.interval"
                 .formatted(table.name()));
@@ -235,6 +243,14 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " execution.checkpointing.checkpoints-after-tasks-finish=true")
               .formatted(table.name()));
     }
+  }
+
+  /** An input format, such as that of VALUES, ends although Flink declares it unbounded. */
+  private static boolean isUnboundedSource(Transformation<?> step) {
+    return step instanceof WithBoundedness source
+        && source.getBoundedness() == Boundedness.CONTINUOUS_UNBOUNDED
+        && !(step instanceof LegacySourceTransformation<?> legacy
+            && legacy.getOperatorFactory() instanceof InputFormatOperatorFactory);
   }
 
   private DataStreamSink<?> addOperators(
@@ -267,8 +283,9 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   @Override
   public DynamicTableSink copy() {
     FoldlakeTableSink copy =
-        new FoldlakeTableSink(table, description, rowType, isReplayAllowed, requestsBeforeImages);
-    copy.isUpdating = isUpdating;
+        new FoldlakeTableSink(
+            table, description, rowType, declaredColumns, isReplayAllowed, requestsBeforeImages);
+    copy.inputMode = inputMode;
     copy.fieldIndexes = fieldIndexes;
     return copy;
   }

@@ -1,0 +1,168 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.table.api.ExplainDetail;
+import org.apache.flink.table.api.PlanReference;
+import org.apache.flink.table.api.TableEnvironment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Which plans the sink accepts, in SQL and as compiled plans. */
+@ExtendWith(FlinkTestCluster.Resolver.class)
+@Timeout(300)
+class FlinkPlanCheckTest {
+  private static final String UPSERT_INSERT =
+      "INSERT INTO offers /*+ OPTIONS('sink.before-images' = 'false') */ ";
+  private static final String JOIN =
+      "SELECT a.id, a.lane, b.price FROM offers AS a %s JOIN offers AS b ON a.id = b.id";
+  private static final String LOOKUP_JOIN =
+      "SELECT a.id, a.lane, b.price FROM (SELECT *, PROCTIME() AS arrival FROM offers) AS a"
+          + " LEFT JOIN offers FOR SYSTEM_TIME AS OF a.arrival AS b ON a.lane = b.id";
+  private static final String RANKS =
+      " FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY price) AS offer_rank FROM offers) WHERE offer_rank ";
+  private static final String CONFLICT_CLAUSE = " ON CONFLICT DO DEDUPLICATE";
+
+  private final FlinkTestCluster cluster;
+  private final TableEnvironment tables;
+  private final String tableName = "p" + UUID.randomUUID().toString().substring(0, 8);
+
+  FlinkPlanCheckTest(FlinkTestCluster cluster) {
+    this.cluster = cluster;
+    tables =
+        cluster.createEnvironment(
+            "streaming", Map.of("execution.checkpointing.interval", "100 ms"));
+    tables.executeSql(
+        "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+            .formatted(tableName));
+    tables.executeSql("CREATE TEMPORARY TABLE offers LIKE " + tableName);
+    tables.executeSql(
+        "CREATE TEMPORARY VIEW inserts AS SELECT * FROM (VALUES (1, 30), (2, 20), (3, 10), (1, 5), (4, 7)) AS t(id, price)");
+  }
+
+  private String compilePlan(String insert) {
+    return tables.compilePlanSql(insert).asJsonString();
+  }
+
+  private String translatePlan(String json) {
+    return tables
+        .loadPlan(PlanReference.fromJsonString(json))
+        .explain(ExplainDetail.JSON_EXECUTION_PLAN);
+  }
+
+  private void assertRefused(String insert, String message) {
+    assertThatThrownBy(() -> tables.explainSql(insert), "%s", insert)
+        .hasStackTraceContaining(message);
+    String json = compilePlan(insert);
+    assertThatThrownBy(() -> translatePlan(json), "%s", insert).hasStackTraceContaining(message);
+  }
+
+  private void assertAccepted(String insert) {
+    assertThat(tables.explainSql(insert)).contains("Sink(");
+    assertThat(translatePlan(compilePlan(insert))).contains("Foldlake(" + tableName + ")");
+  }
+
+  @Test
+  void omitsBeforeImagesOnlyForSafePlans() {
+    for (String query :
+        List.of(
+            "SELECT id, lane, price + 1 FROM offers WHERE MOD(id, 2) = 0",
+            "SELECT lane, COUNT(*), SUM(price) FROM (" + JOIN.formatted("LEFT") + ") GROUP BY lane",
+            JOIN.formatted("INNER"),
+            LOOKUP_JOIN)) {
+      assertAccepted(UPSERT_INSERT + query);
+    }
+    for (String query :
+        List.of(
+            JOIN.formatted("LEFT"),
+            JOIN.formatted("INNER") + " AND a.lane < b.price",
+            "SELECT * FROM offers WHERE id IN (SELECT id FROM offers)",
+            LOOKUP_JOIN + " WHERE b.id IS NULL")) {
+      assertRefused(UPSERT_INSERT + query, "needs before-images");
+      assertAccepted("INSERT INTO offers " + query);
+    }
+  }
+
+  @Test
+  void needsBeforeImagesUnderSettingsThatChangeThePlan() {
+    tables.getConfig().set("table.exec.sink.upsert-materialize", "FORCE");
+    assertRefused(UPSERT_INSERT + JOIN.formatted("LEFT"), "needs before-images");
+    tables.getConfig().set("table.optimizer.multi-join.enabled", "true");
+    assertRefused(UPSERT_INSERT + JOIN.formatted("INNER"), "operator=MultiJoin");
+    tables.getConfig().set("table.exec.sink.not-null-enforcer", "DROP");
+    assertRefused(UPSERT_INSERT + "SELECT * FROM offers", "operator=ConstraintEnforcer");
+  }
+
+  @Test
+  void refusesUnsafePlanThatEarlierReleaseCompiled() {
+    String totals =
+        "(SELECT CAST(id AS BIGINT) AS id, COUNT(*) AS lane, SUM(price) AS price FROM inserts GROUP BY CAST(id AS BIGINT))";
+    for (String query :
+        List.of(JOIN.formatted("LEFT"), JOIN.formatted("LEFT").replace("offers", totals))) {
+      // Earlier releases compiled this plan without the hint.
+      String json =
+          compilePlan(UPSERT_INSERT + query).replace("sink.before-images", "sink.allow-replay");
+      assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
+    }
+  }
+
+  @Test
+  void refusesTopNThatIsWrongWithBeforeImages() {
+    for (String query :
+        List.of(
+            "SELECT id, offer_rank, price" + RANKS + "<= 2",
+            "SELECT id, price, offer_rank" + RANKS + "<= 2",
+            "SELECT lane, id, offer_rank" + RANKS + "<= 2" + CONFLICT_CLAUSE,
+            "SELECT lane, id, price" + RANKS + "= 2" + CONFLICT_CLAUSE,
+            "SELECT lane, COUNT(*), SUM(price)" + RANKS + "BETWEEN 2 AND 3 GROUP BY lane",
+            "SELECT * FROM offers ORDER BY price LIMIT 2 OFFSET 1" + CONFLICT_CLAUSE,
+            "SELECT * FROM offers LIMIT 2 OFFSET 1")) {
+      assertRefused("INSERT INTO offers " + query, "Top-N by rank");
+    }
+  }
+
+  @Test
+  void acceptsTopNWhoseRankIsInTheKey() {
+    for (String query :
+        List.of(
+            "SELECT offer_rank, id, price" + RANKS + "BETWEEN 2 AND 3",
+            "SELECT offer_rank, id, lane" + RANKS + "BETWEEN 2 AND 3",
+            "SELECT CAST(offer_rank AS INT), id AS `a, b]`, price"
+                + RANKS
+                + "<= 3"
+                + CONFLICT_CLAUSE)) {
+      assertAccepted("INSERT INTO offers " + query);
+    }
+  }
+
+  @Test
+  void writesTopNWithOffsetOfInsertOnlyInput() throws Exception {
+    tables
+        .executeSql(
+            "INSERT INTO offers SELECT id, id, price"
+                + RANKS.replace("offers", "inserts")
+                + "BETWEEN 2 AND 3"
+                + CONFLICT_CLAUSE)
+        .await();
+    assertThat(cluster.scanRows(tableName))
+        .containsExactlyInAnyOrder(List.of(4L, 4L, 7L), List.of(3L, 3L, 10L));
+  }
+
+  @Test
+  void refusesUnboundedSourceFunctionWithoutCheckpoints() {
+    TableEnvironment unchecked = cluster.createEnvironment("streaming", Map.of());
+    unchecked.executeSql("CREATE TEMPORARY TABLE ids (id BIGINT) WITH ('connector' = 'datagen')");
+    String insert =
+        "INSERT INTO " + tableName + " SELECT id, id, id FROM ids /*+ OPTIONS('%s' = '1') */";
+    for (String option : List.of("rows-per-second", "scan.parallelism")) {
+      assertThatThrownBy(() -> unchecked.explainSql(insert.formatted(option)))
+          .hasStackTraceContaining("set execution.checkpointing.interval");
+    }
+    assertThat(unchecked.explainSql(insert.formatted("number-of-rows"))).contains("Sink(");
+  }
+}
