@@ -3,9 +3,11 @@ package io.foldlake.client;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.common.ExactText;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.UuidText;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +58,10 @@ import org.jspecify.annotations.Nullable;
 public final class ArrowValues {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  /** Writes a value that is neither null nor nested. Throws IllegalArgumentException. */
+  /**
+   * Writes a value that is neither null nor nested. Of JSON text, only a string is a {@code
+   * String}, and other values have their text as {@code toString}. Throws IllegalArgumentException.
+   */
   public interface ScalarWriter {
     void writeValue(FieldVector vector, int rowIndex, Object value);
   }
@@ -201,20 +207,22 @@ public final class ArrowValues {
       } else if (isNested(vector)) {
         writeNestedValue(vector, rowIndex, value, ArrowValues::writeValue);
       } else if (vector instanceof VarBinaryVector binaries) {
-        binaries.setSafe(
-            rowIndex,
-            value instanceof byte[] bytes ? bytes : Base64.getDecoder().decode(value.toString()));
+        binaries.setSafe(rowIndex, convertToBytes(value));
       } else if (vector instanceof Float4Vector floats) {
-        floats.setSafe(
-            rowIndex, value instanceof Float number ? number : Float.parseFloat(value.toString()));
+        float number = value instanceof Float exact ? exact : Float.parseFloat(value.toString());
+        checkRounding(value, number);
+        floats.setSafe(rowIndex, number);
       } else if (vector instanceof Float8Vector doubles) {
-        doubles.setSafe(
-            rowIndex,
-            value instanceof Number number
-                ? number.doubleValue()
-                : Double.parseDouble(value.toString()));
-      } else if (value instanceof byte[]) {
-        throw new IllegalArgumentException("the column is not binary");
+        double number =
+            value instanceof Number other
+                ? other.doubleValue()
+                : Double.parseDouble(value.toString());
+        checkRounding(value, number);
+        doubles.setSafe(rowIndex, number);
+      } else if (value.getClass().isArray()
+          || value instanceof Collection
+          || value instanceof Map) {
+        throw new IllegalArgumentException("the column is neither binary nor nested");
       } else {
         writeText(vector, rowIndex, value.toString());
       }
@@ -230,9 +238,38 @@ public final class ArrowValues {
     }
   }
 
+  private static byte[] convertToBytes(Object value) {
+    if (value instanceof byte[] bytes) {
+      return bytes;
+    }
+    if (value instanceof CharSequence text) {
+      return Base64.getDecoder().decode(text.toString());
+    }
+    throw new IllegalArgumentException("a binary value is a byte[] or its Base64");
+  }
+
+  /** Requires {@code stored} to equal an integer, and to print as any other number. */
+  private static void checkRounding(Object value, double stored) {
+    if ((value instanceof Float || value instanceof Double)
+        && Double.compare(((Number) value).doubleValue(), stored) == 0) {
+      return;
+    }
+    String text = value.toString().strip();
+    if (text.endsWith("NaN") || text.endsWith("Infinity")) {
+      return;
+    }
+    boolean isInteger =
+        value instanceof Integer || value instanceof Long || value instanceof BigInteger;
+    if (isInteger
+        ? new BigDecimal(stored).compareTo(new BigDecimal(text)) != 0
+        : !ExactText.matchesLastDigit(text, stored)) {
+      throw new ArithmeticException("it would be rounded to " + stored);
+    }
+  }
+
   private static void writeText(FieldVector vector, int rowIndex, String text) {
     if (vector instanceof VarCharVector strings) {
-      strings.setSafe(rowIndex, text.getBytes(StandardCharsets.UTF_8));
+      strings.setSafe(rowIndex, ExactText.encodeString(text));
     } else if (vector instanceof BigIntVector longs) {
       longs.setSafe(rowIndex, Long.parseLong(text));
     } else if (vector instanceof IntVector integers) {

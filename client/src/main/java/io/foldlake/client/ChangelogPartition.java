@@ -44,6 +44,7 @@ final class ChangelogPartition implements AutoCloseable {
         new ResumableStream(
             pool,
             partitionCount,
+            true,
             gateway -> tickets.encodeTicket(gateway, position, assignment.firstBuckets()));
     stream.startAttempt(
         assignment.gateway() != null ? assignment.gateway() : pool.selectGateway(null));

@@ -52,6 +52,7 @@ public final class ChangelogReader implements AutoCloseable {
             Math.min(
                 table.getSchemaSnapshotId(),
                 Objects.requireNonNullElse(request.endSnapshotId(), Long.MAX_VALUE)));
+    table.checkFilters(request.filters(), schemaSnapshotId);
     this.merger = new ChangelogMerger(table, request, this::encodeTicket);
     this.loader = new BatchLoader(table.getAllocator());
     try {

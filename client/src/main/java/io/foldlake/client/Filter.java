@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +18,26 @@ import org.jspecify.annotations.Nullable;
  *     value; a collection of them for {@code in}; null for the null tests
  */
 public record Filter(String column, String operator, @Nullable Object value) {
-  /** Refuses bytes for a column that is not binary, which would be compared with their Base64. */
+  /** Returns whether a request has a value as a string, which a binary column reads as Base64. */
+  boolean hasTextEncoding() {
+    return listValues().stream().anyMatch(element -> encodeValue(element) instanceof String);
+  }
+
+  /** Requires a {@code byte[]} for exactly the binary columns. */
   void checkValue(List<TableDescription.ColumnDescription> columns) {
-    boolean hasBytes =
-        value instanceof Collection<?> values
-            ? values.stream().anyMatch(byte[].class::isInstance)
-            : value instanceof byte[];
-    if (hasBytes
-        && columns.stream()
-            .anyMatch(other -> other.name().equals(column) && !other.type().equals("binary"))) {
-      throw FoldlakeException.invalidArgument(
-          "a byte[] cannot filter column=%s, which is not binary", column);
+    for (TableDescription.ColumnDescription other : columns) {
+      for (Object element : other.name().equals(column) ? listValues() : List.of()) {
+        if (element != null && (element instanceof byte[]) != other.type().equals("binary")) {
+          throw FoldlakeException.invalidArgument(
+              "a %s cannot filter column=%s of type=%s",
+              element.getClass().getSimpleName(), column, other.type());
+        }
+      }
     }
+  }
+
+  private Collection<?> listValues() {
+    return value instanceof Collection<?> values ? values : Collections.singleton(value);
   }
 
   /** Returns the form that the protocol defines. */

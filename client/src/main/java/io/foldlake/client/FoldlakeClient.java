@@ -1,7 +1,6 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.foldlake.common.ErrorCode;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +73,7 @@ public final class FoldlakeClient implements AutoCloseable {
       List<String> primaryKey,
       @Nullable Integer bucketCount,
       Map<String, String> options) {
-    return createTable(name, schema, primaryKey, bucketCount, options, false);
+    return createTable(name, schema, primaryKey, bucketCount, options, generateTableId(), false);
   }
 
   /**
@@ -87,7 +86,22 @@ public final class FoldlakeClient implements AutoCloseable {
       List<String> primaryKey,
       int bucketCount,
       Map<String, String> options) {
-    return createTable(name, schema, primaryKey, bucketCount, options, true);
+    return createRestoredTable(name, schema, primaryKey, bucketCount, options, generateTableId());
+  }
+
+  /** As above, with a {@code tableId} of 16 hexadecimal digits that no table has had. */
+  public Table createRestoredTable(
+      String name,
+      Schema schema,
+      List<String> primaryKey,
+      int bucketCount,
+      Map<String, String> options,
+      String tableId) {
+    return createTable(name, schema, primaryKey, bucketCount, options, tableId, true);
+  }
+
+  private static String generateTableId() {
+    return HexFormat.of().toHexDigits(new java.security.SecureRandom().nextLong());
   }
 
   private Table createTable(
@@ -96,13 +110,14 @@ public final class FoldlakeClient implements AutoCloseable {
       List<String> primaryKey,
       @Nullable Integer bucketCount,
       Map<String, String> options,
+      String tableId,
       boolean isRestored) {
     byte[] command =
         Json.encodeObject(
             "op",
             "create_table",
             "table_id",
-            HexFormat.of().toHexDigits(new java.security.SecureRandom().nextLong()),
+            tableId,
             "table",
             name,
             "primary_key",
@@ -114,10 +129,7 @@ public final class FoldlakeClient implements AutoCloseable {
             "restored",
             isRestored);
     UnaryCall.executeCall(
-        pool,
-        FlightMethod.DO_PUT,
-        MessageEncoder.encodeSchema(command, schema),
-        ErrorCode.TABLE_EXISTS);
+        pool, FlightMethod.DO_PUT, MessageEncoder.encodeSchema(command, schema), true);
     return UnaryCall.runFollowUp("create_table", () -> openTable(name));
   }
 
@@ -221,9 +233,6 @@ public final class FoldlakeClient implements AutoCloseable {
     boolean isRead = READ_ACTION_PREFIXES.stream().anyMatch(type::startsWith);
     return Gateway.parseActionResult(
         UnaryCall.executeCall(
-            pool,
-            FlightMethod.DO_ACTION,
-            Gateway.encodeAction(type, body),
-            isRead ? null : ErrorCode.COMMIT_UNKNOWN));
+            pool, FlightMethod.DO_ACTION, Gateway.encodeAction(type, body), !isRead));
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * times out loses its calls, which move to other gateways. That takes longer if the cluster still
  * hears from its node, since the others would fetch the same data from it at a higher cost. It
  * keeps the connection and the check for longer: a paused node would otherwise resume to a
- * handshake from each of its clients, and miss their next check as well.
+ * handshake from each of its clients, and miss their next check as well. A check that can be
+ * waiting behind data is repeated by a {@link LinkProbe}.
  */
 final class Gateway {
   /** What is known of a gateway, from best to worst. */
@@ -43,6 +44,9 @@ final class Gateway {
   /** Replaces a connection that is probably dead. */
   private static final long CONNECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Its bound for a connection whose gateway answers the {@link LinkProbe}. */
+  private static final long MAX_CONNECTION_TIMEOUT_NANOS = 64 * CONNECTION_TIMEOUT_NANOS;
+
   private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final String UNANSWERED_CHECK = "the gateway did not answer a health check";
@@ -52,6 +56,8 @@ final class Gateway {
   private final Function<Endpoint, ManagedChannel> channelFactory;
   private final LivenessReports liveness;
   private final Set<GatewayCall> calls = ConcurrentHashMap.newKeySet();
+  private final LinkProbe probe;
+  private long connectionTimeoutNanos = CONNECTION_TIMEOUT_NANOS;
   private @Nullable ManagedChannel channel;
   private @Nullable GatewayCall healthCheck;
   private long healthCheckNanos = System.nanoTime();
@@ -69,6 +75,7 @@ final class Gateway {
     this.channelFactory = channelFactory;
     this.address = Endpoint.parseEndpoint(endpoint);
     this.endpoint = address.toString();
+    this.probe = new LinkProbe(() -> channelFactory.apply(address));
   }
 
   static byte[] encodeAction(String type, byte[] body) {
@@ -110,7 +117,9 @@ final class Gateway {
     }
     GatewayCall call =
         new GatewayCall(
-            this, channel.newCall(method.getDescriptor(), method.getCallOptions()), listener);
+            this,
+            channel.newCall(method.getDescriptor(), probe.addByteCounter(method.getCallOptions())),
+            listener);
     calls.add(call);
     call.startCall();
     return call;
@@ -146,11 +155,21 @@ final class Gateway {
     boolean isAlive = nodeId != null && liveness.isAlive(nodeId, nowNanos - silenceNanos);
     if (healthCheck != null) {
       long checkSilenceNanos = Math.min(checkAgeNanos, nowNanos - lastResponseNanos);
-      if (checkSilenceNanos > CONNECTION_TIMEOUT_NANOS) {
+      long probeSilenceNanos = probe.getSilenceNanos(nowNanos);
+      if (!isUnresponsive && probe.canHaveQueuedData() && checkSilenceNanos > SILENCE_NANOS / 2) {
+        probe.startCheck(nowNanos);
+      }
+      boolean isLinkSlow = probeSilenceNanos < CONNECTION_TIMEOUT_NANOS;
+      if (checkSilenceNanos > (isLinkSlow ? connectionTimeoutNanos : CONNECTION_TIMEOUT_NANOS)) {
+        // The connection is dead, or its buffers take longer to drain, which the retry must allow.
+        if (isLinkSlow) {
+          connectionTimeoutNanos =
+              Math.min(4 * connectionTimeoutNanos, MAX_CONNECTION_TIMEOUT_NANOS);
+        }
         closeConnection(UNANSWERED_CHECK);
       } else if (bestAlternative != Health.UNRESPONSIVE
           && checkSilenceNanos > SILENCE_NANOS
-          && silenceNanos
+          && Math.min(silenceNanos, probeSilenceNanos)
               > (isAlive ? LIVE_NODE_SILENCE_NANOS : SILENCE_NANOS)
                   + timeout.getTimeoutNanos(nowNanos)) {
         if (!isUnresponsive) {
@@ -166,9 +185,11 @@ final class Gateway {
     } else if (checkAgeNanos > SILENCE_NANOS
         && ((isUnresponsive ? checkAgeNanos > RECHECK_NANOS : isIsolated)
             || silenceNanos
-                > (isAlive
-                    ? LIVE_NODE_SILENCE_NANOS
-                    : nodeId == null ? SILENCE_NANOS : 2 * SILENCE_NANOS))) {
+                > (probe.canHaveQueuedData()
+                    ? SILENCE_NANOS
+                    : isAlive
+                        ? LIVE_NODE_SILENCE_NANOS
+                        : nodeId == null ? SILENCE_NANOS : 2 * SILENCE_NANOS))) {
       startHealthCheck();
     }
   }
@@ -204,6 +225,7 @@ final class Gateway {
     isUnresponsive = true;
     healthCheck = null;
     calls.forEach(call -> call.cancelCall(reason));
+    probe.closeConnection();
     if (channel != null) {
       channel.shutdownNow();
       channel = null;
@@ -231,6 +253,9 @@ final class Gateway {
 
     @Override
     public void handleMessage(GatewayCall call, byte[] message) {
+      if (System.nanoTime() - requestNanos < SILENCE_NANOS / 2) {
+        probe.recordDrainedConnection();
+      }
       JsonNode reply = parseActionResult(message);
       isIsolated = !reply.path("connected").asBoolean(true);
       if (!isIsolated) {

@@ -3,7 +3,9 @@ package io.foldlake.client;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,7 +20,25 @@ import org.jspecify.annotations.Nullable;
 /** The lists, structs and maps of {@link ArrowValues}. Rows are written in ascending order. */
 final class NestedValues {
   private static final JsonFactory JSON =
-      JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          // The text is already in memory, and the server limits the size of a row.
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .build();
+
+  /** A JSON number or boolean, as it is spelled. */
+  private record JsonLiteral(String text) {
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   private NestedValues() {}
 
@@ -136,6 +156,9 @@ final class NestedValues {
       }
       return fields;
     }
-    return token == null || token == JsonToken.VALUE_NULL ? null : parser.getText();
+    if (token == null || token == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    return token == JsonToken.VALUE_STRING ? parser.getText() : new JsonLiteral(parser.getText());
   }
 }

@@ -3,6 +3,7 @@ package io.foldlake.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.foldlake.common.ErrorCode;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -35,6 +36,7 @@ final class ResumableStream implements AutoCloseable {
 
   private final GatewayPool pool;
   private final int prefetchBytes;
+  private final boolean canBeIdle;
   private final Function<Gateway, byte[]> ticketSupplier;
 
   private final RetryPolicy retryPolicy;
@@ -58,10 +60,16 @@ final class ResumableStream implements AutoCloseable {
 
   /**
    * The {@code ticketSupplier} returns the ticket that begins at the incomplete section. The {@code
-   * streamCount} streams of a reader share {@link #PREFETCH_BYTES}.
+   * streamCount} streams of a reader share {@link #PREFETCH_BYTES}. A stream that {@code canBeIdle}
+   * waits for commits between its sections.
    */
-  ResumableStream(GatewayPool pool, int streamCount, Function<Gateway, byte[]> ticketSupplier) {
+  ResumableStream(
+      GatewayPool pool,
+      int streamCount,
+      boolean canBeIdle,
+      Function<Gateway, byte[]> ticketSupplier) {
     this.pool = pool;
+    this.canBeIdle = canBeIdle;
     this.prefetchBytes = PREFETCH_BYTES / streamCount;
     this.ticketSupplier = ticketSupplier;
     this.retryPolicy = pool.createRetryPolicy();
@@ -211,9 +219,11 @@ final class ResumableStream implements AutoCloseable {
   }
 
   private void retryAttempt(CallFailure failure) {
-    // A stream of an idle table delivers nothing, but one that stayed open was not a failed
-    // attempt.
-    if (failure.error() == null
+    // The changelog of an idle table delivers nothing, but a stream that stayed open between two
+    // snapshots was not a failed attempt: a gateway accepts one only if it reaches the coordinator.
+    if (canBeIdle
+        && deliveredRowCount == 0
+        && (failure.error() == null || failure.error().getCode() == ErrorCode.TEMPORARILY_REFUSED)
         && acceptedNanos != null
         && System.nanoTime() - acceptedNanos > TimeUnit.SECONDS.toNanos(1)) {
       retryPolicy.recordProgress();

@@ -86,7 +86,7 @@ public final class Table {
       try {
         Flight.SchemaResult result =
             Flight.SchemaResult.parseFrom(
-                UnaryCall.executeCall(getPool(), FlightMethod.GET_SCHEMA, request, null));
+                UnaryCall.executeCall(getPool(), FlightMethod.GET_SCHEMA, request, false));
         cached =
             MessageSerializer.deserializeSchema(
                 new ReadChannel(Channels.newChannel(result.getSchema().newInput())));
@@ -170,7 +170,8 @@ public final class Table {
   /** Opens a writer that continues after the last published commit of {@code writerId}. */
   public TableWriter openWriter(String writerId) {
     WriterDescription last = describeWriter(writerId);
-    return new TableWriter(this, writerId, null, last.sequence() + 1, last.sourcePosition());
+    return new TableWriter(
+        copyHandle(), writerId, null, last.sequence() + 1, last.sourcePosition());
   }
 
   /**
@@ -187,7 +188,8 @@ public final class Table {
       epoch = reply.required("writer_epoch").asLong();
     } while (!reply.required("applied").asBoolean());
     WriterDescription last = Json.convertValue(reply.required("writer"), WriterDescription.class);
-    return new TableWriter(this, writerId, epoch, last.sequence() + 1, last.sourcePosition());
+    return new TableWriter(
+        copyHandle(), writerId, epoch, last.sequence() + 1, last.sourcePosition());
   }
 
   /**
@@ -195,7 +197,7 @@ public final class Table {
    * last commits (at most 64) after a crash gets their original results, marked as duplicates.
    */
   public TableWriter openWriter(String writerId, long firstSequence) {
-    return new TableWriter(this, writerId, null, firstSequence, null);
+    return new TableWriter(copyHandle(), writerId, null, firstSequence, null);
   }
 
   /** Returns the sequence of a writer's last published commit, or 0. */
@@ -210,7 +212,6 @@ public final class Table {
   }
 
   public TableScanner openScanner(ScanRequest request) {
-    checkFilters(request.filters());
     return new TableScanner(this, request, TableScanner.Content.ROWS);
   }
 
@@ -243,7 +244,6 @@ public final class Table {
    * most 18 digits. The owners of the buckets do the work, and send no rows.
    */
   public ScanTotals computeTotals(ScanRequest request) {
-    checkFilters(request.filters());
     try (TableScanner scanner = new TableScanner(this, request, TableScanner.Content.TOTALS)) {
       return ScanTotals.readTotals(scanner);
     }
@@ -286,10 +286,15 @@ public final class Table {
     position.checkTable(getName(), getTableId(), definition.maxDroppedSnapshotId());
   }
 
+  /** Returns the snapshot id of a stored position, after {@link #checkPosition}. */
+  public long resolvePosition(ChangelogPosition position) {
+    checkPosition(position);
+    return position.snapshotId();
+  }
+
   /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
   public ChangelogReader openChangelogReader(ChangelogRequest request) {
     checkPosition(request.start());
-    checkFilters(request.filters());
     return new ChangelogReader(this, request);
   }
 
@@ -298,7 +303,6 @@ public final class Table {
    * creates or moves the consumer of {@code request}, which keeps what the position needs.
    */
   public TableFollower openFollower(FollowRequest request) {
-    checkFilters(request.filters());
     return new TableFollower(this, request);
   }
 
@@ -385,7 +389,6 @@ public final class Table {
 
   /** Publishes a snapshot that has exactly the rows of a retained or tagged one. */
   public RestoreResult restoreTable(long snapshotId) {
-    // An attempt without a reply can have been published, so a later error is COMMIT_UNKNOWN.
     byte[] reply =
         UnaryCall.executeCall(
             getPool(),
@@ -394,7 +397,7 @@ public final class Table {
                 "restore_table",
                 encodeRequest(
                     "snapshot_id", snapshotId, "writer_id", "restore-" + UUID.randomUUID())),
-            ErrorCode.SNAPSHOT_EXPIRED);
+            true);
     return Json.convertValue(Gateway.parseActionResult(reply), RestoreResult.class);
   }
 
@@ -427,10 +430,7 @@ public final class Table {
         encodeRequest("new_name", newName, "expected_rename_count", describeTable().renameCount());
     var unused =
         UnaryCall.executeCall(
-            getPool(),
-            FlightMethod.DO_ACTION,
-            Gateway.encodeAction("rename_table", request),
-            ErrorCode.TABLE_NOT_FOUND);
+            getPool(), FlightMethod.DO_ACTION, Gateway.encodeAction("rename_table", request), true);
     byte[] description = Json.encodeObject("table", newName, "table_id", getTableId());
     return UnaryCall.runFollowUp(
         "rename_table",
@@ -454,10 +454,7 @@ public final class Table {
     byte[] request = encodeRequest("expected_snapshot_id", expectedSnapshotId);
     return Gateway.parseActionResult(
         UnaryCall.executeCall(
-            getPool(),
-            FlightMethod.DO_ACTION,
-            Gateway.encodeAction("drop_table", request),
-            ErrorCode.TABLE_NOT_FOUND));
+            getPool(), FlightMethod.DO_ACTION, Gateway.encodeAction("drop_table", request), true));
   }
 
   /** Returns the node id of each bucket's owner, or an empty list if they are unknown. */
@@ -469,8 +466,16 @@ public final class Table {
     return Objects.requireNonNullElse(bucketOwners, List.of());
   }
 
-  private void checkFilters(List<Filter> filters) {
-    filters.forEach(filter -> filter.checkValue(definition.columns()));
+  /** Checks the values of filters that name the columns of {@code schemaSnapshotId}. */
+  void checkFilters(List<Filter> filters, long schemaSnapshotId) {
+    if (filters.stream().anyMatch(Filter::hasTextEncoding)) {
+      TableDescription known = definition;
+      List<TableDescription.ColumnDescription> columns =
+          known.schemaSnapshotId() <= schemaSnapshotId && schemaSnapshotId <= known.snapshotId()
+              ? known.columns()
+              : describeTable(schemaSnapshotId).columns();
+      filters.forEach(filter -> filter.checkValue(columns));
+    }
   }
 
   GatewayPool getPool() {

@@ -34,6 +34,10 @@ public final class TableFollower implements AutoCloseable {
   /** The rows of the current bucket or snapshot that were received, delivered or not. */
   private long receivedCount;
 
+  /** A received batch stays here for the next call if memory is exhausted before its delivery. */
+  private @Nullable VectorSchemaRoot pendingRows;
+
+  private @Nullable ChangelogBatch pendingChanges;
   private @Nullable ChangelogReader reader;
   private @Nullable VectorSchemaRoot noRows;
   private boolean isClosed;
@@ -108,13 +112,19 @@ public final class TableFollower implements AutoCloseable {
       if (scan.bucket() != position.section()) {
         position = position.startBucket(scan.bucket());
       }
-      VectorSchemaRoot rows = scan.scanner().readBatch();
-      if (rows == null) {
+      if (pendingRows == null) {
+        pendingRows = scan.scanner().readBatch();
+      }
+      if (pendingRows == null) {
         scans.removeFirst().scanner().close();
         receivedCount = 0;
-      } else if (dropDeliveredRows(rows)) {
-        return new FollowBatch(
-            insertColumns.appendColumns(rows, snapshotId), getPosition(), snapshotId, false, false);
+        continue;
+      }
+      dropDeliveredRows(pendingRows);
+      VectorSchemaRoot inserts = insertColumns.appendColumns(pendingRows, snapshotId);
+      pendingRows = null;
+      if (advancePosition(inserts)) {
+        return new FollowBatch(inserts, getPosition(), snapshotId, false, false);
       }
     }
     VectorSchemaRoot rows = VectorSchemaRoot.create(getReader().getSchema(), table.getAllocator());
@@ -135,8 +145,11 @@ public final class TableFollower implements AutoCloseable {
   }
 
   private @Nullable FollowBatch readChanges(Duration timeout) {
-    for (ChangelogBatch batch; (batch = getReader().readBatch(timeout)) != null; ) {
-      boolean hasRows = dropDeliveredRows(batch.rows());
+    while (pendingChanges != null || (pendingChanges = getReader().readBatch(timeout)) != null) {
+      ChangelogBatch batch = pendingChanges;
+      dropDeliveredRows(batch.rows());
+      pendingChanges = null;
+      boolean hasRows = advancePosition(batch.rows());
       if (batch.isEndOfSnapshot()) {
         position = position.completeSnapshot(batch.snapshotId());
         receivedCount = 0;
@@ -167,16 +180,20 @@ public final class TableFollower implements AutoCloseable {
     return reader;
   }
 
-  /** Removes the rows before the position, moves it past the others, and returns if any remain. */
-  private boolean dropDeliveredRows(VectorSchemaRoot rows) {
-    int rowCount = rows.getRowCount();
-    int deliveredCount = (int) Math.min(rowCount, position.rowCount() - receivedCount);
+  /** Removes the rows before the position. Repeating it removes no more. */
+  private void dropDeliveredRows(VectorSchemaRoot rows) {
+    int deliveredCount = (int) Math.min(rows.getRowCount(), position.rowCount() - receivedCount);
     if (deliveredCount > 0) {
       BatchLoader.dropLeadingRows(rows, deliveredCount, table.getAllocator());
+      receivedCount += deliveredCount;
     }
-    receivedCount += rowCount;
-    position = position.addRows(rowCount - deliveredCount);
-    return deliveredCount < rowCount;
+  }
+
+  /** Moves the position past rows whose delivery cannot fail, and returns if there are any. */
+  private boolean advancePosition(VectorSchemaRoot rows) {
+    receivedCount += rows.getRowCount();
+    position = position.addRows(rows.getRowCount());
+    return rows.getRowCount() > 0;
   }
 
   /** Returns the position after the last batch. */

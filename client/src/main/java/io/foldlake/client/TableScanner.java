@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -90,6 +91,8 @@ public final class TableScanner implements AutoCloseable {
     for (Split split : splits) {
       var unused = split.stream.awaitSchema();
     }
+    table.checkFilters(
+        request.filters(), Objects.requireNonNullElse(request.schemaSnapshotId(), getSnapshotId()));
   }
 
   /**
@@ -220,7 +223,7 @@ public final class TableScanner implements AutoCloseable {
 
     Split(List<Integer> buckets) {
       remainingBuckets = new ArrayList<>(buckets);
-      stream = new ResumableStream(table.getPool(), 1, this::encodeTicket);
+      stream = new ResumableStream(table.getPool(), 1, false, this::encodeTicket);
     }
 
     private byte[] encodeTicket(Gateway gateway) {

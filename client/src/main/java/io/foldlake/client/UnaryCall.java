@@ -20,13 +20,11 @@ final class UnaryCall implements GatewayCall.Listener {
   /**
    * Runs a request.
    *
-   * @param repetitionCode the error that a repetition of this request gets once it has taken
-   *     effect; COMMIT_UNKNOWN if a repetition succeeds, and null if the request only reads. After
-   *     an attempt with an unknown outcome, that error or the end of the retries is reported as
-   *     COMMIT_UNKNOWN.
+   * @param hasEffect whether the request changes anything. After an attempt with an unknown
+   *     outcome, any failure of such a request is reported as COMMIT_UNKNOWN.
    */
   static byte[] executeCall(
-      GatewayPool pool, FlightMethod method, byte[] request, @Nullable ErrorCode repetitionCode) {
+      GatewayPool pool, FlightMethod method, byte[] request, boolean hasEffect) {
     RetryPolicy retryPolicy = pool.createRetryPolicy();
     Gateway gateway = null;
     boolean isOutcomeUnknown = false;
@@ -44,12 +42,11 @@ final class UnaryCall implements GatewayCall.Listener {
       if (failure == null) {
         return attempt.reply;
       }
-      isOutcomeUnknown |=
-          repetitionCode != null && failure.isOutcomeUnknown() && call.wasConnected();
+      isOutcomeUnknown |= hasEffect && failure.isOutcomeUnknown() && call.wasConnected();
       try {
         retryPolicy.awaitRetry(failure);
       } catch (FoldlakeException e) {
-        if (isOutcomeUnknown && (failure.isRetryable() || e.getCode() == repetitionCode)) {
+        if (isOutcomeUnknown) {
           throw new FoldlakeException(
               ErrorCode.COMMIT_UNKNOWN,
               "an earlier attempt of this request can have taken effect; last failure: "

@@ -38,6 +38,21 @@ class ActionFailoverTest extends ScriptedClusterTest {
   }
 
   @Test
+  void reportsUnknownOutcomeWhenTheRetryOfAnUpdateIsRefused() {
+    for (String code : List.of("TABLE_NOT_FOUND", "UNAUTHENTICATED")) {
+      for (Runnable update :
+          List.<Runnable>of(() -> table.alterTable(CHANGES), () -> table.restoreTable(1))) {
+        List<String> types = List.of("alter_table", "restore_table");
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        cluster.isActionLost = type -> types.contains(type) && isFirst.getAndSet(false);
+        cluster.findActionError = type -> types.contains(type) ? code + ": refused" : null;
+        assertErrorCode(ErrorCode.COMMIT_UNKNOWN, update::run);
+        assertErrorCode(ErrorCode.valueOf(code), update::run);
+      }
+    }
+  }
+
+  @Test
   void refusesUpdateThatReachedNoGateway() throws IOException {
     cluster.gateways.get(0).proxy.close();
     ClientOptions options =

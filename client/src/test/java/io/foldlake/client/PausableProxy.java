@@ -5,10 +5,12 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A loopback TCP proxy that can stop forwarding without closing connections, like a paused process.
@@ -18,6 +20,8 @@ final class PausableProxy implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private volatile boolean isPaused;
+  private volatile List<Socket> delayedSockets = List.of();
+  private volatile long delayEndNanos;
 
   PausableProxy(int targetPort) throws IOException {
     var unused =
@@ -44,6 +48,12 @@ final class PausableProxy implements AutoCloseable {
     isPaused = true;
   }
 
+  /** Holds back the bytes of the current connections, as their full buffers do on a slow link. */
+  void delayConnections(Duration delay) {
+    delayEndNanos = System.nanoTime() + delay.toNanos();
+    delayedSockets = List.copyOf(sockets);
+  }
+
   void closeConnections() {
     for (Socket socket : sockets) {
       try {
@@ -54,12 +64,16 @@ final class PausableProxy implements AutoCloseable {
     }
   }
 
-  private boolean forwardBytes(Socket source, Socket target) throws IOException {
+  private boolean forwardBytes(Socket source, Socket target)
+      throws IOException, InterruptedException {
     target.setTcpNoDelay(true);
     byte[] buffer = new byte[65536];
     for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
       if (isPaused) {
         return false;
+      }
+      if (delayedSockets.contains(source)) {
+        TimeUnit.NANOSECONDS.sleep(delayEndNanos - System.nanoTime());
       }
       target.getOutputStream().write(buffer, 0, length);
     }

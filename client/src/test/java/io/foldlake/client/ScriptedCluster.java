@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.flight.Action;
@@ -110,6 +111,9 @@ final class ScriptedCluster implements AutoCloseable {
   /** Selects, by their type, the actions that end without a reply. */
   volatile Predicate<String> isActionLost = type -> false;
 
+  /** Returns the error message for an action of a type, or null to answer it. */
+  volatile UnaryOperator<String> findActionError = type -> null;
+
   /** The reply to {@code locate_buckets}, as indexes of {@link #gateways}. */
   volatile List<Integer> bucketOwners = List.of();
 
@@ -190,6 +194,11 @@ final class ScriptedCluster implements AutoCloseable {
         listener.onError(CallStatus.UNAVAILABLE.toRuntimeException());
         return;
       }
+      String error = findActionError.apply(action.getType());
+      if (error != null) {
+        listener.onError(CallStatus.INTERNAL.withDescription(error).toRuntimeException());
+        return;
+      }
       listener.onNext(
           new Result(
               switch (action.getType()) {
@@ -223,6 +232,7 @@ final class ScriptedCluster implements AutoCloseable {
                                     "alive",
                                     true))
                             .toList());
+                case "set_consumer" -> Json.encodeObject("applied", true, "version", 1);
                 default ->
                     Json.encodeObject(
                         "table",
@@ -233,6 +243,8 @@ final class ScriptedCluster implements AutoCloseable {
                         7,
                         "bucket_count",
                         4,
+                        "columns",
+                        List.of(Map.of("name", "id", "type", "int64")),
                         "primary_key",
                         List.of("id"));
               }));
