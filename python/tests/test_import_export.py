@@ -121,3 +121,14 @@ def test_applies_deletes_and_refuses_a_missing_column(run_command, table, tmp_pa
 
     assert "value" in result.stderr and "No row was committed." in result.stderr
     assert read_rows(table).to_pylist() == [{"id": 2, "value": None}]
+
+
+def test_does_not_advise_repeating_a_failed_import_into_a_sum(client, run_command, tmp_path):
+    options = {"merge_rule": "aggregation", "aggregate.total": "sum"}
+    table = client.create_table("failed_sums", {"id": [0], "total": [0]}, "id", options=options)
+    (tmp_path / "rows.csv").write_text("id,total\n" + "1,1\n" * 70_000 + "1,text\n")
+
+    message = run_command("import", table.name, "rows.csv").stderr
+
+    assert f"The first {table.get_row(1)['total']} rows" in message
+    assert "The table sums its rows, so import only the remaining ones." in message

@@ -130,3 +130,14 @@ def test_refuses_a_snapshot_id_of_a_dropped_table_in_every_call(table, successor
                 call(snapshot_id)
         call(f"{successor.table_id}:1")
     assert successor.scan_rows().to_arrow()["id"].to_pylist() == [11]
+
+
+def test_refuses_a_snapshot_id_of_a_dropped_table_in_commands(run_command, table, successor):
+    for arguments in [
+        ("scan", successor.name, "--snapshot-id=2"),
+        ("restore", successor.name, f"--snapshot-id={table.table_id}:3"),
+        ("tag", "create", successor.name, "saved", "2"),
+    ]:
+        assert "TABLE_NOT_FOUND" in run_command(*arguments).stderr
+    result = run_command("scan", successor.name, f"--snapshot-id={successor.table_id}:1", "--format=json")
+    assert [row["id"] for row in json.loads(result.stdout)] == [11]

@@ -118,7 +118,11 @@ class ImportValuesTest extends RunningClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"adaptive", "isostring", "structured", "nanoseconds", "connect"})
   void decodesEveryTypeInEveryTimePrecisionMode(String mode) throws IOException {
-    FileImport.Result result = importFile(mode, TYPE_EVENTS.resolve(mode + ".jsonl"), ALL_EVENTS);
+    Path events = TYPE_EVENTS.resolve(mode + ".jsonl");
+    assertThatThrownBy(() -> importFile(mode, events, ALL_EVENTS))
+        .hasMessageContainingAll("line=4 column=day", "--clamp-infinity");
+    FileImport.Result result =
+        importFile(mode, events, new DebeziumOptions(List.of(), null, true, false));
 
     assertThat(result.columnTypes())
         .containsEntry("day", "date32")
@@ -246,6 +250,38 @@ class ImportValuesTest extends RunningClusterTest {
         .hasMessageContaining("has imported rows of several source tables");
 
     assertThat(readColumn("separate", "id")).containsExactly("2", "3");
+  }
+
+  @Test
+  void refusesATruncateOfRowsFromBeforeTheSourceWasRecorded() throws IOException {
+    importLines("unrecorded", null, "id,value", "1,west");
+    String truncate = buildTableEvent('t', "east", "crates", 0);
+    String insert = buildTableEvent('c', "east", "crates", 2);
+    assertThatThrownBy(() -> importLines("unrecorded", ALL_EVENTS, truncate))
+        .hasMessageContaining("--truncate-unknown-rows");
+    assertThatThrownBy(() -> importLines("unrecorded", ALL_EVENTS, insert, truncate))
+        .hasMessageContaining("--truncate-unknown-rows");
+    assertThat(readColumn("unrecorded", "id")).containsExactly("1", "2");
+
+    importLines("unrecorded", new DebeziumOptions(List.of(), null, false, true), truncate);
+    assertThat(readColumn("unrecorded", "id")).isEmpty();
+  }
+
+  @Test
+  void refusesAnInfiniteTimestamp() {
+    createTable("infinite", BERLIN_MICROS);
+    for (String event :
+        List.of(
+            buildEvent(1, "ZonedTimestamp", "'-infinity'", ""),
+            buildEvent(1, "MicroTimestamp", "9223372036854775807", ""),
+            buildEvent(
+                1,
+                "StructuredTimestamp",
+                "{'hour':null,'specialValue':'POSITIVE_INFINITY'}",
+                ""))) {
+      assertThatThrownBy(() -> importLines("infinite", ALL_EVENTS, event))
+          .hasMessageContaining("--clamp-infinity");
+    }
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableWriter;
 import io.foldlake.client.WriterState;
-import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
@@ -65,11 +63,12 @@ final class BackupLoader {
           kind,
           index -> verifyFile(kind.getPath(directory, index), manifest.getParts(kind).get(index)));
     }
-    boolean hasWriters = manifest.writers().rowCount() > 0;
+    boolean hasWriters = manifest.formatVersion() > 1;
     if (hasWriters) {
       verifyFile(BackupManifest.getWritersPath(directory), manifest.writers());
     }
-    Table table = openTarget(tableName, readSchema(PartKind.ROWS));
+    Table table =
+        new BackupTarget(client, manifest).openTable(tableName, readSchema(PartKind.ROWS));
     Map<PartKind, RowDigest> digests = new EnumMap<>(PartKind.class);
     for (PartKind kind : PartKind.values()) {
       if (!manifest.getParts(kind).isEmpty()) {
@@ -77,6 +76,12 @@ final class BackupLoader {
         processParts(kind, partIndex -> loadPart(table, kind, partIndex, digest));
         digests.put(kind, digest);
       }
+    }
+    long rowCount = requireNonNull(digests.get(PartKind.ROWS)).getRowCount();
+    if (rowCount != manifest.countRows()) {
+      throw new CommandFailure(
+          "backup.json is damaged: it has row_count=%d, but the files have row_count=%d; table=%s is not verified"
+              .formatted(manifest.countRows(), rowCount, tableName));
     }
     if (hasWriters) {
       loadWriters(table);
@@ -151,30 +156,6 @@ final class BackupLoader {
     return new ArrowStreamReader(
         new ZstdInputStream(Files.newInputStream(kind.getPath(directory, partIndex))),
         client.getAllocator());
-  }
-
-  private boolean hasCommitOfBackup(Table table, PartKind kind) {
-    return IntStream.range(0, manifest.getParts(kind).size())
-        .anyMatch(index -> table.describeWriter(manifest.getWriterId(kind, index)).sequence() > 0);
-  }
-
-  private Table openTarget(String tableName, Schema schema) {
-    try {
-      return client.createRestoredTable(
-          tableName, schema, manifest.primaryKey(), manifest.bucketCount(), manifest.options());
-    } catch (FoldlakeException e) {
-      if (e.getCode() != ErrorCode.TABLE_EXISTS) {
-        throw e;
-      }
-      Table table = client.openTable(tableName);
-      if (Stream.of(PartKind.values()).noneMatch(kind -> hasCommitOfBackup(table, kind))) {
-        throw new FoldlakeException(
-            ErrorCode.TABLE_EXISTS,
-            "table=%s exists and has no rows of this backup; drop it, or choose another --table"
-                .formatted(tableName));
-      }
-      return table;
-    }
   }
 
   private void loadPart(Table table, PartKind kind, int partIndex, RowDigest digest)

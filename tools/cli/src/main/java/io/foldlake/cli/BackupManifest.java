@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * The content of {@code backup.json}, which {@code docs/formats/backup.md} specifies. It is written
@@ -27,11 +28,16 @@ record BackupManifest(
     List<String> primaryKey,
     int bucketCount,
     Map<String, String> options,
+    List<AddedColumn> addedColumns,
     List<Part> parts,
     List<Part> deletedKeyParts,
     Part writers) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   private static final String FILE_NAME = "backup.json";
+  private static final String CHECKSUM_FIELD = "sha256";
+
+  /** A column that the table was not created with, so that upserts can omit it. */
+  record AddedColumn(String name, String type) {}
 
   /** One file of rows, deleted keys or writers. */
   record Part(long rowCount, String sha256) {}
@@ -79,15 +85,29 @@ record BackupManifest(
           directory, FILE_NAME);
     }
     try {
-      JsonNode content = Printer.MAPPER.readTree(path.toFile());
+      if (!(Printer.MAPPER.readTree(path.toFile()) instanceof ObjectNode content)) {
+        throw FoldlakeException.invalidArgument("%s is damaged: it is not a JSON object", path);
+      }
       int version = content.path("format_version").asInt();
-      if (version == 1 && content instanceof ObjectNode fields) {
-        fields.putArray("deleted_key_parts");
-        fields.putObject("writers").put("row_count", 0).put("sha256", "");
-      } else if (version != FORMAT_VERSION) {
+      if (version < 1 || version > FORMAT_VERSION) {
         throw FoldlakeException.invalidArgument(
             "%s has format_version=%s; this release reads up to format_version=%d",
             path, content.path("format_version"), FORMAT_VERSION);
+      }
+      String checksum = content.path(CHECKSUM_FIELD).asText();
+      content.remove(CHECKSUM_FIELD);
+      // Damage can also lower the version.
+      if ((version >= 3 || !checksum.isEmpty()) && !checksum.equals(computeChecksum(content))) {
+        throw FoldlakeException.invalidArgument(
+            "%s is damaged: its content does not have sha256=%s; nothing was restored",
+            path, checksum);
+      }
+      if (version < 2) {
+        content.putArray("deleted_key_parts");
+        content.putObject("writers").put("row_count", 0).put("sha256", "");
+      }
+      if (version < 3) {
+        content.putArray("added_columns");
       }
       return Printer.MAPPER
           .readerFor(BackupManifest.class)
@@ -98,11 +118,17 @@ record BackupManifest(
     }
   }
 
+  private static String computeChecksum(JsonNode content) {
+    return DigestUtils.sha256Hex(content.toString());
+  }
+
   void writeManifest(Path directory) throws IOException {
+    ObjectNode content = Printer.MAPPER.valueToTree(this);
+    content.put(CHECKSUM_FIELD, computeChecksum(content));
     Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
     Files.writeString(
         temporaryPath,
-        Printer.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        Printer.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
     syncFile(temporaryPath);
     syncFile(directory);
     Files.move(temporaryPath, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);

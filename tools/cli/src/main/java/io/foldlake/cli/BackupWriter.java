@@ -13,10 +13,12 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -66,6 +68,7 @@ final class BackupWriter {
             description.primaryKey(),
             description.bucketCount(),
             description.options(),
+            listAddedColumns(description),
             writeParts(PartKind.ROWS, snapshotId, description),
             description.options().containsKey("version_column")
                 ? writeParts(PartKind.DELETED_KEYS, snapshotId, description)
@@ -73,6 +76,17 @@ final class BackupWriter {
             writeWriters(snapshotId));
     manifest.writeManifest(directory);
     return manifest;
+  }
+
+  private List<BackupManifest.AddedColumn> listAddedColumns(TableDescription description) {
+    Set<Integer> initialFieldIds =
+        table.describeTable(0).columns().stream()
+            .map(TableDescription.ColumnDescription::fieldId)
+            .collect(Collectors.toSet());
+    return description.columns().stream()
+        .filter(column -> !initialFieldIds.contains(column.fieldId()))
+        .map(column -> new BackupManifest.AddedColumn(column.name(), column.type()))
+        .toList();
   }
 
   private List<BackupManifest.Part> writeParts(

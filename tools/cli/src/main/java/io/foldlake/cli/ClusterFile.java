@@ -21,9 +21,15 @@ import org.jspecify.annotations.Nullable;
  * @param coordinatorCount the number of leading nodes that are coordinators, fixed at the first
  *     start
  * @param memory the memory limit of each node, such as {@code 4g}
+ * @param objectStore the store with which nodes last became ready, or null for the file service
  */
 record ClusterFile(
-    int basePort, int replicas, int coordinatorCount, String memory, List<Node> nodes) {
+    int basePort,
+    int replicas,
+    int coordinatorCount,
+    String memory,
+    @Nullable String objectStore,
+    List<Node> nodes) {
   /**
    * A node and the process that was last started for it; {@code pid} is null before its first
    * start.
@@ -39,6 +45,10 @@ record ClusterFile(
           .filter(process ->
               process.info().commandLine().orElse("").contains(" --data-dir " + dataDir + " "));
     }
+  }
+
+  ClusterFile withObjectStore(String url) {
+    return new ClusterFile(basePort, replicas, coordinatorCount, memory, url, nodes);
   }
 
   static Optional<ClusterFile> findFile(Path directory) throws IOException {

@@ -169,6 +169,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         previous == null ? Math.min(MAX_COORDINATOR_COUNT, count) : previous.coordinatorCount(),
         Objects.requireNonNullElse(
             memory, previous == null ? shareMebibytes + "m" : previous.memory()),
+        previous == null ? null : previous.objectStore(),
         nodes);
   }
 }

@@ -40,6 +40,7 @@ final class ClusterStarter {
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int REPORTED_LOG_LINE_COUNT = 15;
+  private static final String OBJECT_STORE_VARIABLE = "FOLDLAKE_OBJECT_STORE";
   private static final String CHECK_TABLE = "foldlake_startup_check";
 
   private final Path directory;
@@ -75,6 +76,11 @@ final class ClusterStarter {
     List<String> endpoints = cluster.listInitialEndpoints();
     try (FoldlakeClient client = connectClient(endpoints, Duration.ofSeconds(3))) {
       awaitCondition(() -> checkCommit(client));
+    }
+    // The coordinator has accepted the started nodes, so this is the cluster's store.
+    String objectStore = System.getenv(OBJECT_STORE_VARIABLE);
+    if (objectStore != null && !commands.isEmpty()) {
+      cluster.withObjectStore(objectStore).writeFile(directory);
     }
     return commands.size();
   }
@@ -146,6 +152,9 @@ final class ClusterStarter {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath(node).toFile()));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    if (cluster.objectStore() != null) {
+      builder.environment().putIfAbsent(OBJECT_STORE_VARIABLE, cluster.objectStore());
+    }
     Process process = builder.start();
     process.getOutputStream().close();
     ClusterFile.Node started =

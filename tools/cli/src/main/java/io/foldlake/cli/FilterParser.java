@@ -10,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FloatingPointVector;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 
@@ -67,8 +68,17 @@ final class FilterParser {
   /** Converts text to the type of the vector. Single quotes around the text are dropped. */
   private static Object parseValue(String text, FieldVector vector) {
     boolean isQuoted = text.length() >= 2 && text.startsWith("'") && text.endsWith("'");
+    String value = isQuoted ? text.substring(1, text.length() - 1) : text;
     vector.reset();
-    ArrowValues.writeValue(vector, 0, isQuoted ? text.substring(1, text.length() - 1) : text);
+    try {
+      ArrowValues.writeValue(vector, 0, value);
+    } catch (FoldlakeException e) {
+      // The server compares a number that has more digits than the column.
+      if (vector instanceof FloatingPointVector && e.getCause() instanceof ArithmeticException) {
+        return value;
+      }
+      throw e;
+    }
     return requireNonNull(ArrowValues.readValue(vector, 0));
   }
 }

@@ -114,6 +114,17 @@ final class ImportCommand extends ClientCommand {
           "For decimals in change events without a schema: string, or precise if each column has the source's scale.")
   DebeziumOptions.@Nullable DecimalMode decimalMode;
 
+  @Option(
+      names = "--clamp-infinity",
+      description = "Store an infinite date or timestamp of a change event as a distant one.")
+  boolean clampsInfinity;
+
+  @Option(
+      names = "--truncate-unknown-rows",
+      description =
+          "Let a truncate event also delete rows from before the table recorded its source.")
+  boolean truncatesUnknownRows;
+
   private boolean isDebezium;
 
   /** Takes the input format out of {@code --format}, which otherwise selects the output format. */
@@ -142,9 +153,11 @@ final class ImportCommand extends ClientCommand {
     if (!isDebezium
         && (file.equals(ImportOptions.STANDARD_INPUT)
             || !sourceTables.isEmpty()
-            || decimalMode != null)) {
+            || decimalMode != null
+            || clampsInfinity
+            || truncatesUnknownRows)) {
       throw FoldlakeException.invalidArgument(
-          "standard input, --source-table and --decimal-mode need --format debezium-json; for other formats give a FILE");
+          "standard input, --source-table, --decimal-mode, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
     }
     ImportOptions options =
         new ImportOptions(
@@ -159,7 +172,10 @@ final class ImportCommand extends ClientCommand {
             leadingApostrophe,
             tableOptions,
             bucketCount,
-            isDebezium ? new DebeziumOptions(sourceTables, decimalMode) : null);
+            isDebezium
+                ? new DebeziumOptions(
+                    sourceTables, decimalMode, clampsInfinity, truncatesUnknownRows)
+                : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);
     // A hook also reports after an interruption, and after the error of a failed import is printed.

@@ -27,9 +27,7 @@ abstract class SingleTableCommand extends ClientCommand {
     if (text.matches("[0-9]{4}-.*")) {
       return table.findPosition(parseTime(text)).snapshotId();
     }
-    ChangelogPosition position = ChangelogPosition.parsePosition(text);
-    table.checkPosition(position);
-    return position.snapshotId();
+    return table.resolvePosition(ChangelogPosition.parsePosition(text));
   }
 
   private static Instant parseTime(String text) {

@@ -1,14 +1,18 @@
 package io.foldlake.cli;
 
 import io.foldlake.client.Table;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.FoldlakeException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that name a snapshot. */
 final class SnapshotSelection {
-  @Option(names = "--snapshot-id", paramLabel = "ID", description = "A snapshot, by its id.")
-  @Nullable Long snapshotId;
+  @Option(
+      names = "--snapshot-id",
+      paramLabel = "[TABLE_ID:]ID",
+      description = "A snapshot, by its id.")
+  @Nullable String snapshotId;
 
   @Option(names = "--tag", paramLabel = "TAG", description = "A snapshot, by its tag.")
   @Nullable String tag;
@@ -17,8 +21,15 @@ final class SnapshotSelection {
   @Nullable Long findSnapshotId(Table table) {
     if (tag != null && snapshotId != null) {
       throw FoldlakeException.invalidArgument(
-          "give --tag=%s or --snapshot-id=%d, not both", tag, snapshotId);
+          "give --tag=%s or --snapshot-id=%s, not both", tag, snapshotId);
     }
-    return tag == null ? snapshotId : Long.valueOf(table.getTaggedSnapshotId(tag));
+    return tag == null
+        ? parseSnapshotId(table, snapshotId)
+        : Long.valueOf(table.getTaggedSnapshotId(tag));
+  }
+
+  /** Throws TABLE_NOT_FOUND if another table can have issued the id. Returns null for null. */
+  static @Nullable Long parseSnapshotId(Table table, @Nullable String text) {
+    return text == null ? null : table.resolvePosition(ChangelogPosition.parsePosition(text));
   }
 }

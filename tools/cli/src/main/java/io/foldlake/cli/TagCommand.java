@@ -23,12 +23,13 @@ final class TagCommand {
     @Parameters(
         index = "2",
         arity = "0..1",
-        paramLabel = "SNAPSHOT_ID",
+        paramLabel = "[TABLE_ID:]SNAPSHOT_ID",
         description = "Default: the latest.")
-    @Nullable Long snapshotId;
+    @Nullable String position;
 
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
+      Long snapshotId = SnapshotSelection.parseSnapshotId(table, position);
       long taggedId = snapshotId != null ? snapshotId : table.describeTable().snapshotId();
       table.createTag(tag, taggedId);
       printer.printResult(

@@ -16,13 +16,15 @@ import picocli.CommandLine.Option;
 final class VerifyCommand extends SingleTableCommand {
   @Option(
       names = "--base-snapshot-id",
-      paramLabel = "ID",
+      paramLabel = "[TABLE_ID:]ID",
       description = "Fold the changes after this snapshot. Default: the oldest retained.")
-  @Nullable Long baseSnapshotId;
+  @Nullable String baseSnapshotId;
 
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
-    TableVerifier.Report report = new TableVerifier(table).verifyTable(baseSnapshotId);
+    TableVerifier.Report report =
+        new TableVerifier(table)
+            .verifyTable(SnapshotSelection.parseSnapshotId(table, baseSnapshotId));
     printer.printResult(
         report,
         report.verified()

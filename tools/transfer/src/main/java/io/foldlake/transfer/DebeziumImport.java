@@ -52,23 +52,20 @@ final class DebeziumImport {
     this.table = table;
     this.commits = commits;
     this.allocator = allocator;
-    sourceRegistry = new SourceRegistry(table, commits);
+    sourceRegistry = new SourceRegistry(table, commits, debezium.truncatesUnknownRows());
     converter =
         new TextConverter(
             table,
             Map.of(),
             FileFormat.JSONL,
-            _ -> ValueParser.createPlainParser(options.dateOrder()),
+            _ -> ValueParser.createPlainParser(options.dateOrder(), options.decimalMark()),
             allocator);
     List<Field> fields = table.getSchema().getFields();
     columnNames = fields.stream().map(Field::getName).toList();
     recordNames =
         Stream.concat(columnNames.stream(), Stream.of(ColumnNames.OPERATION_COLUMN)).toList();
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
-    decoders =
-        fields.stream()
-            .map(field -> new DebeziumValues(field.getType(), debezium.decimalMode()))
-            .toList();
+    decoders = fields.stream().map(field -> new DebeziumValues(field, debezium)).toList();
     unavailableValues = new UnavailableValues(columnNames, keyIndexes, this::lookUpRows);
   }
 

@@ -8,8 +8,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceTables the tables whose events are imported; empty if the input has only one
  * @param decimalMode for events without a schema; null accepts only unambiguous decimal text
+ * @param clampsInfinity whether an infinite date or timestamp becomes a distant one, or is refused
+ * @param truncatesUnknownRows whether a truncate may delete rows whose source table is not recorded
  */
-public record DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
+public record DebeziumOptions(
+    List<String> sourceTables,
+    @Nullable DecimalMode decimalMode,
+    boolean clampsInfinity,
+    boolean truncatesUnknownRows) {
+  public DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
+    this(sourceTables, decimalMode, false, false);
+  }
+
   /** The values of Debezium's {@code decimal.handling.mode} that give JSON strings. */
   public enum DecimalMode {
     /** Base64 without a scale. It states that each column has the scale of its source. */

@@ -34,6 +34,9 @@ final class DebeziumTimes {
   private static final Set<String> INFINITY_TEXTS =
       Set.of("infinity", "-infinity", "+292278994-08-16T23:00:00Z", "-292275055-05-16T23:00:00Z");
 
+  private static final Set<String> INFINITE_DATE_TEXTS =
+      Set.of("+5877611-06-21Z", "-5877611-06-22Z");
+
   /** A time before the year 2243, read in a unit that is 1,000 times too small, is below this. */
   private static final Duration MIN_LIKELY_TIME = Duration.ofDays(100);
 
@@ -44,16 +47,18 @@ final class DebeziumTimes {
       LocalDate.of(10_000, 1, 1).toEpochSecond(LocalTime.MIDNIGHT, ZoneOffset.UTC);
 
   private final ArrowType type;
+  private final boolean clampsInfinity;
   private volatile boolean isUnitEvident;
 
-  DebeziumTimes(ArrowType type) {
+  DebeziumTimes(ArrowType type, boolean clampsInfinity) {
+    this.clampsInfinity = clampsInfinity;
     this.type = type;
   }
 
   /** Decodes a number of the logical type {@code typeName}, which need not be temporal. */
   String decodeInteger(long value, String typeName) {
     return switch (typeName) {
-      case CONNECT + "Date", TIME + "Date" -> LocalDate.ofEpochDay(value).toString();
+      case CONNECT + "Date", TIME + "Date" -> formatDate(value);
       case CONNECT + "Timestamp", TIME + "Timestamp" ->
           formatTimestamp(value, TimeUnit.MILLISECOND);
       case TIME + "MicroTimestamp" -> formatTimestamp(value, TimeUnit.MICROSECOND);
@@ -68,7 +73,7 @@ final class DebeziumTimes {
   /** Decodes a number without a schema by the column's type. */
   String decodeUntypedInteger(long value) {
     if (type instanceof ArrowType.Date) {
-      return LocalDate.ofEpochDay(value).toString();
+      return formatDate(value);
     }
     if (!(type instanceof ArrowType.Timestamp timestamp)) {
       return Long.toString(value);
@@ -91,6 +96,11 @@ final class DebeziumTimes {
   String decodeText(String text, @Nullable String typeName) {
     if (type instanceof ArrowType.Timestamp && INFINITY_TEXTS.contains(text)) {
       return formatInfinity(text.startsWith("-") ? NEGATIVE_INFINITY : POSITIVE_INFINITY);
+    }
+    boolean isIsoType = typeName != null && typeName.startsWith(TIME + "Iso");
+    if ((isIsoType || type instanceof ArrowType.Date || type instanceof ArrowType.Timestamp)
+        && (INFINITY_TEXTS.contains(text) || INFINITE_DATE_TEXTS.contains(text))) {
+      checkInfinityIsClamped();
     }
     // The mode isostring appends a Z to values that have no time zone.
     boolean isLocal =
@@ -120,8 +130,7 @@ final class DebeziumTimes {
           };
       return value.has("hour")
           ? formatInfinity(isPositive ? POSITIVE_INFINITY : NEGATIVE_INFINITY)
-          : LocalDate.ofEpochDay(isPositive ? POSITIVE_INFINITY_DAYS : NEGATIVE_INFINITY_DAYS)
-              .toString();
+          : formatDate(isPositive ? POSITIVE_INFINITY_DAYS : NEGATIVE_INFINITY_DAYS);
     }
     String date =
         value.has("year")
@@ -146,6 +155,20 @@ final class DebeziumTimes {
             : "");
   }
 
+  private String formatDate(long epochDay) {
+    if (epochDay == POSITIVE_INFINITY_DAYS || epochDay == NEGATIVE_INFINITY_DAYS) {
+      checkInfinityIsClamped();
+    }
+    return LocalDate.ofEpochDay(epochDay).toString();
+  }
+
+  private void checkInfinityIsClamped() {
+    if (!clampsInfinity) {
+      throw new IllegalArgumentException(
+          "it is infinite, which no date or timestamp holds; give --clamp-infinity to store a distant one");
+    }
+  }
+
   private String formatTimestamp(long value, TimeUnit unit) {
     return isInfinite(value)
         ? formatInfinity(value)
@@ -161,6 +184,7 @@ final class DebeziumTimes {
 
   /** Returns a time at the end of the column's range, or of the range of microseconds. */
   private String formatInfinity(long value) {
+    checkInfinityIsClamped();
     TimeUnit unit =
         type instanceof ArrowType.Timestamp timestamp ? timestamp.getUnit() : TimeUnit.MICROSECOND;
     LocalDateTime time =

@@ -5,16 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.foldlake.transfer.DebeziumOptions.DecimalMode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +55,17 @@ final class DebeziumValues {
   private volatile @Nullable DecimalMode decimalMode;
   private final DebeziumTimes times;
 
-  DebeziumValues(ArrowType type, @Nullable DecimalMode decimalMode) {
-    this.type = type;
-    times = new DebeziumTimes(type);
-    this.decimalMode = decimalMode;
+  /** Of the element of a list, the fields of a struct, or the key and the value of a map. */
+  private final SequencedMap<String, DebeziumValues> childDecoders = new LinkedHashMap<>();
+
+  DebeziumValues(Field column, DebeziumOptions options) {
+    type = column.getType();
+    times = new DebeziumTimes(type, options.clampsInfinity());
+    decimalMode = options.decimalMode();
+    Field parent = type instanceof ArrowType.Map ? column.getChildren().getFirst() : column;
+    for (Field child : parent.getChildren()) {
+      childDecoders.put(child.getName(), new DebeziumValues(child, options));
+    }
   }
 
   /** Returns whether a decoded value stands for an unchanged TOAST value of PostgreSQL. */
@@ -71,6 +85,10 @@ final class DebeziumValues {
       return null;
     }
     String typeName = field == null ? null : field.path("name").asText();
+    if (value.isContainerNode() && !childDecoders.isEmpty()) {
+      String text = value.toString();
+      return isUnavailable(text) ? text : decodePart(value, field).toString();
+    }
     if (value.isContainerNode()) {
       return decodeContainer(value, field, typeName);
     }
@@ -83,6 +101,80 @@ final class DebeziumValues {
           : times.decodeInteger(value.asLong(), typeName);
     }
     return value.asText();
+  }
+
+  /** Decodes each part of a nested value as a column. {@link ValueParser} refuses a wrong shape. */
+  private JsonNode decodePart(JsonNode value, @Nullable JsonNode field) {
+    if (childDecoders.isEmpty()) {
+      String text = decodeValue(value, field);
+      return text == null ? value : TextNode.valueOf(text);
+    }
+    if (type instanceof ArrowType.List && value.isArray()) {
+      DebeziumValues decoder = childDecoders.sequencedValues().getFirst();
+      ArrayNode elements = JsonNodeFactory.instance.arrayNode();
+      value.forEach(element -> elements.add(decoder.decodePart(element, findPart(field, "items"))));
+      return elements;
+    }
+    if (type instanceof ArrowType.Struct && value.isObject()) {
+      ObjectNode fields = JsonNodeFactory.instance.objectNode();
+      for (Map.Entry<String, JsonNode> entry : value.properties()) {
+        DebeziumValues decoder = childDecoders.get(entry.getKey());
+        fields.set(
+            entry.getKey(),
+            decoder == null
+                ? entry.getValue()
+                : decoder.decodePart(entry.getValue(), findField(field, entry.getKey())));
+      }
+      return fields;
+    }
+    return type instanceof ArrowType.Map && value.isContainerNode()
+        ? decodeMap(value, field)
+        : value;
+  }
+
+  /**
+   * Kafka Connect writes a map as an object, or as an array of pairs unless its keys are strings.
+   */
+  private JsonNode decodeMap(JsonNode value, @Nullable JsonNode field) {
+    List<Map.Entry<JsonNode, JsonNode>> pairs = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> entry : value.properties()) {
+      pairs.add(Map.entry(TextNode.valueOf(entry.getKey()), entry.getValue()));
+    }
+    for (JsonNode pair : value.isArray() ? value : List.<JsonNode>of()) {
+      if (pair.size() != 2) {
+        throw new IllegalArgumentException("an entry of the map is not a key and a value");
+      }
+      pairs.add(
+          pair.isArray()
+              ? Map.entry(pair.required(0), pair.required(1))
+              : Map.entry(pair.required("key"), pair.required("value")));
+    }
+    JsonNode item = findPart(field, "items");
+    JsonNode keyField = item == null ? findPart(field, "keys") : findField(item, "key");
+    JsonNode valueField = item == null ? findPart(field, "values") : findField(item, "value");
+    ArrayNode entries = JsonNodeFactory.instance.arrayNode();
+    for (Map.Entry<JsonNode, JsonNode> pair : pairs) {
+      ObjectNode entry = entries.addObject();
+      var keys = childDecoders.firstEntry();
+      var values = childDecoders.lastEntry();
+      entry.set(keys.getKey(), keys.getValue().decodePart(pair.getKey(), keyField));
+      entry.set(values.getKey(), values.getValue().decodePart(pair.getValue(), valueField));
+    }
+    return entries;
+  }
+
+  private static @Nullable JsonNode findPart(@Nullable JsonNode schema, String name) {
+    return schema == null ? null : schema.get(name);
+  }
+
+  /** Returns the schema of a property of an object, which is a struct or a map. */
+  private static @Nullable JsonNode findField(@Nullable JsonNode schema, String name) {
+    for (JsonNode field : schema == null ? List.<JsonNode>of() : schema.path("fields")) {
+      if (field.path("field").asText().equals(name)) {
+        return field;
+      }
+    }
+    return findPart(schema, "values");
   }
 
   private String decodeContainer(

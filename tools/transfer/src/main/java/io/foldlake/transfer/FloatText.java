@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
+import io.foldlake.common.ExactText;
 import java.math.BigDecimal;
 import java.math.MathContext;
 
@@ -47,13 +48,13 @@ final class FloatText {
     return isShort(number, SAFE_DOUBLE_DIGIT_COUNT)
         || isClearlyShortest(number, value)
         || Double.toString(value).equals(number)
-        || matchesLastDigit(number, value);
+        || ExactText.matchesLastDigit(number, value);
   }
 
   static boolean isFloatText(String number, float value) {
     return isShort(number, SAFE_FLOAT_DIGIT_COUNT)
         || Float.toString(value).equals(number)
-        || matchesLastDigit(number, value);
+        || ExactText.matchesLastDigit(number, value);
   }
 
   private static boolean isShort(String number, int maxDigitCount) {
@@ -93,13 +94,5 @@ final class FloatText {
     double lastDigit = (double) (digits % 10) + error;
     return Math.abs(error) < 0.5 - ERROR_MARGIN
         && Math.min(lastDigit, 10 - lastDigit) > Math.ulp(value) / 2 * scale + ERROR_MARGIN;
-  }
-
-  private static boolean matchesLastDigit(String number, double value) {
-    if (!Double.isFinite(value)) {
-      return false;
-    }
-    BigDecimal decimal = new BigDecimal(number).stripTrailingZeros();
-    return new BigDecimal(value).subtract(decimal).abs().compareTo(decimal.ulp()) < 0;
   }
 }

@@ -38,7 +38,10 @@ final class JsonLinesSource implements TextSource {
     MAPPER
         .getFactory()
         .setStreamReadConstraints(
-            StreamReadConstraints.builder().maxStringLength(48 << 20).build());
+            StreamReadConstraints.builder()
+                .maxStringLength(48 << 20)
+                .maxNameLength(48 << 20)
+                .build());
   }
 
   private final TextFile file;

@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
@@ -170,7 +171,15 @@ final class ParquetSource {
   private int chooseBatchRowCount() {
     long rowBytes = (long) Long.BYTES * file.getFileSchema().getColumnCount();
     for (RowGroup group : file.getFileMetaData().rowGroups()) {
-      rowBytes = Math.max(rowBytes, group.totalByteSize() / Math.max(1, group.numRows()));
+      long groupBytes = 0;
+      for (ColumnChunk chunk : group.columns()) {
+        // A dictionary or a run encodes any number of values in a few bytes.
+        groupBytes +=
+            Math.max(
+                chunk.metaData().totalUncompressedSize(),
+                Long.BYTES * chunk.metaData().numValues());
+      }
+      rowBytes = Math.max(rowBytes, groupBytes / Math.max(1, group.numRows()));
     }
     return Math.clamp(MAX_BATCH_BYTES / rowBytes, 1, MAX_BATCH_ROW_COUNT);
   }

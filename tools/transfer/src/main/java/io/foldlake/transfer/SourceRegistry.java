@@ -16,11 +16,16 @@ final class SourceRegistry {
   private static final String WRITER_ID = "debezium-import";
   private static final String SEVERAL_SOURCES = "several source tables";
 
+  /** Begins the position of a source whose first rows found the table empty. */
+  private static final String SOLE_SOURCE_PREFIX = "only ";
+
   private final Table table;
   private final ImportCommits commits;
+  private final boolean truncatesUnknownRows;
   private WriterDescription registration;
 
-  SourceRegistry(Table table, ImportCommits commits) {
+  SourceRegistry(Table table, ImportCommits commits, boolean truncatesUnknownRows) {
+    this.truncatesUnknownRows = truncatesUnknownRows;
     this.table = table;
     this.commits = commits;
     registration = table.describeWriter(WRITER_ID);
@@ -50,8 +55,12 @@ final class SourceRegistry {
     String stored = registration.sourcePosition();
     String position = stored;
     for (String sourceTable : sourceTables) {
-      String own = formatPosition(sourceTable);
-      position = position == null || position.equals(own) ? own : SEVERAL_SOURCES;
+      if (position == null) {
+        boolean isEmpty = table.describeTable().rowCount() == 0;
+        position = (isEmpty ? SOLE_SOURCE_PREFIX : "") + formatPosition(sourceTable);
+      } else if (!namesSource(position, sourceTable)) {
+        position = SEVERAL_SOURCES;
+      }
     }
     return position == null || position.equals(stored) ? null : position;
   }
@@ -60,14 +69,31 @@ final class SourceRegistry {
     return "source_table=" + sourceTable;
   }
 
-  /** Throws INVALID_ARGUMENT if the table has had rows of another source than that of the event. */
+  private static boolean namesSource(String position, String sourceTable) {
+    String own = formatPosition(sourceTable);
+    return position.equals(own) || position.equals(SOLE_SOURCE_PREFIX + own);
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if the table can have rows of another source than that of the event.
+   */
   void checkTruncate(DebeziumEvent event) {
-    String stored = table.describeWriter(WRITER_ID).sourcePosition();
-    if (stored != null && !stored.equals(formatPosition(event.sourceTable()))) {
+    WriterDescription current = table.describeWriter(WRITER_ID);
+    String stored = current.sourcePosition();
+    if (stored != null && !namesSource(stored, event.sourceTable())) {
       throw FoldlakeException.invalidArgument(
           "line=%d truncates source_table=%s, but table=%s has imported rows of %s;"
               + " delete the truncated rows, and continue after that line",
           event.lineNumber(), event.sourceTable(), table.getName(), stored);
+    }
+    // No row precedes a registration in the first snapshot.
+    boolean isSoleSource =
+        stored != null && (stored.startsWith(SOLE_SOURCE_PREFIX) || current.snapshotId() == 1);
+    if (!isSoleSource && !truncatesUnknownRows) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d truncates source_table=%s, but table=%s can have rows from before its source was"
+              + " recorded; if all of its rows are of that source, give --truncate-unknown-rows",
+          event.lineNumber(), event.sourceTable(), table.getName());
     }
   }
 }

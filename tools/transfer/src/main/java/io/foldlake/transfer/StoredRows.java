@@ -34,8 +34,8 @@ final class StoredRows {
       for (int row = 0; row < result.rows().getRowCount(); row++) {
         @Nullable String[] values = new String[vectors.size()];
         for (int index = 0; index < values.length; index++) {
-          Object value = ArrowValues.convertToJson(ArrowValues.readValue(vectors.get(index), row));
-          values[index] = value == null ? null : value.toString();
+          Object value = ArrowValues.readValue(vectors.get(index), row);
+          values[index] = value == null ? null : ArrowValues.formatValue(value);
         }
         rows.set(requestIndexes.get(row), values);
       }

@@ -2,11 +2,11 @@ package io.foldlake.transfer;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import io.foldlake.client.ArrowValues;
+import io.foldlake.common.ExactText;
 import io.foldlake.common.UuidText;
 import io.foldlake.transfer.ImportOptions.DateOrder;
 import io.foldlake.transfer.ImportOptions.DecimalMark;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalTime;
 import java.util.Base64;
 import java.util.Locale;
@@ -42,21 +42,34 @@ final class ValueParser {
       Set.of("", "NULL", "null", "\\N", "NA", "N/A", "n/a", "#N/A", "None");
   private static final int MAX_NUMBER_LENGTH = 2000;
 
+  /** Where a text comes from, which says how its numbers can be written. */
+  private enum Origin {
+    /** A column of a text file, whose other values can decide on a decimal mark. */
+    COLUMN,
+    /** A decoder, which writes a decimal dot and passes on the strings of its source. */
+    DECODER,
+    /** A string inside JSON text. An export writes a decimal as one, with a dot. */
+    NESTED_STRING
+  }
+
   private final @Nullable DateOrder dateOrder;
   private final @Nullable DecimalMark decimalMark;
   private final boolean canGroupDigitsByDot;
   private final Supplier<ColumnSurvey> survey;
+  private final Origin origin;
 
   /** {@code survey} is called only for a value that casts doubt on a reading. */
   ValueParser(ImportOptions options, boolean canGroupDigitsByDot, Supplier<ColumnSurvey> survey) {
-    this(options.dateOrder(), options.decimalMark(), canGroupDigitsByDot, survey);
+    this(options.dateOrder(), options.decimalMark(), canGroupDigitsByDot, survey, Origin.COLUMN);
   }
 
   private ValueParser(
       @Nullable DateOrder dateOrder,
       @Nullable DecimalMark decimalMark,
       boolean canGroupDigitsByDot,
-      Supplier<ColumnSurvey> survey) {
+      Supplier<ColumnSurvey> survey,
+      Origin origin) {
+    this.origin = origin;
     this.dateOrder = dateOrder;
     this.decimalMark = decimalMark;
     this.canGroupDigitsByDot = canGroupDigitsByDot;
@@ -65,12 +78,13 @@ final class ValueParser {
 
   /** Returns a parser of the text that a decoder of another format produces. */
   static ValueParser createPlainParser() {
-    return createPlainParser(null);
+    return createPlainParser(null, null);
   }
 
-  /** {@code dateOrder} applies to dates that the source holds as strings. */
-  static ValueParser createPlainParser(@Nullable DateOrder dateOrder) {
-    return new ValueParser(dateOrder, DecimalMark.DOT, false, ColumnSurvey::new);
+  /** The conventions apply to dates and numbers that the source holds as strings. */
+  static ValueParser createPlainParser(
+      @Nullable DateOrder dateOrder, @Nullable DecimalMark decimalMark) {
+    return new ValueParser(dateOrder, decimalMark, false, ColumnSurvey::new, Origin.DECODER);
   }
 
   /** Returns whether the text stands for null in a column that is not a string or binary column. */
@@ -88,7 +102,7 @@ final class ValueParser {
       return false;
     }
     if (vector instanceof VarCharVector strings) {
-      strings.setSafe(row, encodeString(value));
+      strings.setSafe(row, ExactText.encodeString(value));
       return true;
     }
     String text = value.strip();
@@ -129,9 +143,12 @@ final class ValueParser {
     return true;
   }
 
-  /** JSON has a null of its own, and a dot as its decimal mark. */
-  private void writeElement(FieldVector vector, int row, Object text) {
-    if (!createPlainParser(dateOrder).writeValue(vector, row, (String) text)) {
+  /** JSON has a null of its own, and its numbers have a decimal dot. */
+  private void writeElement(FieldVector vector, int row, Object value) {
+    Origin elementOrigin =
+        value instanceof String && origin == Origin.COLUMN ? Origin.NESTED_STRING : Origin.DECODER;
+    var parser = new ValueParser(dateOrder, decimalMark, false, ColumnSurvey::new, elementOrigin);
+    if (!parser.writeValue(vector, row, value.toString())) {
       throw new IllegalArgumentException("field=" + vector.getName() + " has no valid value");
     }
   }
@@ -169,17 +186,6 @@ final class ValueParser {
     return value;
   }
 
-  /** The encoder would replace an unpaired surrogate, which a JSON escape can produce, with '?'. */
-  private static byte[] encodeString(String value) {
-    for (int index = 0; index < value.length(); index++) {
-      if (Character.isSurrogate(value.charAt(index))
-          && !Character.isSupplementaryCodePoint(value.codePointAt(index++))) {
-        throw new IllegalArgumentException("it has an unpaired surrogate");
-      }
-    }
-    return value.getBytes(StandardCharsets.UTF_8);
-  }
-
   private static void writeDecimal(DecimalVector decimals, int row, BigDecimal value) {
     if (value.precision() > decimals.getPrecision()) {
       throw new ArithmeticException();
@@ -190,6 +196,9 @@ final class ValueParser {
   private String parseNumber(String text) {
     if (text.length() > MAX_NUMBER_LENGTH) {
       throw new ArithmeticException();
+    }
+    if (origin != Origin.COLUMN) {
+      return parseSingleNumber(text);
     }
     boolean isDotDefault = decimalMark == null && !canGroupDigitsByDot;
     boolean isDotDecimal = decimalMark == DecimalMark.DOT || isDotDefault;
@@ -215,6 +224,29 @@ final class ValueParser {
       throw new IllegalArgumentException(
           "its decimal mark is a comma, which makes the column's values of the form 1.234 ambiguous;"
               + " give --decimal-mark dot or comma");
+    }
+    return number;
+  }
+
+  /** Reads a number without the evidence of a column, so a decimal comma needs the option. */
+  private String parseSingleNumber(String text) {
+    boolean hasComma = text.indexOf(',') >= 0;
+    if (hasComma
+        && decimalMark == null
+        && NumberText.normalizeNumber(text, DecimalMark.COMMA) != null) {
+      throw new IllegalArgumentException(
+          "the comma of " + text + " can be a decimal mark; give --decimal-mark dot or comma");
+    }
+    boolean isCommaDecimal = decimalMark == DecimalMark.COMMA;
+    if (isCommaDecimal && origin == Origin.NESTED_STRING && NumberText.hasAmbiguousDot(text)) {
+      throw new IllegalArgumentException(
+          "the dot of " + text + " can contradict --decimal-mark comma");
+    }
+    String number =
+        NumberText.normalizeNumber(
+            text, isCommaDecimal && hasComma ? DecimalMark.COMMA : DecimalMark.DOT);
+    if (number == null) {
+      throw new IllegalArgumentException("it is not a number");
     }
     return number;
   }

@@ -1,0 +1,61 @@
+"""Restores of new backups, and of the stored ones in `backups`, one for each format version."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+import foldlake
+
+STORED_BACKUPS = Path(__file__).parent / "backups"
+STORED_ROW = {"id": 1, "total": 5, "fee": 2}
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_restores_a_stored_backup(client, run_command, version):
+    result = run_command("backup", "restore", STORED_BACKUPS / f"version-{version}", f"--table=stored_{version}")
+
+    assert result.stderr == ""
+    table = client.open_table(f"stored_{version}")
+    assert table.scan_rows(tag="nightly").to_arrow().to_pylist() == [STORED_ROW]
+    assert table.describe_writer("job").source_position == "1"
+
+
+def test_restores_an_added_column_with_its_aggregate(client, run_command):
+    table = client.create_table("fees", {"id": [0], "total": [0]}, "id", options={"merge_rule": "aggregation"})
+    table.alter_table(foldlake.add_column("charge", "int32"), options={"aggregate.charge": "sum"})
+    table.alter_table(foldlake.rename_column("charge", "fee"), foldlake.widen_column("fee", "int64"))
+    table.resume_writer("job").upsert_rows([STORED_ROW], source_position="1")
+    table.create_tag("nightly")
+    assert run_command("backup", "create", "fees", "nightly", "backup").stderr == ""
+    assert run_command("backup", "restore", "backup", "--table=restored_fees").stderr == ""
+    restored = client.open_table("restored_fees")
+
+    restored.resume_writer("job").upsert_rows([STORED_ROW], source_position="2")
+
+    assert restored.schema == table.schema
+    assert restored.scan_rows(snapshot_id=0).schema.names == ["id", "total"]
+    assert restored.get_row(1) == {**STORED_ROW, "fee": 4}
+
+
+def test_continues_a_restore_that_has_committed_nothing(client, table, run_command):
+    table.alter_table(foldlake.add_column("note", "string"))
+    table.create_tag("empty")
+    assert run_command("backup", "create", table.name, "empty", "backup").stderr == ""
+
+    for _ in range(2):
+        assert run_command("backup", "restore", "backup", "--table=restored_empty").stderr == ""
+
+    assert "TABLE_EXISTS" in run_command("backup", "restore", "backup").stderr
+    client.open_table("restored_empty").upsert_rows([{"id": 1, "value": "a"}])
+
+
+@pytest.mark.parametrize(
+    ("version", "old_text", "new_text"),
+    [(3, '"91h"', '"11h"'), (3, 'version" : 3', 'version" : 2'), (2, 'count" : 1', 'count" : 9')],
+)
+def test_refuses_a_damaged_manifest(run_command, tmp_path, version, old_text, new_text):
+    path = shutil.copytree(STORED_BACKUPS / f"version-{version}", tmp_path / "backup") / "backup.json"
+    path.write_text(path.read_text().replace(old_text, new_text))
+
+    assert "backup.json is damaged" in run_command("backup", "restore", "backup", "--table=damaged").stderr
