@@ -267,6 +267,44 @@ class ImportValuesTest extends RunningClusterTest {
     assertThat(readColumn("unrecorded", "id")).isEmpty();
   }
 
+  /** Returns an event of PostgreSQL in a transaction of its own at {@code lsn}. */
+  private static String buildOrderedEvent(char operation, int lsn, int id, String value) {
+    return "{'op':'%c','source':{'lsn':%d,'sequence':'[\\'%2$d\\',\\'%2$d\\']'},'%s':{'id':%d,'value':'%s'}}"
+        .formatted(operation, lsn, operation == 'd' ? "before" : "after", id, value);
+  }
+
+  private static String buildKeyChange(int lsn, int oldId, int newId) {
+    return buildOrderedEvent('d', lsn, oldId, "")
+        + "\n"
+        + buildOrderedEvent('c', lsn, newId, "__debezium_unavailable_value");
+  }
+
+  @Test
+  void replaysAKeyChangeWhoseOldKeyHasAnotherRow() throws IOException {
+    createTable("reused", ArrowType.Utf8.INSTANCE);
+    String changes = buildKeyChange(2, 1, 2) + "\n" + buildOrderedEvent('c', 3, 1, "other");
+    importLines("reused", ALL_EVENTS, buildOrderedEvent('c', 1, 1, "moved"), changes);
+    importLines("reused", ALL_EVENTS, changes);
+    assertThat(readColumn("reused", "value")).containsExactly("other", "moved");
+  }
+
+  @Test
+  void replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues() throws IOException {
+    createTable("swapped", ArrowType.Utf8.INSTANCE);
+    String inserts = buildOrderedEvent('c', 1, 1, "a") + "\n" + buildOrderedEvent('c', 2, 2, "b");
+    String swap =
+        String.join(
+            "\n", buildKeyChange(3, 1, 9), buildKeyChange(4, 2, 1), buildKeyChange(5, 9, 2));
+    importLines("swapped", ALL_EVENTS, inserts);
+    importLines("swapped", ALL_EVENTS, swap);
+
+    assertThatThrownBy(() -> importLines("swapped", ALL_EVENTS, swap))
+        .hasMessageContaining("line=2 column=value is an unchanged TOAST value");
+    assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
+    importLines("swapped", ALL_EVENTS, inserts, swap);
+    assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
+  }
+
   @Test
   void refusesAnInfiniteTimestamp() {
     createTable("infinite", BERLIN_MICROS);

@@ -9,9 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followsDelete whether it can be the second half of a key change, whose first half is the
  *     preceding change
+ * @param canBeReplayed see {@link KeyChangeRegistry#canBeReplayed}
  */
 record DebeziumChange(
-    long lineNumber, @Nullable String[] values, boolean isDelete, boolean followsDelete) {
+    long lineNumber,
+    @Nullable String[] values,
+    boolean isDelete,
+    boolean followsDelete,
+    boolean canBeReplayed) {
+  static DebeziumChange createDelete(long lineNumber, @Nullable String[] values) {
+    return new DebeziumChange(lineNumber, values, true, false, false);
+  }
+
   List<@Nullable String> getKey(int[] keyIndexes) {
     @Nullable String[] key = new String[keyIndexes.length];
     Arrays.setAll(key, index -> values[keyIndexes[index]]);

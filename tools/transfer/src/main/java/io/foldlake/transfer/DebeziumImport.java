@@ -37,6 +37,7 @@ final class DebeziumImport {
   private final UnavailableValues unavailableValues;
   private final List<DebeziumChange> changes = new ArrayList<>();
   private final SourceRegistry sourceRegistry;
+  private final KeyChangeRegistry keyChanges;
 
   /** The source tables of the upserts in {@link #changes}. */
   private final Set<String> sourceTables = new HashSet<>();
@@ -53,6 +54,7 @@ final class DebeziumImport {
     this.commits = commits;
     this.allocator = allocator;
     sourceRegistry = new SourceRegistry(table, commits, debezium.truncatesUnknownRows());
+    keyChanges = new KeyChangeRegistry(table);
     converter =
         new TextConverter(
             table,
@@ -110,7 +112,7 @@ final class DebeziumImport {
     if (event.operation() == 't') {
       truncateTable(event);
     } else if (event.operation() == 'd') {
-      changes.add(new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false));
+      changes.add(DebeziumChange.createDelete(event.lineNumber(), decodeRow(event, true)));
     } else {
       // PostgreSQL's connector sends a key change as a delete and an insert at one position.
       boolean followsDelete =
@@ -123,17 +125,23 @@ final class DebeziumImport {
               event.lineNumber(),
               newRow != null ? newRow : decodeRow(event, false),
               false,
-              followsDelete);
+              followsDelete,
+              keyChanges.canBeReplayed(event));
       if (event.operation() == 'u' && event.before().isObject()) {
         DebeziumChange delete =
-            new DebeziumChange(event.lineNumber(), decodeRow(event, true), true, false);
+            DebeziumChange.createDelete(event.lineNumber(), decodeRow(event, true));
         List<@Nullable String> oldKey = delete.getKey(keyIndexes);
         if (!oldKey.contains(null) && !oldKey.equals(upsert.getKey(keyIndexes))) {
           changes.add(delete);
-          upsert = new DebeziumChange(event.lineNumber(), upsert.values(), false, true);
+          upsert =
+              new DebeziumChange(
+                  event.lineNumber(), upsert.values(), false, true, upsert.canBeReplayed());
         }
       }
       changes.add(upsert);
+      if (upsert.followsDelete() && upsert.hasUnavailableValue()) {
+        keyChanges.recordKeyChange(event);
+      }
       sourceTables.add(event.sourceTable());
     }
   }
@@ -192,7 +200,12 @@ final class DebeziumImport {
     changes.clear();
     unavailableValues.fillValues(taken);
     try (VectorSchemaRoot batch = convertChanges(taken)) {
-      sourceRegistry.commitBatch(batch, taken.getLast().lineNumber(), sourceTables);
+      if (keyChanges.hasUncommittedPosition()) {
+        sourceRegistry.registerSources(sourceTables, batch.getSchema(), allocator);
+        keyChanges.commitBatch(commits, batch, taken.getLast().lineNumber());
+      } else {
+        sourceRegistry.commitBatch(batch, taken.getLast().lineNumber(), sourceTables);
+      }
     }
     sourceTables.clear();
   }
@@ -209,8 +222,7 @@ final class DebeziumImport {
     try (VectorSchemaRoot deletes =
         convertChanges(
             requests.stream()
-                .map(
-                    change -> new DebeziumChange(change.lineNumber(), change.values(), true, false))
+                .map(change -> DebeziumChange.createDelete(change.lineNumber(), change.values()))
                 .toList())) {
       return StoredRows.lookUpRows(
           table,

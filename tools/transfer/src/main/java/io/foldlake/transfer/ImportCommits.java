@@ -119,6 +119,10 @@ final class ImportCommits {
     }
   }
 
+  long getSubmittedEnd() {
+    return submittedEnd;
+  }
+
   synchronized long getRowCount() {
     return rowCount;
   }

@@ -1,11 +1,15 @@
 package io.foldlake.transfer;
 
+import io.foldlake.client.ArrowValues;
 import io.foldlake.client.Table;
 import io.foldlake.client.WriterDescription;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import java.util.List;
 import java.util.Set;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +52,15 @@ final class SourceRegistry {
       }
     }
     commits.commitBatch(batch, end);
+  }
+
+  /** Records {@code sourceTables} ahead of rows that another writer commits. */
+  void registerSources(Set<String> sourceTables, Schema schema, BufferAllocator allocator) {
+    if (findNewPosition(sourceTables) != null) {
+      try (VectorSchemaRoot noRows = ArrowValues.createBatch(schema, List.of(), allocator)) {
+        commitBatch(noRows, commits.getSubmittedEnd(), sourceTables);
+      }
+    }
   }
 
   /** Returns null if the stored position covers {@code sourceTables}. */

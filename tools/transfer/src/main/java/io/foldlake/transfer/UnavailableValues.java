@@ -1,12 +1,15 @@
 package io.foldlake.transfer;
 
+import io.foldlake.client.ArrowValues;
 import io.foldlake.common.FoldlakeException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +17,22 @@ import org.jspecify.annotations.Nullable;
  * state, which is in the same batch or in the table.
  */
 final class UnavailableValues {
+  private static final int MAX_REWRITTEN_KEY_COUNT = 1_000_000;
+
   private final List<String> columnNames;
   private final int[] keyIndexes;
   private final RowLookup lookup;
 
   /** The row that the last change deleted, if it was a delete. A key change inserts it again. */
   private @Nullable String @Nullable [] deletedRow;
+
+  /**
+   * The hashes of the keys whose rows come from this import's events alone. In a replay, any other
+   * row can be of a later time than the event.
+   */
+  private final Set<UUID> rewrittenKeys = new HashSet<>();
+
+  private boolean isDeletedRowRewritten;
 
   /** Returns the stored row of each change's key, or null. */
   @FunctionalInterface
@@ -36,19 +49,47 @@ final class UnavailableValues {
   /** Completes the next changes, before they are committed. Throws INVALID_ARGUMENT. */
   void fillValues(List<DebeziumChange> changes) {
     if (changes.getLast().isDelete()
-        || changes.stream().anyMatch(DebeziumChange::hasUnavailableValue)) {
+        || changes.stream()
+            .anyMatch(change -> change.canBeReplayed() || change.hasUnavailableValue())) {
       Map<List<@Nullable String>, @Nullable String @Nullable []> rows = readStoredRows(changes);
       for (DebeziumChange change : changes) {
         @Nullable String[] oldRow =
             rows.put(change.getKey(keyIndexes), change.isDelete() ? null : change.values());
-        if (change.hasUnavailableValue()) {
-          copyValues(change.followsDelete() && deletedRow != null ? deletedRow : oldRow, change);
+        boolean isRewritten = !rewrittenKeys.isEmpty() && rewrittenKeys.remove(hashKey(change));
+        if (change.isDelete()) {
+          isDeletedRowRewritten = isRewritten;
+        } else if (!change.hasUnavailableValue()) {
+          isRewritten = true;
+        } else if (change.followsDelete()) {
+          copyValues(findMovedRow(change, oldRow), change);
+          isRewritten = isDeletedRowRewritten;
+        } else {
+          copyValues(oldRow, change);
+        }
+        if (isRewritten
+            && change.canBeReplayed()
+            && rewrittenKeys.size() < MAX_REWRITTEN_KEY_COUNT) {
+          rewrittenKeys.add(hashKey(change));
         }
         deletedRow = change.isDelete() ? oldRow : null;
       }
     } else {
       deletedRow = null;
     }
+  }
+
+  /**
+   * Returns the row that a key change moves. Its new key has {@code targetRow} only in a replay.
+   */
+  private @Nullable String @Nullable [] findMovedRow(
+      DebeziumChange change, @Nullable String @Nullable [] targetRow) {
+    boolean isReplay = change.canBeReplayed() || targetRow != null;
+    return isReplay && !isDeletedRowRewritten ? targetRow : deletedRow;
+  }
+
+  private UUID hashKey(DebeziumChange change) {
+    return UUID.nameUUIDFromBytes(
+        ArrowValues.formatValue(change.getKey(keyIndexes)).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Looks up the keys whose first change in the batch needs their stored row. */
