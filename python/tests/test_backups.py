@@ -13,7 +13,9 @@ STORED_ROW = {"id": 1, "total": 5, "fee": 2}
 
 @pytest.mark.parametrize("version", [2, 3])
 def test_restores_a_stored_backup(client, run_command, version):
-    result = run_command("backup", "restore", STORED_BACKUPS / f"version-{version}", f"--table=stored_{version}")
+    result = run_command(
+        "backup", "restore", STORED_BACKUPS / f"version-{version}", f"--table=stored_{version}"
+    )
 
     assert result.stderr == ""
     table = client.open_table(f"stored_{version}")
@@ -22,7 +24,9 @@ def test_restores_a_stored_backup(client, run_command, version):
 
 
 def test_restores_an_added_column_with_its_aggregate(client, run_command):
-    table = client.create_table("fees", {"id": [0], "total": [0]}, "id", options={"merge_rule": "aggregation"})
+    table = client.create_table(
+        "fees", {"id": [0], "total": [0]}, "id", options={"merge_rule": "aggregation"}
+    )
     table.alter_table(foldlake.add_column("charge", "int32"), options={"aggregate.charge": "sum"})
     table.alter_table(foldlake.rename_column("charge", "fee"), foldlake.widen_column("fee", "int64"))
     table.resume_writer("job").upsert_rows([STORED_ROW], source_position="1")

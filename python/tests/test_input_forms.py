@@ -259,3 +259,9 @@ def test_refuses_text_for_a_binary_column_that_the_handle_does_not_know(client, 
             table.scan_rows(filters=[("blob", "=", value)])
         with pytest.raises(foldlake.InvalidArgumentError, match="column=blob"):
             table.read_changes(0, filters=[("blob", "=", value)], schema_snapshot_id=snapshot_id)
+
+
+@pytest.mark.parametrize("name", [" a", "a: int8, b"])
+def test_refuses_an_added_field_whose_name_would_change(name):
+    with pytest.raises(foldlake.InvalidArgumentError, match="field="):
+        foldlake.add_column("nested", pa.list_(pa.struct({name: pa.int8()})))

@@ -39,7 +39,9 @@ def test_decodes_nested_debezium_values_with_and_without_a_schema(client, run_co
         {"field": "days", "keys": {"type": "int32"}, "values": {"name": "io.debezium.time.Date"}},
     ]
     fields = [{"field": "id", "type": "int32"}, {"field": "charges", "items": {"fields": parts}}]
-    events = [{"op": "c", "after": {"id": key, "charges": [{"net": "1234", "days": [[7, 1]]}]}} for key in (1, 2)]
+    events = [
+        {"op": "c", "after": {"id": key, "charges": [{"net": "1234", "days": [[7, 1]]}]}} for key in (1, 2)
+    ]
     envelope = {"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": events[0]}
     path = write_lines(tmp_path / "events", envelope, events[1])
 
@@ -48,7 +50,8 @@ def test_decodes_nested_debezium_values_with_and_without_a_schema(client, run_co
 
     assert result.stderr == ""
     assert table.get_rows([1, 2])["charges"].to_pylist() == [
-        [{"net": Decimal(net), "days": [(7, datetime.date(1970, 1, 2))]}] for net in ("-26588.24", "-2658.824")
+        [{"net": Decimal(net), "days": [(7, datetime.date(1970, 1, 2))]}]
+        for net in ("-26588.24", "-2658.824")
     ]
 
 

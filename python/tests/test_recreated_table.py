@@ -86,6 +86,15 @@ def test_refuses_a_stock_client_without_the_table_id(cluster, successor):
             read_after(2)
         with pytest.raises(pa.ArrowException, match="TABLE_NOT_FOUND"):
             list(connection.do_action(("set_consumer", encode_request(consumer="job", snapshot_id=1))))
+        with pytest.raises(pa.ArrowException, match="TABLE_NOT_FOUND"):
+            connection.do_get(flight.Ticket(encode_request(op="scan", snapshot_id=1))).read_all()
+        for action, fields in {
+            "create_tag": {"tag": "a"},
+            "pin_snapshot": {"pin": "a"},
+            "restore_table": {},
+        }.items():
+            with pytest.raises(pa.ArrowException, match="TABLE_NOT_FOUND"):
+                list(connection.do_action((action, encode_request(snapshot_id=1, **fields))))
         assert read_after(2, table_id=successor.table_id) == [13, 14]
         assert read_after(3) == [14]
         assert read_after(0) == [11, 12, 13, 14]

@@ -7,6 +7,8 @@ from typing import TypeAlias
 
 import pyarrow as pa
 
+from foldlake.errors import InvalidArgumentError
+
 ColumnChange: TypeAlias = dict[str, str]
 """One element of the field `changes` of the action `alter_table`."""
 
@@ -22,9 +24,25 @@ class SchemaVersion:
     version_column: str | None
 
 
+def _format_type(data_type: pa.DataType | str) -> str:
+    if isinstance(data_type, pa.DataType):
+        _check_field_names(data_type)
+    return str(data_type)
+
+
+def _check_field_names(data_type: pa.DataType) -> None:
+    """Refuse a field name that the text of a type would change or split."""
+    for field in map(data_type.field, range(data_type.num_fields)):
+        if field.name != field.name.strip() or set(field.name) & set(":,<>"):
+            raise InvalidArgumentError(
+                f"field={field.name!r} of an added column must have no outer space and none of : , < >"
+            )
+        _check_field_names(field.type)
+
+
 def add_column(name: str, data_type: pa.DataType | str) -> ColumnChange:
     """Append a nullable column, which is null in existing rows and in upserts that omit it."""
-    return {"op": "add_column", "name": name, "type": str(data_type)}
+    return {"op": "add_column", "name": name, "type": _format_type(data_type)}
 
 
 def drop_column(name: str) -> ColumnChange:

@@ -24,6 +24,14 @@ record GatewayContext(
     return tables.openTable(request.getName("table"), request.findString("table_id"));
   }
 
+  /** Throws TABLE_NOT_FOUND if another table can have issued the request's {@code snapshot_id}. */
+  void checkSnapshotId(JsonRequest request) {
+    Long snapshotId = request.findSnapshotId("snapshot_id");
+    if (snapshotId != null && request.findString("table_id") == null) {
+      openTable(request).readHead().state().checkPosition(null, snapshotId);
+    }
+  }
+
   /** Opens the table of a stream, which ends when the table is renamed. */
   TableHandle openTable(FlightCall call, JsonRequest request) {
     TableHandle table = openTable(request);

@@ -22,6 +22,7 @@ final class PinActions {
 
   private Object pinSnapshot(JsonRequest request) {
     request.allowFields("pin", "snapshot_id", "expected_version");
+    context.checkSnapshotId(request);
     return updatePin(request, request.getSnapshotId("snapshot_id"));
   }
 

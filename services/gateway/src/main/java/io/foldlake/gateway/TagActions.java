@@ -25,6 +25,7 @@ final class TagActions {
   private Object createTag(JsonRequest request) {
     String tag = request.allowFields("tag", "snapshot_id", "expected_version").getName("tag");
     long snapshotId = request.getSnapshotId("snapshot_id");
+    context.checkSnapshotId(request);
     return ConditionalUpdates.describeIfConditional(
         request,
         context
@@ -66,6 +67,7 @@ final class TagActions {
         request
             .allowFields("snapshot_id", "base_snapshot_id", "writer_id")
             .getSnapshotId("snapshot_id");
+    context.checkSnapshotId(request);
     TableRestore.Result result =
         TableRestore.restoreTable(
             context.openTable(request),

@@ -9,6 +9,7 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableSummary;
 import io.foldlake.transfer.DebeziumOptions;
+import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.FileExport;
 import io.foldlake.transfer.FileFormat;
 import io.foldlake.transfer.FileImport;
@@ -122,7 +123,7 @@ class ImportValuesTest extends RunningClusterTest {
     assertThatThrownBy(() -> importFile(mode, events, ALL_EVENTS))
         .hasMessageContainingAll("line=4 column=day", "--clamp-infinity");
     FileImport.Result result =
-        importFile(mode, events, new DebeziumOptions(List.of(), null, true, false));
+        importFile(mode, events, new DebeziumOptions(List.of(), null, true, false, null));
 
     assertThat(result.columnTypes())
         .containsEntry("day", "date32")
@@ -263,7 +264,7 @@ class ImportValuesTest extends RunningClusterTest {
         .hasMessageContaining("--truncate-unknown-rows");
     assertThat(readColumn("unrecorded", "id")).containsExactly("1", "2");
 
-    importLines("unrecorded", new DebeziumOptions(List.of(), null, false, true), truncate);
+    importLines("unrecorded", new DebeziumOptions(List.of(), null, false, true, null), truncate);
     assertThat(readColumn("unrecorded", "id")).isEmpty();
   }
 
@@ -303,6 +304,39 @@ class ImportValuesTest extends RunningClusterTest {
     assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
     importLines("swapped", ALL_EVENTS, inserts, swap);
     assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
+  }
+
+  @Test
+  void refusesANullThatCanBeALargeUnchangedArray() throws IOException {
+    createTable("arrays", ArrowType.Utf8.INSTANCE);
+    String event =
+        "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
+    String large = "[" + "1.5,".repeat(300) + "1.5]";
+    importLines(
+        "arrays",
+        ALL_EVENTS,
+        event.formatted(null, 1, "[1.5]"),
+        event.formatted(null, 2, large),
+        event.formatted(null, 3, large));
+    importLines(
+        "arrays",
+        ALL_EVENTS,
+        event.formatted(null, 1, null),
+        event.formatted("{'id':2,'value':" + large + "}", 2, null));
+    String ambiguous = event.formatted(null, 3, null);
+
+    assertThatThrownBy(() -> importLines("arrays", ALL_EVENTS, ambiguous))
+        .hasMessageContainingAll("line=1 column=value", "--null-arrays");
+    importLines(
+        "arrays",
+        new DebeziumOptions(List.of(), null, false, false, NullArrayAction.IGNORE),
+        ambiguous);
+    assertThat(readColumn("arrays", "value")).containsExactly("null", "null", large);
+    importLines(
+        "arrays",
+        new DebeziumOptions(List.of(), null, false, false, NullArrayAction.STORE),
+        ambiguous);
+    assertThat(readColumn("arrays", "value")).containsOnly("null");
   }
 
   @Test

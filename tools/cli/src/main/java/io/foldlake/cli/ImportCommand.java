@@ -125,6 +125,13 @@ final class ImportCommand extends ClientCommand {
           "Let a truncate event also delete rows from before the table recorded its source.")
   boolean truncatesUnknownRows;
 
+  @Option(
+      names = "--null-arrays",
+      paramLabel = "ACTION",
+      description =
+          "ignore or store, for a null in a change event that can be a large unchanged array.")
+  DebeziumOptions.@Nullable NullArrayAction nullArrayAction;
+
   private boolean isDebezium;
 
   /** Takes the input format out of {@code --format}, which otherwise selects the output format. */
@@ -155,9 +162,10 @@ final class ImportCommand extends ClientCommand {
             || !sourceTables.isEmpty()
             || decimalMode != null
             || clampsInfinity
-            || truncatesUnknownRows)) {
+            || truncatesUnknownRows
+            || nullArrayAction != null)) {
       throw FoldlakeException.invalidArgument(
-          "standard input, --source-table, --decimal-mode, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
+          "standard input, --source-table, --decimal-mode, --null-arrays, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
     }
     ImportOptions options =
         new ImportOptions(
@@ -174,7 +182,11 @@ final class ImportCommand extends ClientCommand {
             bucketCount,
             isDebezium
                 ? new DebeziumOptions(
-                    sourceTables, decimalMode, clampsInfinity, truncatesUnknownRows)
+                    sourceTables,
+                    decimalMode,
+                    clampsInfinity,
+                    truncatesUnknownRows,
+                    nullArrayAction)
                 : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);

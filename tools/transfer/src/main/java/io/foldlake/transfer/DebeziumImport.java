@@ -68,7 +68,9 @@ final class DebeziumImport {
         Stream.concat(columnNames.stream(), Stream.of(ColumnNames.OPERATION_COLUMN)).toList();
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
     decoders = fields.stream().map(field -> new DebeziumValues(field, debezium)).toList();
-    unavailableValues = new UnavailableValues(columnNames, keyIndexes, this::lookUpRows);
+    unavailableValues =
+        new UnavailableValues(
+            columnNames, keyIndexes, debezium.nullArrayAction(), this::lookUpRows);
   }
 
   /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
@@ -138,11 +140,25 @@ final class DebeziumImport {
                   event.lineNumber(), upsert.values(), false, true, upsert.canBeReplayed());
         }
       }
+      if (event.operation() == 'u' || upsert.followsDelete()) {
+        markNullArrays(event, upsert.values());
+      }
       changes.add(upsert);
       if (upsert.followsDelete() && upsert.hasUnavailableValue()) {
         keyChanges.recordKeyChange(event);
       }
       sourceTables.add(event.sourceTable());
+    }
+  }
+
+  private void markNullArrays(DebeziumEvent event, @Nullable String[] values) {
+    for (Map.Entry<String, JsonNode> field : event.after().properties()) {
+      if (field.getValue().isNull() && NullArrays.canBeUnchanged(event, field.getKey())) {
+        int index = findColumnIndex(field.getKey(), event.lineNumber());
+        if (decoders.get(index).canHoldArray() && !isKeyColumn(index)) {
+          values[index] = NullArrays.MARKER;
+        }
+      }
     }
   }
 
@@ -152,7 +168,7 @@ final class DebeziumImport {
     for (Map.Entry<String, JsonNode> field :
         (isOldKey ? event.before() : event.after()).properties()) {
       int index = findColumnIndex(field.getKey(), event.lineNumber());
-      if (isOldKey && Arrays.stream(keyIndexes).noneMatch(keyIndex -> keyIndex == index)) {
+      if (isOldKey && !isKeyColumn(index)) {
         continue;
       }
       try {
@@ -168,6 +184,10 @@ final class DebeziumImport {
       }
     }
     return values;
+  }
+
+  private boolean isKeyColumn(int index) {
+    return Arrays.stream(keyIndexes).anyMatch(keyIndex -> keyIndex == index);
   }
 
   private int findColumnIndex(String field, long lineNumber) {

@@ -10,14 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param decimalMode for events without a schema; null accepts only unambiguous decimal text
  * @param clampsInfinity whether an infinite date or timestamp becomes a distant one, or is refused
  * @param truncatesUnknownRows whether a truncate may delete rows whose source table is not recorded
+ * @param nullArrayAction null refuses a null that can be an unchanged array
  */
 public record DebeziumOptions(
     List<String> sourceTables,
     @Nullable DecimalMode decimalMode,
     boolean clampsInfinity,
-    boolean truncatesUnknownRows) {
+    boolean truncatesUnknownRows,
+    @Nullable NullArrayAction nullArrayAction) {
   public DebeziumOptions(List<String> sourceTables, @Nullable DecimalMode decimalMode) {
-    this(sourceTables, decimalMode, false, false);
+    this(sourceTables, decimalMode, false, false, null);
+  }
+
+  /** What to do with a null in place of a large array; see {@link NullArrays}. */
+  public enum NullArrayAction {
+    IGNORE,
+    STORE
   }
 
   /** The values of Debezium's {@code decimal.handling.mode} that give JSON strings. */

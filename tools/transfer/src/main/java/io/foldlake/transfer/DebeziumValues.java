@@ -37,6 +37,7 @@ final class DebeziumValues {
   /** The placeholder as a string, a binary value, an hstore and arrays of several types. */
   private static final Set<String> PLACEHOLDERS =
       Set.of(
+          NullArrays.MARKER,
           PLACEHOLDER,
           BINARY_PLACEHOLDER,
           "{\"%s\":\"%s\"}".formatted(PLACEHOLDER, PLACEHOLDER),
@@ -66,6 +67,10 @@ final class DebeziumValues {
     for (Field child : parent.getChildren()) {
       childDecoders.put(child.getName(), new DebeziumValues(child, options));
     }
+  }
+
+  boolean canHoldArray() {
+    return type instanceof ArrowType.Utf8 || type instanceof ArrowType.List;
   }
 
   /** Returns whether a decoded value stands for an unchanged TOAST value of PostgreSQL. */

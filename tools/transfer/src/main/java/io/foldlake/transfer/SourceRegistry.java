@@ -97,7 +97,10 @@ final class SourceRegistry {
       throw FoldlakeException.invalidArgument(
           "line=%d truncates source_table=%s, but table=%s has imported rows of %s;"
               + " delete the truncated rows, and continue after that line",
-          event.lineNumber(), event.sourceTable(), table.getName(), stored);
+          event.lineNumber(),
+          event.sourceTable(),
+          table.getName(),
+          stored.replaceFirst("^" + SOLE_SOURCE_PREFIX, ""));
     }
     // No row precedes a registration in the first snapshot.
     boolean isSoleSource =

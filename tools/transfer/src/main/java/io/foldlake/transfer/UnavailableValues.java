@@ -2,6 +2,7 @@ package io.foldlake.transfer;
 
 import io.foldlake.client.ArrowValues;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ final class UnavailableValues {
 
   private final List<String> columnNames;
   private final int[] keyIndexes;
+  private final @Nullable NullArrayAction nullArrayAction;
   private final RowLookup lookup;
 
   /** The row that the last change deleted, if it was a delete. A key change inserts it again. */
@@ -40,7 +42,12 @@ final class UnavailableValues {
     List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> changes);
   }
 
-  UnavailableValues(List<String> columnNames, int[] keyIndexes, RowLookup lookup) {
+  UnavailableValues(
+      List<String> columnNames,
+      int[] keyIndexes,
+      @Nullable NullArrayAction nullArrayAction,
+      RowLookup lookup) {
+    this.nullArrayAction = nullArrayAction;
     this.columnNames = columnNames;
     this.keyIndexes = keyIndexes;
     this.lookup = lookup;
@@ -117,6 +124,14 @@ final class UnavailableValues {
 
   private void copyValues(@Nullable String @Nullable [] oldRow, DebeziumChange change) {
     for (int index = 0; index < columnNames.size(); index++) {
+      if (NullArrays.MARKER.equals(change.values()[index])) {
+        String location = "line=" + change.lineNumber() + " column=" + columnNames.get(index);
+        // A repeated key change can lack the moved row, whose size the deleted row then stands for.
+        @Nullable String[] row = oldRow == null && change.followsDelete() ? deletedRow : oldRow;
+        if (row == null || !NullArrays.isUnchanged(row, index, nullArrayAction, location)) {
+          change.values()[index] = null;
+        }
+      }
       if (DebeziumValues.isUnavailable(change.values()[index])) {
         if (oldRow == null) {
           throw FoldlakeException.invalidArgument(
