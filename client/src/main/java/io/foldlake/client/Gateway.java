@@ -246,6 +246,7 @@ final class Gateway {
 
   private final class HealthListener implements GatewayCall.Listener {
     private final long requestNanos;
+    private final long precedingBytes = probe.getTransferredBytes();
 
     HealthListener(long requestNanos) {
       this.requestNanos = requestNanos;
@@ -254,7 +255,7 @@ final class Gateway {
     @Override
     public void handleMessage(GatewayCall call, byte[] message) {
       if (System.nanoTime() - requestNanos < SILENCE_NANOS / 2) {
-        probe.recordDrainedConnection();
+        probe.recordDrainedBytes(precedingBytes);
       }
       JsonNode reply = parseActionResult(message);
       isIsolated = !reply.path("connected").asBoolean(true);

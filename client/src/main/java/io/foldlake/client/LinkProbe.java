@@ -45,6 +45,7 @@ final class LinkProbe {
   private @Nullable ManagedChannel channel;
   private long checkNanos = System.nanoTime();
   private volatile long lastReplyNanos = System.nanoTime();
+  private volatile long drainedBytes;
   private volatile boolean isChecking;
 
   LinkProbe(Supplier<ManagedChannel> channelFactory) {
@@ -58,11 +59,16 @@ final class LinkProbe {
 
   /** Returns whether the main connection has carried data since it was last seen to be drained. */
   boolean canHaveQueuedData() {
-    return transferredBytes.get() >= MIN_QUEUED_BYTES;
+    return transferredBytes.get() - drainedBytes >= MIN_QUEUED_BYTES;
   }
 
-  void recordDrainedConnection() {
-    transferredBytes.set(0);
+  long getTransferredBytes() {
+    return transferredBytes.get();
+  }
+
+  /** Records that a health check which followed {@code sizeBytes} was answered without delay. */
+  void recordDrainedBytes(long sizeBytes) {
+    drainedBytes = sizeBytes;
   }
 
   long getSilenceNanos(long nowNanos) {
