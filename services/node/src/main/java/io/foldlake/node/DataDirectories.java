@@ -108,10 +108,7 @@ final class DataDirectories implements AutoCloseable {
         identities.put(directory, identity);
       }
     }
-    String setId = findSetId(identities);
-    if (setId == null && directories.size() > 1) {
-      setId = UUID.randomUUID().toString();
-    }
+    String setId = Objects.requireNonNullElse(findSetId(identities), UUID.randomUUID().toString());
     for (int index = 0; index < directories.size(); index++) {
       var identity = new DirectoryIdentity(nodeId, setId, index, directories.size());
       if (!identity.equals(identities.get(directories.get(index)))) {

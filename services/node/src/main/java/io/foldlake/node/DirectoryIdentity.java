@@ -62,17 +62,15 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
   /** Replaces the identity of {@code directory} atomically and durably. */
   void writeIdentity(Path directory) throws IOException {
     String content =
-        setId == null
-            ? "version=1\nid=" + nodeId + "\n"
-            : "version=2\nid="
-                + nodeId
-                + "\nset="
-                + setId
-                + "\nindex="
-                + index
-                + "\ncount="
-                + directoryCount
-                + "\n";
+        "version=2\nid="
+            + nodeId
+            + "\nset="
+            + setId
+            + "\nindex="
+            + index
+            + "\ncount="
+            + directoryCount
+            + "\n";
     new LocalDisk(directory).replaceFile(FILE_NAME, StandardCharsets.ISO_8859_1.encode(content));
   }
 }

@@ -28,6 +28,7 @@ import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.recovery.CatalogChecker;
 import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.server.recovery.FencedObjectStore;
+import io.foldlake.server.recovery.NewClusterGuard;
 import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
@@ -172,6 +173,9 @@ public final class Node implements AutoCloseable {
       var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));
+      if (security != null) {
+        security.tokens().setRevocationCheck(new NewClusterGuard(context)::inheritRevocations);
+      }
       startTableRoles(context, statistics, monitoring, http);
     }
     return startedMembership;

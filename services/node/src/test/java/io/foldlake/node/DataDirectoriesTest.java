@@ -39,7 +39,23 @@ class DataDirectoriesTest {
     Files.createDirectory(directory.resolve("a"));
     Files.createFile(getIdentityFile("a"));
     openDirectories("a", "n0").close();
-    assertThat(getIdentityFile("a")).hasContent("version=1\nid=n0\n");
+    assertThat(getIdentityFile("a"))
+        .content()
+        .matches("version=2\nid=n0\nset=[-0-9a-f]{36}\nindex=0\ncount=1\n");
+  }
+
+  @Test
+  void opensACopyOfTheFirstDirectoryFromBeforeASecondWasAdded() throws IOException {
+    Files.createDirectory(directory.resolve("a"));
+    Files.writeString(getIdentityFile("a"), "version=1\nid=n0\n");
+    openDirectories("a", "n0").close();
+    String oldIdentity = Files.readString(getIdentityFile("a"));
+    openDirectories("a b", "n0").close();
+    String expectedIdentity = Files.readString(getIdentityFile("a"));
+
+    Files.writeString(getIdentityFile("a"), oldIdentity);
+    openDirectories("a b", "n0").close();
+    assertThat(getIdentityFile("a")).hasContent(expectedIdentity);
   }
 
   @Test
@@ -60,7 +76,7 @@ class DataDirectoriesTest {
   @ParameterizedTest
   @CsvSource({
     "a b c,n1,id=n0; expected version=2 id=n1",
-    "single,n1,id=n0; expected version=1 id=n1",
+    "single,n1,id=n0; expected version=2 id=n1",
     "a b,n0,count=3 directories",
     "new b,n0,count=3 directories",
     "a,n0,count=3 directories",
@@ -69,7 +85,7 @@ class DataDirectoriesTest {
     "a b c single,n0,single has index=0",
     "a y c,n0,were not used together",
     "x b c,n0,were not used together",
-    "single b c,n0,set=none",
+    "single b c,n0,were not used together",
     "a b c a,n0,the same directory",
     "a b c link,n0,the same directory",
     "a b c a/storage,n0,one contains the other"

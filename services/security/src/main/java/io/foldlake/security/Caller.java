@@ -72,7 +72,7 @@ public final class Caller {
   /** Checks that a recent token list has the token. */
   public void checkToken() {
     if (tokens != null) {
-      tokens.checkToken(tokenId, true);
+      tokens.checkToken(tokenId);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,8 @@ public final class TokenService implements AutoCloseable {
   private final List<Runnable> refreshListeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable TokenList knownList;
   private final boolean refreshesOnDemand;
+  private volatile Consumer<Boolean> revocationCheck = _ -> {};
+  private volatile boolean hasCheckedRevocations = true;
   private volatile boolean isClosed;
 
   TokenService(
@@ -212,6 +215,7 @@ public final class TokenService implements AutoCloseable {
   /** Returns the grants for a recovery, which can be what ends a catalog check. */
   Grants checkRecoveryToken(String tokenId) {
     if (!coordinator.isCatalogCheckPending()) {
+      checkRootToken(tokenId, true);
       checkToken(tokenId, true);
       return getKnownGrants(tokenId);
     }
@@ -222,6 +226,28 @@ public final class TokenService implements AutoCloseable {
   private TokenList readUnconfirmedList() {
     List<TokenState> states = coordinator.listUnconfirmedTokens();
     return new TokenList(states, parseGrants(states), scheduler.getNanoTime());
+  }
+
+  /**
+   * Sets what precedes each use of a root token. {@code check} revokes the tokens of lost
+   * coordinators; its argument is whether it may do without missing storage nodes.
+   */
+  public void setRevocationCheck(Consumer<Boolean> check) {
+    revocationCheck = check;
+    hasCheckedRevocations = false;
+  }
+
+  private void checkRootToken(String tokenId, boolean isForRecovery) {
+    if (tokenId.startsWith(TokenKey.ROOT_ID_PREFIX) && !hasCheckedRevocations) {
+      revocationCheck.accept(isForRecovery);
+      var _ = listReader.getValue();
+      hasCheckedRevocations = !isForRecovery;
+    }
+  }
+
+  void checkToken(String tokenId) {
+    checkRootToken(tokenId, false);
+    checkToken(tokenId, true);
   }
 
   void checkToken(String tokenId, boolean requiresRecentList) {

@@ -86,6 +86,12 @@ public interface ObjectStore {
     return new Listing(list(namespace).stream().filter(isSelected).toList(), null, Map.of());
   }
 
+  /** Returns whether an object whose read has failed is absent, or has only damaged copies. */
+  default boolean isLost(String name) {
+    Listing listing = listWithNodes(ObjectName.parseName(name).namespace(), name::equals);
+    return listing.damagedNames().containsAll(listing.names());
+  }
+
   /**
    * As {@link #list}, in memory that need not depend on the number of names. {@code visitor} gets
    * one page at a time and may block. A name can be in several pages, once for each copy.

@@ -78,6 +78,17 @@ public final class RemoteObjectStore implements ObjectStore {
   }
 
   @Override
+  public boolean isLost(String name) {
+    try {
+      var _ = readObject(name);
+      return false;
+    } catch (FoldlakeException e) {
+      return !(e.getCause() instanceof SegmentCache.DownloadException)
+          || ObjectStore.super.isLost(name);
+    }
+  }
+
+  @Override
   public void delete(Collection<String> names) {
     names.forEach(ObjectName::parseName);
     names.forEach(cache::removeFile);

@@ -85,6 +85,21 @@ class CatalogCheckTest {
     }
   }
 
+  @Test
+  void newClusterRefusesARootTokenThatTheLostOneRevoked() throws IOException {
+    try (var cluster = new SecuredCluster(directory, 1, "1g")) {
+      cluster.admin.revokeToken(cluster.adminToken.split("_")[1]);
+      Path node = Path.of(cluster.processes.getDataDirectory(), "n0");
+      stopNodes(cluster);
+      Files.move(node.resolve("coordinator"), node.resolve("lost"));
+      Files.delete(cluster.credentials.getAdminTokenFile());
+      cluster.processes.startSecuredNodes(1, "1g");
+
+      assertThatThrownBy(() -> cluster.admin.createToken("new", Map.of("*", "admin")))
+          .hasMessageStartingWith("UNAUTHENTICATED");
+    }
+  }
+
   private static void stopNodes(SecuredCluster cluster) {
     cluster.processes.runCommand(
         "cluster", "stop", "--data-dir", cluster.processes.getDataDirectory());

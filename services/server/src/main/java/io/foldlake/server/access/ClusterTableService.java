@@ -15,6 +15,7 @@ import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.recovery.CatalogRecovery;
 import io.foldlake.server.recovery.LostClusterProbe;
+import io.foldlake.server.recovery.NewClusterGuard;
 import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
@@ -34,6 +35,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   private final StagingArea stagingArea;
   private final ServerCounters counters;
   private final LostClusterProbe lostClusterProbe;
+  private final NewClusterGuard newClusterGuard;
   private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
   private final OpenChannels openChannels;
 
@@ -47,6 +49,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     this.registry = registry;
     this.stagingArea = stagingArea;
     this.counters = counters;
+    newClusterGuard = new NewClusterGuard(context);
     lostClusterProbe = new LostClusterProbe(context);
     openChannels = new OpenChannels(idleTimeout);
     context.membership().addViewListener(openChannels::observeView);
@@ -55,9 +58,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableHandle createTable(
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
-    if (context.membership().getView().tables().isEmpty()) {
-      new CatalogRecovery(context).inheritClusterTime();
-    }
+    newClusterGuard.prepareTableCreation(tableId);
     return openTable(
         context
             .coordinator()

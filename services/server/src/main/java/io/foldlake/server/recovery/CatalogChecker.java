@@ -5,6 +5,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CatalogCheck;
+import io.foldlake.coordinator.TokenState;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import java.time.Duration;
@@ -66,13 +67,19 @@ public final class CatalogChecker implements AutoCloseable {
     CatalogComparison comparison = null;
     try {
       comparison = new CatalogComparison(context, check, false);
-      var _ = comparison.finishCheck(hasWaitEnded(comparison.canServeTables()));
+      var _ = comparison.finishCheck(hasWaitEnded(comparison.canServeTables()), false);
     } catch (FoldlakeException e) {
       // The leader gives it as the cause of its refusals, and the next poll tries again.
-      context
-          .coordinator()
-          .reportCatalogProblem(
-              check, e.getDetail(), comparison == null ? null : comparison.findLaterTokens());
+      context.coordinator().reportCatalogProblem(check, e.getDetail(), findLaterTokens(comparison));
+    }
+  }
+
+  private static @Nullable List<TokenState> findLaterTokens(
+      @Nullable CatalogComparison comparison) {
+    try {
+      return comparison == null ? null : comparison.findLaterTokens();
+    } catch (FoldlakeException _) {
+      return null;
     }
   }
 
@@ -91,11 +98,11 @@ public final class CatalogChecker implements AutoCloseable {
   /**
    * Ends a pending check with what can be read, for an operator who accepts the loss of the rest.
    */
-  static List<RecoveryReport> restoreReachableChanges(ServerContext context) {
+  static List<RecoveryReport> restoreReachableChanges(ServerContext context, boolean isDryRun) {
     return context
         .coordinator()
         .findCatalogCheck()
-        .map(check -> new CatalogComparison(context, check, true).finishCheck(true))
+        .map(check -> new CatalogComparison(context, check, true).finishCheck(true, isDryRun))
         .orElse(List.of());
   }
 

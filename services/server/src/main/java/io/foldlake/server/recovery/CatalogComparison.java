@@ -86,7 +86,7 @@ final class CatalogComparison {
    * Lets the leader serve its catalog, or throws the reason why it must not. With {@code
    * hasWaitEnded}, missing storage nodes count only if the state is known to be old.
    */
-  List<RecoveryReport> finishCheck(boolean hasWaitEnded) {
+  List<RecoveryReport> finishCheck(boolean hasWaitEnded, boolean isDryRun) {
     RecoveryMarker.checkNotSuperseded(survey.getMarkers(), clusterId);
     restoreLaterPlacement();
     if (!acceptsLoss) {
@@ -103,6 +103,9 @@ final class CatalogComparison {
         catalog = CatalogCopy.mergeCopies(context.store(), catalog, laterNames).catalog();
       }
       recoverTables(catalog);
+    }
+    if (isDryRun) {
+      return List.copyOf(reports.values());
     }
     if (acceptsLoss) {
       for (TableState table : catalog.tables()) {
@@ -217,6 +220,11 @@ final class CatalogComparison {
                   TableRecovery.listPublishableObjects(context.store(), table));
           if (recovery.provesLaterState()) {
             isOld.set(true);
+          } else if (isFormatVersionOne()) {
+            // That release refused a commit whose manifest was stored. The new term excludes it.
+            addRestoredTable(
+                recovery,
+                table.startTerm(table.term() + 1, table.headSnapshotId(), table.headManifest()));
           } else {
             recovery.adoptLastManifest().ifPresent(state -> addRestoredTable(recovery, state));
             if (recovery.hasNotes()) {
@@ -225,6 +233,10 @@ final class CatalogComparison {
           }
         });
     return !isOld.get();
+  }
+
+  private boolean isFormatVersionOne() {
+    return !storedNames.isEmpty() && storedNames.getLast().kind() == CatalogCopy.Kind.UNVERSIONED;
   }
 
   /** A damaged head fails its own table's report, and not the check. */
@@ -263,10 +275,10 @@ final class CatalogComparison {
               reports.put(table.tableName(), recovery.createReport(state, newestCopy, List.of()));
             }
           } catch (FoldlakeException e) {
-            if (!acceptsLoss) {
+            if (!acceptsLoss || e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
               throw createRefusal(
-                  "the coordinators are behind, and table=%s cannot be recovered: %s"
-                      .formatted(table.tableName(), e.getDetail()));
+                  "the coordinators are behind, and table_id=%s cannot be recovered: %s"
+                      .formatted(table.tableId(), e.getDetail()));
             }
             reports.put(table.tableName(), RecoveryReport.createFailure(table.tableName(), e, 0));
           }

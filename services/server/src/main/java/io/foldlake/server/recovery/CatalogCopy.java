@@ -104,14 +104,18 @@ record CatalogCopy(
         .toList();
   }
 
-  /** Returns the copies that can be read, for an operator who accepts the loss of the others. */
+  /**
+   * Returns the copies that can be read, for an operator who accepts the loss of the others. Throws
+   * TEMPORARILY_REFUSED if one may be readable later.
+   */
   static List<Name> filterReadable(ObjectStore store, List<Name> names) {
     return names.stream()
         .filter(name -> {
           try {
             var _ = readCopy(store, name);
             return true;
-          } catch (FoldlakeException _) {
+          } catch (FoldlakeException e) {
+            ListedObjects.checkFailureIsPermanent(store, name.getObjectName(), e);
             return false;
           }
         })
@@ -156,7 +160,7 @@ record CatalogCopy(
             tables.remove(previous);
             if (canFollowRename(table)) {
               // The whole copy with its new name, or its drop, is lost.
-              tables.add(previous.replaceName("recovered_" + previous.tableId()));
+              tables.add(assignUniqueName(previous));
             } else {
               droppedTableIds.add(previous.tableId());
             }
@@ -176,6 +180,10 @@ record CatalogCopy(
             pins,
             base.versionGaps()),
         readCopy(store, names.getLast()));
+  }
+
+  static TableState assignUniqueName(TableState table) {
+    return table.replaceName("recovered_" + table.tableId());
   }
 
   /** Returns false if every former table of this table's name was dropped, and not renamed. */

@@ -18,21 +18,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Adds the tables that lost coordinators left in the object store to a new cluster's catalog. */
 public final class CatalogRecovery {
-  private static final Logger LOG = LoggerFactory.getLogger(CatalogRecovery.class);
-
   /**
    * @param state null if the table cannot be recovered
+   * @param isLost whether that is because its objects are missing or damaged
    * @param timeMillis the latest cluster time that the table is known to have reached
    */
   private record RecoveredTable(
       LostCluster cluster,
       String tableId,
       @Nullable TableState state,
+      boolean isLost,
       long timeMillis,
       RecoveryReport report) {}
 
@@ -51,8 +49,8 @@ public final class CatalogRecovery {
   /** Can be repeated: it skips the clusters and the tables that were recovered before. */
   public List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
     ClusterStatus status = context.coordinator().getClusterStatus();
-    if (status.catalogProblem() != null && allowsMissingNodes && !isDryRun) {
-      return CatalogChecker.restoreReachableChanges(context);
+    if (status.catalogProblem() != null && allowsMissingNodes) {
+      return CatalogChecker.restoreReachableChanges(context, isDryRun);
     }
     Plan plan = planRecovery(status, allowsMissingNodes);
     if (isDryRun) {
@@ -63,23 +61,14 @@ public final class CatalogRecovery {
       // A cluster that shares a store without nodes can have run until it found the marker.
       plan = planRecovery(status, allowsMissingNodes);
     }
-    return applyPlan(plan);
+    return applyPlan(plan, allowsMissingNodes);
   }
 
-  /**
-   * Continues the time of a lost cluster, which must precede this cluster's first table: the tables
-   * of one cluster share one time. It does not prevent that table if the lost files are unreadable.
-   */
-  public void inheritClusterTime() {
-    try {
-      if (new LostClusterProbe(context).hasLostCluster()) {
-        var survey = new StorageSurvey(context);
-        List<LostCluster> clusters = new LostClusters(context, survey).readClusters(true);
-        importClock(computeStates(survey, clusters, new HashSet<>(), true));
-      }
-    } catch (FoldlakeException e) {
-      LOG.warn("Cannot continue the time of a lost cluster: {}", e.getMessage());
-    }
+  /** Continues the time of a lost cluster. All tables of a cluster share one time. */
+  void inheritClusterTime() {
+    var survey = new StorageSurvey(context);
+    List<LostCluster> clusters = new LostClusters(context, survey).readClusters(true);
+    importClock(computeStates(survey, clusters, new HashSet<>(), true));
   }
 
   private Plan planRecovery(ClusterStatus status, boolean allowsMissingNodes) {
@@ -120,14 +109,27 @@ public final class CatalogRecovery {
     return new Plan(survey, lostClusters.listClusterIds(), clusters, tables);
   }
 
-  private List<RecoveryReport> applyPlan(Plan plan) {
+  private List<RecoveryReport> applyPlan(Plan plan, boolean acceptsLoss) {
     importClock(plan.tables());
-    plan.clusters().forEach(cluster -> importRemovals(cluster.catalog()));
+    for (LostCluster cluster : plan.clusters()) {
+      context.coordinator().importDroppedNames(cluster.catalog().droppedNames());
+      importRevocations(cluster.catalog());
+    }
     List<RecoveryReport> reports = new ArrayList<>();
+    Set<String> servedNames =
+        context.coordinator().listTables().stream()
+            .map(TableState::tableName)
+            .collect(Collectors.toSet());
     Set<String> failedTableIds = new HashSet<>();
     for (RecoveredTable table : plan.tables()) {
-      reports.add(importTable(table));
-      if (reports.getLast().error() != null) {
+      boolean isReplaced = acceptsLoss && servedNames.contains(table.report().tableName());
+      reports.add(importTable(table, isReplaced));
+      // The files of a table that is given up stay, in case an operator has a use for them.
+      boolean isGivenUp =
+          acceptsLoss
+              && table.isLost()
+              && (isReplaced || table.cluster().missingNodeIds().isEmpty());
+      if (reports.getLast().error() != null && !isGivenUp) {
         failedTableIds.add(table.tableId());
       }
     }
@@ -204,8 +206,7 @@ public final class CatalogRecovery {
   }
 
   /** Issued tokens stay lost, but a root token is valid unless its revocation is recorded. */
-  private void importRemovals(Catalog catalog) {
-    context.coordinator().importDroppedNames(catalog.droppedNames());
+  void importRevocations(Catalog catalog) {
     catalog.tokens().stream()
         .filter(token -> token.rights().isEmpty())
         .forEach(context.coordinator()::putToken);
@@ -236,6 +237,7 @@ public final class CatalogRecovery {
           cluster,
           copy.tableId(),
           acceptsLoss ? TableRecovery.excludeLostObjects(state) : state,
+          false,
           Math.max(cluster.newestCopy().timeMillis(), recovery.getTimestampMillis(state)),
           recovery.createReport(state, cluster.newestCopy(), cluster.missingNodeIds()));
     } catch (FoldlakeException e) {
@@ -243,19 +245,25 @@ public final class CatalogRecovery {
           cluster,
           copy.tableId(),
           null,
+          e.getCode() == ErrorCode.DATA_UNAVAILABLE,
           cluster.newestCopy().timeMillis(),
           RecoveryReport.createFailure(
               copy.tableName(), e, cluster.newestCopy().getWallTimeMillis()));
     }
   }
 
-  private RecoveryReport importTable(RecoveredTable table) {
+  /** With {@code isReplaced}, another table has its name. */
+  private RecoveryReport importTable(RecoveredTable table, boolean isReplaced) {
     RecoveryReport report = table.report();
     try {
-      if (table.state() != null) {
-        context.coordinator().importTable(table.state());
+      if (table.state() == null) {
+        return report;
       }
-      return report;
+      TableState state = isReplaced ? CatalogCopy.assignUniqueName(table.state()) : table.state();
+      context.coordinator().importTable(state);
+      return isReplaced
+          ? report.addNote("its name is in use, so it is table=" + state.tableName())
+          : report;
     } catch (FoldlakeException e) {
       return RecoveryReport.createFailure(report.tableName(), e, report.catalogTimeMillis());
     }

@@ -81,6 +81,11 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean isLost(String name) {
+    return store.isLost(name);
+  }
+
+  @Override
   public List<String> list(String namespace) {
     return store.list(namespace);
   }

@@ -1,5 +1,7 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
@@ -8,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * A read-only view of the objects in one listing of a table. It tells an object that was deleted
@@ -54,14 +57,30 @@ final class ListedObjects implements ObjectStore {
 
   @Override
   public ByteBuffer readRange(String name, long offset, int length) {
-    checkListed(name);
-    return store.readRange(name, offset, length);
+    return readListed(name, () -> store.readRange(name, offset, length));
   }
 
   @Override
   public ByteBuffer readObject(String name) {
+    return readListed(name, () -> store.readObject(name));
+  }
+
+  private ByteBuffer readListed(String name, Supplier<ByteBuffer> read) {
     checkListed(name);
-    return store.readObject(name);
+    try {
+      return read.get();
+    } catch (FoldlakeException e) {
+      checkFailureIsPermanent(store, name, e);
+      throw e;
+    }
+  }
+
+  /** Throws TEMPORARILY_REFUSED if a later read can succeed, so that nothing is given up for it. */
+  static void checkFailureIsPermanent(ObjectStore store, String name, FoldlakeException failure) {
+    if (failure.getCode().isRetryable()
+        || (failure.getCode() == ErrorCode.DATA_UNAVAILABLE && !store.isLost(name))) {
+      throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, failure.getDetail(), failure);
+    }
   }
 
   @Override

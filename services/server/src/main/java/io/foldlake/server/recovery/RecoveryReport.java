@@ -2,6 +2,7 @@ package io.foldlake.server.recovery;
 
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,18 @@ public record RecoveryReport(
     long snapshotFloor,
     long changelogFloor,
     List<String> notes) {
+  RecoveryReport addNote(String note) {
+    return new RecoveryReport(
+        tableName,
+        error,
+        catalogTimeMillis,
+        snapshotId,
+        snapshotTimeMillis,
+        snapshotFloor,
+        changelogFloor,
+        Stream.concat(notes.stream(), Stream.of(note)).toList());
+  }
+
   static RecoveryReport createFailure(String tableName, FoldlakeException cause, long timeMillis) {
     return new RecoveryReport(tableName, cause.getMessage(), timeMillis, 0, 0, 0, 0, List.of());
   }

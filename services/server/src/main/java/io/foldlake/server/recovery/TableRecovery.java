@@ -239,11 +239,14 @@ final class TableRecovery {
     }
   }
 
-  /** Throws TEMPORARILY_REFUSED, unless the operator accepts the loss. */
+  /**
+   * Throws TEMPORARILY_REFUSED, unless the operator accepts the loss. Every client can see the
+   * error, so it has no table name.
+   */
   private void reportPossibleLoss(FoldlakeException readFailure) {
     String description =
-        "an unreadable manifest of table=%s can hold acknowledged commits after snapshot_id=%d (%s)"
-            .formatted(copy.tableName(), copy.headSnapshotId(), readFailure.getDetail());
+        "an unreadable manifest of table_id=%s can hold acknowledged commits after snapshot_id=%d (%s)"
+            .formatted(copy.tableId(), copy.headSnapshotId(), readFailure.getDetail());
     if (!acceptsLoss) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,
@@ -365,13 +368,20 @@ final class TableRecovery {
           WriteAttempt attempt = readAttempt.apply(names.get(index));
           if (attempt != null
               && attempt.snapshotId() > copy.headSnapshotId()
-              && attempt.term() >= copy.term()) {
+              && attempt.term() >= copy.term()
+              && !precedesTimestampFloor(names.get(index), attempt)) {
             candidates.add(new Candidate(names.get(index), attempt));
           }
         });
     return candidates.stream()
         .sorted(Comparator.comparing(Candidate::attempt, ATTEMPT_ORDER).reversed())
         .toList();
+  }
+
+  /** Such a manifest was not published, and a reader has resolved a later time without it. */
+  private boolean precedesTimestampFloor(String manifestName, WriteAttempt attempt) {
+    return attempt.snapshotId() == copy.headSnapshotId() + 1
+        && log.readSummary(manifestName).timestampMillis() < copy.timestampFloor();
   }
 
   /** Selects by the epoch, which never falls from one manifest of a table to the next. */
@@ -411,8 +421,8 @@ final class TableRecovery {
     if (head == null || head.getSnapshotId() != headId) {
       throw new FoldlakeException(
           ErrorCode.DATA_UNAVAILABLE,
-          "snapshot_id=%d of table=%s was published, but its objects are incomplete: the table was dropped, or storage nodes are missing"
-              .formatted(headId, copy.tableName()));
+          "snapshot_id=%d of table_id=%s was published, but its objects are incomplete: the table was dropped, or storage nodes are missing"
+              .formatted(headId, copy.tableId()));
     }
     if (!candidates.isEmpty()) {
       notes.add(

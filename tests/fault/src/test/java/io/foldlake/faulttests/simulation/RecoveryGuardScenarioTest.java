@@ -1,0 +1,182 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.callService;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableService;
+import io.foldlake.server.recovery.RecoveryReport;
+import io.foldlake.storage.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a recovery, and the requests that precede it, must not delete, publish or disclose. */
+class RecoveryGuardScenarioTest {
+  @Test
+  void refusesToCreateATableWithTheIdOfAnUnrecoveredOne() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          String tableId = scenario.readState().tableId();
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+
+          assertThatThrownBy(() ->
+                  callService(
+                      scenario,
+                      service ->
+                          service.createTable(
+                              SimulatedTable.NAME,
+                              tableId,
+                              Scenario.TABLE.createDefinition(2, Map.of()),
+                              false)))
+              .hasMessageContainingAll("TEMPORARILY_REFUSED", tableId, "cluster recover");
+          assertThat(recoverTables(scenario, false)).hasSize(1);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog/", ".manifest"})
+  void givesUpNoIntactObjectWhoseReadFails(String namePart) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          scenario.cluster.replaceCoordinators();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().startsWith("read")
+                && call.arguments[0].toString().contains(namePart)) {
+              throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "the request was throttled");
+            }
+            return call.invokeMethod();
+          });
+          try {
+            assertThat(recoverTables(scenario, true))
+                .singleElement()
+                .extracting(RecoveryReport::error)
+                .asString()
+                .contains("throttled");
+          } catch (FoldlakeException e) {
+            assertThat(e).hasMessageContaining("throttled");
+          }
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+
+          assertThat(recoverTables(scenario, false).getFirst().snapshotId()).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void operatorCanGiveUpATableWithoutItsFiles() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String tableId = createTable(scenario, "damaged");
+          scenario.sleepSeconds(12);
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.hashDurableObjects(tableId).keySet().forEach(node::removeCopy);
+          }
+          scenario.cluster.replaceCoordinators();
+
+          assertThat(recoverTables(scenario, false).getFirst().error())
+              .contains("DATA_UNAVAILABLE");
+          assertThat(callService(scenario, TableService::hasLostCluster)).isTrue();
+          assertThat(recoverTables(scenario, true).getFirst().error()).contains("DATA_UNAVAILABLE");
+          assertThat(callService(scenario, TableService::hasLostCluster)).isFalse();
+        });
+  }
+
+  @Test
+  void onlyTheRecoveryReportNamesTheTableThatFailsTheCheck() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          String tableId = createTable(scenario, "secret");
+          String name =
+              readCoordinator(scenario, coordinator -> coordinator.getTable(tableId))
+                  .headManifest();
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+
+          List<RecoveryReport> reports =
+              callService(scenario, service -> service.recoverTables(true, true));
+          assertThat(reports)
+              .filteredOn(report -> !report.notes().isEmpty())
+              .extracting(RecoveryReport::tableName)
+              .containsExactly("secret");
+          assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+              .contains(name)
+              .doesNotContain("secret");
+          recoverTables(scenario, true);
+        });
+  }
+
+  @Test
+  void publishesNoManifestBeforeATimeThatWasResolved() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          storeUnpublishedManifest(scenario);
+          long timeMillis = scenario.queryTable(TableHandle::getClusterTimeMillis);
+          TableState state = scenario.readState();
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.raiseTimestampFloor(tableId, state.term(), timeMillis));
+          scenario.cluster.cutPower();
+
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(0L);
+        });
+  }
+
+  @Test
+  void publishesNoManifestThatFormatVersionOneLeft() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          storeUnpublishedManifest(scenario);
+          SimulatedNode node = scenario.cluster.chooseNode();
+          scenario.cluster.callGateway(
+              node,
+              _ -> {
+                ObjectStore store = node.getStore();
+                List<String> names = store.list("catalog");
+                store.put(
+                    names.getFirst().replace("catalog/1/", "catalog/0/"),
+                    List.of(store.readObject(names.getFirst())));
+                store.delete(names);
+                return true;
+              });
+          for (int restartCount = 0; restartCount < 2; restartCount++) {
+            scenario.cluster.cutPower();
+            assertThat(scenario.scanRows(null)).containsOnlyKeys(0L);
+          }
+        });
+  }
+
+  private static void storeUnpublishedManifest(Scenario scenario) {
+    scenario.commitRows(put(0, "first"));
+    scenario.interceptNextCall(
+        "updateHead",
+        _ -> {
+          throw new FoldlakeException(ErrorCode.COMMIT_UNKNOWN, "the request was lost");
+        });
+    assertFailure(ErrorCode.COMMIT_UNKNOWN, () -> scenario.commitRows(put(1, "unpublished")));
+    scenario.sleepSeconds(3);
+  }
+}
