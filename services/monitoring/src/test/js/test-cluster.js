@@ -26,9 +26,9 @@ async function isPortFree(port) {
   return true;
 }
 
-/** Returns the start of a free range below the ephemeral ports. */
+/** Returns the start of a free range that neither other suites nor outgoing connections use. */
 async function findBasePort() {
-  const basePort = randomInt(20_000, 24_000);
+  const basePort = randomInt(19_100, 19_900);
   const results = await Promise.all(
     Array.from({ length: NODE_COUNT * PORTS_PER_NODE }, (_, offset) =>
       isPortFree(basePort + offset),
