@@ -24,4 +24,4 @@ that never had the commit. No program can tell the two apart. Expected failure: 
 
 ## Cost
 
-Two empty directories in each storage directory, and an empty file for each torn record.
+Two empty entries in each storage directory, and an empty file for each torn record.

@@ -101,7 +101,9 @@ public final class ServedClusters {
       return;
     }
     try {
-      root.createDirectories(SEGMENT_DIRECTORY + "/" + MARKER);
+      root.createDirectories(SEGMENT_DIRECTORY);
+      root.createFile(SEGMENT_DIRECTORY + "/" + MARKER).close();
+      root.syncDirectory(SEGMENT_DIRECTORY);
       root.createDirectories(MARKER);
     } catch (IOException e) {
       LOG.warn(
