@@ -216,7 +216,7 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public void forgetDroppedTable(String tableId) {
-    submitCommand(new Command.ForgetDroppedTable(tableId));
+    submitCommand(new Command.ForgetDroppedTable(tableId, true));
   }
 
   @Override

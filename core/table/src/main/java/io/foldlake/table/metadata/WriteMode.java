@@ -12,13 +12,21 @@ import org.jspecify.annotations.Nullable;
  *     sets, in which the others are null; null if it sets all columns
  * @param isRetracting whether the deletes are retractions, which undo only what an upsert of the
  *     commit would write. The encoding omits false, so that earlier releases can decode it
+ * @param hasVersionOnlyDeletes whether repeated deletes of a key in a verbatim commit only set the
+ *     version of its tombstone, and so are ignored if the key has a row
  */
 public record WriteMode(
     boolean isVerbatim,
     @Nullable List<Integer> fieldIds,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRetracting) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isRetracting,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasVersionOnlyDeletes) {
   public static final WriteMode DEFAULT = new WriteMode(false, null);
   public static final WriteMode VERBATIM = new WriteMode(true, null);
+  public static final WriteMode RESTORE = new WriteMode(true, null, false, true);
+
+  public WriteMode(boolean isVerbatim, @Nullable List<Integer> fieldIds, boolean isRetracting) {
+    this(isVerbatim, fieldIds, isRetracting, false);
+  }
 
   public WriteMode(boolean isVerbatim, @Nullable List<Integer> fieldIds) {
     this(isVerbatim, fieldIds, false);

@@ -36,6 +36,7 @@ public final class RowMerger {
   private final int versionIndex;
   private final BitSet verbatimCommits = new BitSet();
   private final BitSet retractingCommits = new BitSet();
+  private final BitSet versionOnlyCommits = new BitSet();
   private final Retractions retractions;
 
   /** By column index, the commits that omit the column. */
@@ -64,6 +65,9 @@ public final class RowMerger {
     commitsByMode.forEach((mode, commits) -> {
       if (mode.isVerbatim()) {
         verbatimCommits.or(commits);
+      }
+      if (mode.hasVersionOnlyDeletes()) {
+        versionOnlyCommits.or(commits);
       }
       if (mode.isRetracting()) {
         retractingCommits.or(commits);
@@ -150,6 +154,11 @@ public final class RowMerger {
       int commitIndex = commitIndexes[row];
       boolean isVerbatim = verbatimCommits.get(commitIndex);
       boolean isRetracting = retractingCommits.get(commitIndex);
+      boolean keepsLiveRow =
+          isLive
+              && versionOnlyCommits.get(commitIndex)
+              && row + 1 < endRow
+              && commitIndexes[row + 1] == commitIndex;
       int deleteRow = -1;
       int firstRow = -1;
       int lastRow = -1;
@@ -159,7 +168,7 @@ public final class RowMerger {
             versions != null
                 ? versions[row] < version || (versions[row] == version && hasTombstone)
                 : isLive && !isDelete && options.rule() == MergeOptions.Rule.FIRST_ROW;
-        if (isIgnored && !isVerbatim) {
+        if ((isIgnored && !isVerbatim) || keepsLiveRow) {
           continue;
         }
         if (isDelete && isRetracting) {

@@ -102,7 +102,8 @@ public sealed interface Command {
 
   record RenameTable(String tableId, String newName, long expectedRenameCount) implements Command {}
 
-  record ForgetDroppedTable(String tableId) implements Command {}
+  /** {@code retiresId} is false in the entries of format versions 1 to 3. */
+  record ForgetDroppedTable(String tableId, boolean retiresId) implements Command {}
 
   record RaiseTerm(String tableId, long expectedTerm, String committerNodeId)
       implements TableCommand {}

@@ -126,8 +126,15 @@ public final class CoordinatorState {
                 ? dropTable(tableId)
                 : Outcome.NOT_APPLIED;
         case Command.RenameTable command -> renameTable(command);
-        case Command.ForgetDroppedTable command ->
-            droppedTableIds.remove(command.tableId()) ? Outcome.APPLIED : Outcome.NOT_APPLIED;
+        case Command.ForgetDroppedTable command -> {
+          if (!droppedTableIds.remove(command.tableId())) {
+            yield Outcome.NOT_APPLIED;
+          }
+          if (command.retiresId()) {
+            droppedNames.retireTableId(command.tableId());
+          }
+          yield Outcome.APPLIED;
+        }
         case Command.PutToken(TokenState token) -> {
           // A record without rights revokes a root token, which no limit may prevent.
           if (!token.rights().isEmpty()) {
@@ -179,7 +186,8 @@ public final class CoordinatorState {
         && Arrays.equals(existing.getState().definition(), state.definition())) {
       return new Outcome(true, existing.getState(), null, "");
     }
-    if (droppedTableIds.contains(state.tableId())) {
+    if (droppedTableIds.contains(state.tableId())
+        || droppedNames.isTableIdRetired(state.tableId())) {
       throw new FoldlakeException(
           ErrorCode.TABLE_NOT_FOUND,
           "The table with tableId=%s was dropped".formatted(state.tableId()));

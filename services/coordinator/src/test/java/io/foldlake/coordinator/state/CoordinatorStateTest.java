@@ -276,7 +276,7 @@ class CoordinatorStateTest {
     return switch (random.nextInt(18)) {
       case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step}, false);
       case 1 -> new Command.DropTable("t" + random.nextInt(20), null);
-      case 2 -> new Command.ForgetDroppedTable(tableId);
+      case 2 -> new Command.ForgetDroppedTable(tableId, false);
       case 3 -> new Command.RaiseTerm(tableId, number, name);
       case 4 -> new Command.UpdateHead(tableId, random.nextInt(4), number, name, number);
       case 5 -> new Command.RaiseFloors(tableId, random.nextInt(4), number, number, 0);
@@ -325,7 +325,7 @@ class CoordinatorStateTest {
   @Test
   void keepsTheLastSnapshotIdOfADroppedNameInItsSnapshot() {
     applyCommand(new Command.DropTable(TABLE_ID, null));
-    applyCommand(new Command.ForgetDroppedTable(TABLE_ID));
+    applyCommand(new Command.ForgetDroppedTable(TABLE_ID, false));
     CoordinatorState restored = new CoordinatorState();
     restored.restoreSnapshot(state.encodeSnapshot());
     for (String name : List.of("orders", "other")) {

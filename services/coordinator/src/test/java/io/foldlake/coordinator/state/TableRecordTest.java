@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.coordinator.PinKind;
 import io.foldlake.coordinator.Requester;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,5 +89,19 @@ class TableRecordTest {
             applyCommand(new Command.SetPin(TABLE_ID, "scan", 0, 1000, PinKind.READ, null, null))
                 .isApplied())
         .isTrue();
+  }
+
+  @Test
+  void refusesTheIdOfADroppedTableAfterItsObjectsAreDeleted() {
+    applyCommand(new Command.DropTable(TABLE_ID, null));
+    applyCommand(new Command.ForgetDroppedTable(TABLE_ID, true));
+    state.restoreSnapshot(state.encodeSnapshot());
+    Command creation = new Command.CreateTable(TABLE_ID, "other", new byte[0], false);
+    assertThat(applyCommand(creation).errorCode()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
+
+    List<Command> recovery = state.getCatalog(null).droppedNames().createMergeCommands();
+    state.restoreSnapshot(new CoordinatorState().encodeSnapshot());
+    recovery.forEach(this::applyCommand);
+    assertThat(applyCommand(creation).errorCode()).isEqualTo(ErrorCode.TABLE_NOT_FOUND);
   }
 }

@@ -57,7 +57,7 @@ public final class TableRestore {
     this.commit = commit;
     schema = definition.schema();
     versionIndex = definition.options().merge().findVersionIndex(schema);
-    commit.setWriteMode(WriteMode.VERBATIM);
+    commit.setWriteMode(WriteMode.RESTORE);
   }
 
   /**
@@ -241,8 +241,12 @@ public final class TableRestore {
                 versions.isNull(row) != baseVersions.isNull(row)
                     || versions.values()[row] != baseVersions.values()[row])
             .toArray();
-    appendDeletes(
-        keys.selectRows(rows, 0, rows.length), Columns.selectRows(versions, rows, 0, rows.length));
+    // A repeated delete sets only the version, and keeps a row that was written after the base.
+    for (int count = 0; count < 2; count++) {
+      appendDeletes(
+          keys.selectRows(rows, 0, rows.length),
+          Columns.selectRows(versions, rows, 0, rows.length));
+    }
   }
 
   /** Returns the version of each key's tombstone, or null if it has none. */

@@ -80,6 +80,7 @@ final class SpillFile {
     int rowCount = 0;
     for (int index = 0; index < buckets.length; index++) {
       if (!isLastWrite
+          || mode.hasVersionOnlyDeletes()
           || index + 1 == buckets.length
           || keys.compareKey(order[index], keys, order[index + 1]) != 0) {
         order[rowCount++] = order[index];

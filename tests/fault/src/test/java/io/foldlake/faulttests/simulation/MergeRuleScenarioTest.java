@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +192,34 @@ class MergeRuleScenarioTest {
               put(2, "least", Long.MIN_VALUE),
               put(3, "least", Long.MIN_VALUE));
           assertThat(scenario.scanRows(null)).containsOnlyKeys(1L, 2L, 4L);
+        });
+  }
+
+  /** The larger value makes the restore spill. */
+  @ParameterizedTest
+  @CsvSource({"1", "100000"})
+  void restoresADeleteVersionWithoutDeletingARowThatFollowsTheBase(int valueLength) {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          long targetId =
+              scenario.commitRows(
+                  LongStream.range(10, 16)
+                      .mapToObj(key -> put(key, "a".repeat(valueLength), 1))
+                      .toArray(Operation[]::new));
+          long baseId =
+              scenario.commitRows(
+                  LongStream.range(0, 16)
+                      .mapToObj(key -> delete(key, 5))
+                      .toArray(Operation[]::new));
+          scenario.commitRows(
+              LongStream.range(1, 10)
+                  .mapToObj(key -> put(key, "later", 9))
+                  .toArray(Operation[]::new));
+          scenario.runTableTask(table -> TableRestore.restoreTable(table, targetId, baseId, null));
+          scenario.commitRows(put(0, "low", 1));
+          assertThat(scenario.scanRows(null))
+              .containsOnlyKeys(LongStream.range(0, 16).boxed().toList());
         });
   }
 }
