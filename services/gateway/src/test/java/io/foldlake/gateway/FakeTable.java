@@ -121,6 +121,7 @@ final class FakeTable {
             Map.ofEntries(
                 Map.entry("getTableName", _ -> "fake"),
                 Map.entry("getTableId", _ -> "0123"),
+                Map.entry("getRecoveryCount", _ -> 0L),
                 Map.entry("getDefinition", _ -> DEFINITION),
                 Map.entry("beginCommit", _ -> beginCommit()),
                 Map.entry("openSnapshotLazily", _ -> openSnapshot()),
