@@ -1,17 +1,21 @@
 package io.foldlake.runtime;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Converts cluster time into wall-clock time. Cluster time never jumps, so the two diverge by a
  * step whenever the cluster was stopped or its clocks were set.
  *
  * @param initialOffsetMillis wall-clock time minus cluster time before the first step
- * @param steps by ascending {@code timeMillis}
+ * @param steps by ascending {@code timeMillis}; {@code changes} without those that were reversed
+ * @param changes every observed change of the offset, by ascending {@code timeMillis}
  */
-public record ClockSteps(long initialOffsetMillis, List<Step> steps) {
-  public static final ClockSteps NONE = new ClockSteps(0, List.of());
+public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change> changes) {
+  public static final ClockSteps NONE = new ClockSteps(0, List.of(), List.of());
 
   /** A smaller difference from the wall clocks is corrected in the cluster time, without a step. */
   public static final long TOLERANCE_MILLIS = 1000;
@@ -20,6 +24,30 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps) {
 
   /** The wall clocks moved by {@code deltaMillis} just before cluster time {@code timeMillis}. */
   public record Step(long timeMillis, long deltaMillis) {}
+
+  /** An observed step, with what is known about its cause. */
+  public record Change(long timeMillis, long deltaMillis, Cause cause) {}
+
+  public enum Cause {
+    /** The clocks were set while the cluster time ran. */
+    JUMP,
+    /** The cluster time was stopped. The clocks can also have been set meanwhile. */
+    OUTAGE,
+    /** An outage whose length the clocks of most nodes have not confirmed yet. */
+    UNCONFIRMED_OUTAGE,
+    /** A drift of the clocks, or a change of the cluster time. No clock was set. */
+    ADJUSTMENT
+  }
+
+  /** Records before format version 4 have no {@code changes}. */
+  public ClockSteps {
+    if (changes == null) {
+      changes =
+          steps.stream()
+              .map(step -> new Change(step.timeMillis(), step.deltaMillis(), Cause.OUTAGE))
+              .toList();
+    }
+  }
 
   /** Returns wall-clock time minus cluster time after the last step. */
   public long getOffsetMillis() {
@@ -43,32 +71,93 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps) {
     return wallTimeMillis;
   }
 
-  /** Returns a copy that ends with {@code added}, or with its delta at the last step's time. */
-  public ClockSteps appendStep(Step added) {
-    List<Step> result = new ArrayList<>(steps);
-    long lastTimeMillis = steps.isEmpty() ? Long.MIN_VALUE : steps.getLast().timeMillis();
-    result.add(new Step(Math.max(added.timeMillis(), lastTimeMillis), added.deltaMillis()));
+  /** Returns a copy that ends with {@code added}, or with its delta at the last change's time. */
+  public ClockSteps appendChange(Change added) {
+    List<Change> result = new ArrayList<>(changes);
+    long lastTimeMillis = changes.isEmpty() ? Long.MIN_VALUE : changes.getLast().timeMillis();
+    result.add(
+        new Change(
+            Math.max(added.timeMillis(), lastTimeMillis), added.deltaMillis(), added.cause()));
     long evictedMillis = result.size() > MAX_STEP_COUNT ? result.removeFirst().deltaMillis() : 0;
-    return new ClockSteps(initialOffsetMillis + evictedMillis, List.copyOf(result));
+    return deriveSteps(initialOffsetMillis + evictedMillis, result);
+  }
+
+  public boolean hasUnconfirmedOutage() {
+    return changes.stream().anyMatch(change -> change.cause() == Cause.UNCONFIRMED_OUTAGE);
+  }
+
+  /** Confirms all outages, and adds {@code errorMillis} to the longest unconfirmed one. */
+  public ClockSteps confirmOutages(long errorMillis) {
+    Change longest =
+        changes.stream()
+            .filter(change -> change.cause() == Cause.UNCONFIRMED_OUTAGE)
+            .max(Comparator.comparingLong(change -> Math.abs(change.deltaMillis())))
+            .orElseThrow();
+    List<Change> result = new ArrayList<>(changes);
+    result.set(
+        changes.indexOf(longest),
+        new Change(longest.timeMillis(), longest.deltaMillis() + errorMillis, Cause.OUTAGE));
+    result.replaceAll(change ->
+        change.cause() == Cause.UNCONFIRMED_OUTAGE
+            ? new Change(change.timeMillis(), change.deltaMillis(), Cause.OUTAGE)
+            : change);
+    return deriveSteps(initialOffsetMillis, result);
   }
 
   /**
-   * Like {@link #appendStep}, except for a step that reverses an earlier one to within 1%. The
-   * clocks were then wrong between the two, so the earlier step is removed, which corrects the
-   * wall-clock times of that period.
+   * Omits each change that a later one reverses, since the clocks were wrong between the two. The
+   * latest clocks count as right, so the latest jumps are matched first: a jump that was itself
+   * reversed then reverses nothing.
    */
-  public ClockSteps applyClockJump(Step jump) {
-    for (int index = steps.size() - 1; index >= 0; index--) {
-      long remainderMillis = steps.get(index).deltaMillis() + jump.deltaMillis();
-      if (Math.abs(remainderMillis) <= TOLERANCE_MILLIS + Math.abs(jump.deltaMillis()) / 100) {
-        List<Step> others = new ArrayList<>(steps);
-        others.remove(index);
-        var corrected = new ClockSteps(initialOffsetMillis, List.copyOf(others));
-        return Math.abs(remainderMillis) <= TOLERANCE_MILLIS
-            ? corrected
-            : corrected.appendStep(new Step(jump.timeMillis(), remainderMillis));
+  private static ClockSteps deriveSteps(long initialOffsetMillis, List<Change> changes) {
+    long[] deltasMillis = changes.stream().mapToLong(Change::deltaMillis).toArray();
+    BitSet unmatchedIndexes = new BitSet();
+    for (int index = 0; index < changes.size(); index++) {
+      unmatchedIndexes.set(index, changes.get(index).cause() != Cause.ADJUSTMENT);
+    }
+    for (Cause cause : List.of(Cause.JUMP, Cause.OUTAGE)) {
+      for (int index = changes.size() - 1; index >= 0; index--) {
+        if (unmatchedIndexes.get(index) && changes.get(index).cause() == cause) {
+          for (int reversedIndex : findReversedIndexes(changes, unmatchedIndexes, index)) {
+            deltasMillis[index] += deltasMillis[reversedIndex];
+            deltasMillis[reversedIndex] = 0;
+            unmatchedIndexes.clear(reversedIndex);
+            unmatchedIndexes.clear(index);
+          }
+        }
       }
     }
-    return appendStep(jump);
+    return new ClockSteps(
+        initialOffsetMillis,
+        IntStream.range(0, changes.size())
+            .filter(index -> deltasMillis[index] != 0)
+            .mapToObj(index -> new Step(changes.get(index).timeMillis(), deltasMillis[index]))
+            .toList(),
+        List.copyOf(changes));
+  }
+
+  /** Returns the nearest earlier change, or latest jumps, that {@code lastIndex} reverses. */
+  private static List<Integer> findReversedIndexes(
+      List<Change> changes, BitSet unmatchedIndexes, int lastIndex) {
+    long deltaMillis = changes.get(lastIndex).deltaMillis();
+    long toleranceMillis = TOLERANCE_MILLIS + Math.abs(deltaMillis) / 100;
+    List<Integer> jumpIndexes = new ArrayList<>();
+    long remainderMillis = deltaMillis;
+    for (int index = unmatchedIndexes.previousSetBit(lastIndex - 1);
+        index >= 0;
+        index = unmatchedIndexes.previousSetBit(index - 1)) {
+      Change change = changes.get(index);
+      if (Math.abs(change.deltaMillis() + deltaMillis) <= toleranceMillis) {
+        return List.of(index);
+      }
+      if (change.cause() == Cause.JUMP) {
+        jumpIndexes.add(index);
+        remainderMillis += change.deltaMillis();
+        if (Math.abs(remainderMillis) <= toleranceMillis) {
+          return jumpIndexes;
+        }
+      }
+    }
+    return List.of();
   }
 }

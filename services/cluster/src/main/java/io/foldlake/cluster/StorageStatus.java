@@ -12,6 +12,8 @@ package io.foldlake.cluster;
  *     under-replicated that are not counted yet
  * @param deletedBytes the space that deleted objects still take in segments
  * @param growthBytesPerSecond the recent decrease of {@code freeBytes}
+ * @param isDrained whether the node is draining, takes no further copy, and has listed none on its
+ *     disk. {@code objectCount} is an estimate, and does not show that
  */
 public record StorageStatus(
     long capacityBytes,
@@ -23,4 +25,5 @@ public record StorageStatus(
     long repairedPlacementVersion,
     boolean isCountOutdated,
     long deletedBytes,
-    long growthBytesPerSecond) {}
+    long growthBytesPerSecond,
+    boolean isDrained) {}

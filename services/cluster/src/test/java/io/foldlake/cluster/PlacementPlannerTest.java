@@ -137,7 +137,8 @@ class PlacementPlannerTest {
     for (String nodeId : nodeIds) {
       statuses.put(
           nodeId,
-          new StorageStatus(0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false, 0, 0));
+          new StorageStatus(
+              0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false, 0, 0, false));
     }
     advanceTime(STEP_MILLIS);
   }

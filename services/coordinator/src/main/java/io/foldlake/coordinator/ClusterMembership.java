@@ -176,7 +176,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           storageStatus,
           client.hasSeenOpenCatalog(),
           client.getScheduler().getCurrentTimeMillis(),
-          client.getClock().findInheritedTimeMillis(leader.term()),
+          client.getClock().findInheritedTime(leader.term()),
           followsAnswer,
           NodeVersion.LOCAL);
     } finally {
@@ -188,7 +188,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   private void applyUpdate(ViewUpdate update) {
     client.getConnection().observeVersion(update.stateVersion());
     client.observeCatalogGate(update.isCatalogOpen());
-    client.getClock().applyUpdate(update);
+    client.getClock().applyUpdate(update.term(), update.stateVersion(), update.clusterTimeMillis());
     lock.lock();
     try {
       ClusterView next = view;

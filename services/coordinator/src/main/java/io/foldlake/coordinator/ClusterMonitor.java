@@ -7,6 +7,7 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
+import io.foldlake.coordinator.CoordinatorProtocol.InheritedTime;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
@@ -108,8 +109,15 @@ final class ClusterMonitor {
     return view.nodes().get(nodeId);
   }
 
+  /** Ignores the time of a node that missed a term with entries, whose time can have been lower. */
+  void observeInheritedTime(@Nullable InheritedTime time) {
+    if (time != null && time.term() >= leadership.lastEntryTerm()) {
+      clock.observeInheritedTime(time.timeMillis());
+    }
+  }
+
   CompletableFuture<ViewUpdate> receiveHeartbeat(Heartbeat heartbeat) {
-    clock.observeInheritedTime(heartbeat.inheritedTimeMillis());
+    observeInheritedTime(heartbeat.inheritedTime());
     HeldHeartbeat held = new HeldHeartbeat(heartbeat, new CompletableFuture<>());
     boolean hasChanged;
     synchronized (this) {
@@ -203,7 +211,8 @@ final class ClusterMonitor {
     if (2 * offsets.length <= nodes.size() - suspectedNodeIds.size()) {
       return null;
     }
-    ClockSteps steps = clock.followWallClocks(offsets, view.clockSteps(), !view.tables().isEmpty());
+    ClockSteps steps =
+        clock.followWallClocks(offsets, nodes.size(), view.clockSteps(), !view.tables().isEmpty());
     return steps.equals(view.clockSteps()) ? null : steps;
   }
 
@@ -317,7 +326,8 @@ final class ClusterMonitor {
         leaderNodeId,
         storage,
         versions,
-        gate.findProblem());
+        gate.findProblem(),
+        Map.of());
   }
 
   private void loadViewChanges() {

@@ -162,6 +162,11 @@ public final class CoordinatorClient implements Coordinator {
     return hasSeenOpenCatalog;
   }
 
+  /** Called when this node's coordinator has lost entries, and so is no witness of the catalog. */
+  public void forgetOpenCatalog() {
+    hasSeenOpenCatalog = false;
+  }
+
   void observeCatalogGate(boolean isOpen) {
     isCatalogCheckPending = !isOpen;
     if (isOpen) {
@@ -453,7 +458,7 @@ public final class CoordinatorClient implements Coordinator {
                     leader.term(),
                     requireNonNull(sentId.get()),
                     command,
-                    clock.findInheritedTimeMillis(leader.term()));
+                    clock.findInheritedTime(leader.term()));
               },
               WRITE_ATTEMPT_TIMEOUT);
     } catch (FoldlakeException e) {
@@ -466,6 +471,7 @@ public final class CoordinatorClient implements Coordinator {
       finishRequest(sentId.get());
     }
     connection.observeVersion(response.stateVersion());
+    clock.advanceTime(response.term(), response.stateVersion(), response.clusterTimeMillis());
     return response.outcome().requireSuccess();
   }
 

@@ -78,11 +78,14 @@ final class CoordinatorProtocol {
   /** {@code leader} is null unless the member leads; then one of {@code memberAddresses} can. */
   record ProbeResponse(@Nullable LeaderInfo leader, List<String> memberAddresses) {}
 
-  /** {@code inheritedTimeMillis} is as in a {@link Heartbeat}. */
+  /** {@code inheritedTime} is as in a {@link Heartbeat}. */
   record WriteRequest(
-      long term, RequestId requestId, Command command, @Nullable Long inheritedTimeMillis) {}
+      long term, RequestId requestId, Command command, @Nullable InheritedTime inheritedTime) {}
 
-  record WriteResponse(long stateVersion, Outcome outcome) {}
+  record WriteResponse(long term, long stateVersion, long clusterTimeMillis, Outcome outcome) {}
+
+  /** A cluster time that a node has advanced since the leader of {@code term} sent it. */
+  record InheritedTime(long term, long timeMillis) {}
 
   /**
    * @param key the table id or name, if the method needs one
@@ -124,7 +127,7 @@ final class CoordinatorProtocol {
    * @param suspicionVersion the last one received in {@code term}, or -1
    * @param suspectedNodeIds the sender's suspicions, in its first heartbeat of a term only
    * @param hasSeenOpenCatalog whether any leader has served its catalog since the sender's start
-   * @param inheritedTimeMillis the sender's cluster time, if it stems from an earlier term
+   * @param inheritedTime the sender's cluster time, if it stems from an earlier term
    * @param followsAnswer whether the sender got the answer to its previous heartbeat
    */
   record Heartbeat(
@@ -136,7 +139,7 @@ final class CoordinatorProtocol {
       @Nullable StorageStatus storage,
       boolean hasSeenOpenCatalog,
       long wallClockMillis,
-      @Nullable Long inheritedTimeMillis,
+      @Nullable InheritedTime inheritedTime,
       boolean followsAnswer,
       NodeVersion nodeVersion) {}
 

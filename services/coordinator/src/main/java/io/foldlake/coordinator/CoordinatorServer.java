@@ -6,19 +6,23 @@ import io.foldlake.runtime.Scheduler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** The coordinator role of one node: a member of the Raft group and the service in front of it. */
 public final class CoordinatorServer implements AutoCloseable {
   private final CoordinatorService service;
   private final Runnable overrideRecovery;
   private final BooleanSupplier hasRecovered;
+  private final Consumer<Runnable> setLossListener;
   private final Runnable closeLog;
 
   private CoordinatorServer(
       CoordinatorService service,
       Runnable overrideRecovery,
       BooleanSupplier hasRecovered,
+      Consumer<Runnable> setLossListener,
       Runnable closeLog) {
+    this.setLossListener = setLossListener;
     this.hasRecovered = hasRecovered;
     this.overrideRecovery = overrideRecovery;
     this.service = service;
@@ -45,6 +49,7 @@ public final class CoordinatorServer implements AutoCloseable {
           new CoordinatorService(transport, scheduler, nodeId, replicaCount, log, true),
           log::overrideRecovery,
           log::hasRecovered,
+          log::setLossListener,
           log::close);
     } catch (RuntimeException e) {
       log.close();
@@ -62,6 +67,7 @@ public final class CoordinatorServer implements AutoCloseable {
         new CoordinatorService(transport, scheduler, nodeId, replicaCount, log, false),
         () -> {},
         () -> true,
+        _ -> {},
         group::deposeLeader);
   }
 
@@ -74,7 +80,12 @@ public final class CoordinatorServer implements AutoCloseable {
     overrideRecovery.run();
   }
 
-  /** Returns whether the member has caught up since its start, and so counts for the quorum. */
+  /** Sets a listener for the loss of synced entries under the running member. */
+  public void setLogLossListener(Runnable listener) {
+    setLossListener.accept(listener);
+  }
+
+  /** Returns whether the member has caught up, has a working log, and so counts for the quorum. */
   public boolean hasRecovered() {
     return hasRecovered.getAsBoolean();
   }

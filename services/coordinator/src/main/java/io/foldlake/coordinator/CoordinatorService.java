@@ -136,7 +136,8 @@ public final class CoordinatorService implements AutoCloseable {
     registerCatalogRead(CoordinatorProtocol.LIST_TOKENS, CoordinatorService::readTokens);
     registerRead(
         CoordinatorProtocol.LIST_UNCONFIRMED_TOKENS, CoordinatorService::readUnconfirmedTokens);
-    registerRead(CoordinatorProtocol.GET_STATUS, (_, current) -> current.getStatus(nodeId));
+    registerRead(
+        CoordinatorProtocol.GET_STATUS, (_, current) -> current.getStatus(nodeId).withMembers(log));
     log.setLeadershipListener(() -> scheduler.execute(this::beginTerm));
     beginTerm();
   }
@@ -312,7 +313,10 @@ public final class CoordinatorService implements AutoCloseable {
   private CompletableFuture<WriteResponse> applyWrite(WriteRequest request) {
     ClusterMonitor current = getMonitor(request.term());
     Limits.checkCommand(request.command());
-    current.getClock().observeInheritedTime(request.inheritedTimeMillis());
+    current.observeInheritedTime(request.inheritedTime());
+    if (!isNodeCommand(request.command())) {
+      current.getClock().beginUse();
+    }
     if (request.command() instanceof Command.RemoveNode remove) {
       prepareNodeRemoval(current.getStatus(nodeId).view(), remove.nodeId());
     } else if (request.command() instanceof Command.RegisterNode register) {
@@ -321,8 +325,12 @@ public final class CoordinatorService implements AutoCloseable {
     return (request.command() instanceof Command.ImportClock imported
             ? CompletableFuture.completedFuture(importClock(current, request.requestId(), imported))
             : appendCommand(current, request.requestId(), request.command()))
-        .thenApply(
-            outcome -> new WriteResponse(current.getLeadership().state().getVersion(), outcome));
+        .thenApply(outcome ->
+            new WriteResponse(
+                request.term(),
+                current.getLeadership().state().getVersion(),
+                current.getClock().getTimeMillis(),
+                outcome));
   }
 
   private Outcome importClock(

@@ -1,6 +1,6 @@
 package io.foldlake.coordinator;
 
-import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
+import io.foldlake.coordinator.CoordinatorProtocol.InheritedTime;
 import io.foldlake.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +18,22 @@ final class FollowerClock {
   }
 
   /** Ignores an update that a concurrent response has overtaken. */
-  synchronized void applyUpdate(ViewUpdate update) {
+  synchronized void applyUpdate(long term, long stateVersion, long clusterTimeMillis) {
     Reading last = reading;
     if (last == null
-        || update.term() != last.term()
-        || update.stateVersion() >= last.stateVersion()) {
-      reading =
-          new Reading(
-              update.term(),
-              update.stateVersion(),
-              update.clusterTimeMillis() - getMonotonicMillis());
+        || term > last.term()
+        || (term == last.term() && stateVersion >= last.stateVersion())) {
+      reading = new Reading(term, stateVersion, clusterTimeMillis - getMonotonicMillis());
+    }
+  }
+
+  /**
+   * Applies the time in the response to a write if it is later. The leader's time can have jumped
+   * since the last heartbeat, but not after a write to a table.
+   */
+  synchronized void advanceTime(long term, long stateVersion, long clusterTimeMillis) {
+    if (clusterTimeMillis > getTimeMillis()) {
+      applyUpdate(term, stateVersion, clusterTimeMillis);
     }
   }
 
@@ -38,9 +44,11 @@ final class FollowerClock {
   }
 
   /** Returns the time if it came from the leader of another term than {@code term}. */
-  @Nullable Long findInheritedTimeMillis(long term) {
+  @Nullable InheritedTime findInheritedTime(long term) {
     Reading last = reading;
-    return last == null || last.term() == term ? null : getTimeMillis();
+    return last == null || last.term() == term
+        ? null
+        : new InheritedTime(last.term(), getTimeMillis());
   }
 
   private long getMonotonicMillis() {

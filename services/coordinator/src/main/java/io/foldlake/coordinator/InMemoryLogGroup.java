@@ -23,6 +23,7 @@ public final class InMemoryLogGroup {
   private @Nullable String lastLeaderAddress;
   private ReplicatedLog.@Nullable Leadership leadership;
   private long term;
+  private long lastEntryTerm;
 
   public InMemoryLogGroup() {
     this("in-memory");
@@ -45,7 +46,8 @@ public final class InMemoryLogGroup {
     synchronized (this) {
       Member member =
           requireNonNull(members.get(address), () -> "No member has address=" + address);
-      leadership = new ReplicatedLog.Leadership(clusterId, ++term, state, lastLeaderAddress);
+      leadership =
+          new ReplicatedLog.Leadership(clusterId, ++term, state, lastLeaderAddress, lastEntryTerm);
       leader = member;
       lastLeaderAddress = address;
       listener = member.listener;
@@ -94,11 +96,18 @@ public final class InMemoryLogGroup {
     }
 
     @Override
+    public boolean isMemberActive(String memberAddress) {
+      return listMemberAddresses().contains(memberAddress);
+    }
+
+    @Override
     public CompletableFuture<Outcome> appendEntry(LogEntry entry) {
       synchronized (InMemoryLogGroup.this) {
-        return getLeadership() == null
-            ? CompletableFuture.failedFuture(ReplicatedLog.createNotLeaderException(address))
-            : CompletableFuture.completedFuture(state.applyEntry(entry));
+        if (getLeadership() == null) {
+          return CompletableFuture.failedFuture(ReplicatedLog.createNotLeaderException(address));
+        }
+        lastEntryTerm = term;
+        return CompletableFuture.completedFuture(state.applyEntry(entry));
       }
     }
 

@@ -3,11 +3,12 @@ package io.foldlake.coordinator;
 import static io.foldlake.runtime.ClockSteps.TOLERANCE_MILLIS;
 
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.runtime.ClockSteps.Cause;
+import io.foldlake.runtime.ClockSteps.Change;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster time during one term. It continues from the previous term with the leader's monotonic
@@ -56,6 +57,14 @@ final class LeaderClock {
 
   private boolean hasAddedStep;
 
+  /** Whether the time has run since an earlier term, or has matched the clocks of most nodes. */
+  private boolean isContinuous;
+
+  /** Whether the time has matched the clocks of the nodes that run, which can be a minority. */
+  private boolean hasAgreed;
+
+  private boolean isInUse;
+
   LeaderClock(LongSupplier nanoClock, long startTimeMillis) {
     this.nanoClock = nanoClock;
     setTime(startTimeMillis);
@@ -75,43 +84,95 @@ final class LeaderClock {
     agreedTimeMillis = timeMillis;
   }
 
-  /** Continues from the time that a node has kept since an earlier term, if that is later. */
-  synchronized void observeInheritedTime(@Nullable Long timeMillis) {
-    if (timeMillis != null && timeMillis > getTimeMillis()) {
+  /**
+   * Continues from the time that a node has kept since an earlier term, if that is later and {@link
+   * #beginUse} has not been called.
+   */
+  synchronized void observeInheritedTime(long timeMillis) {
+    if (isInUse) {
+      return;
+    }
+    isContinuous = true;
+    if (timeMillis > getTimeMillis()) {
       setTime(timeMillis);
       isLastStepTooLarge = hasAddedStep;
     }
+  }
+
+  /** Called before anything that expires gets a time of this term. A later jump would age it. */
+  synchronized void beginUse() {
+    isInUse = true;
   }
 
   /**
    * Follows the median wall clock, and returns the steps that must replace {@code steps} for that.
    *
    * @param offsetsMillis the running nodes' {@link OffsetEstimate}s, ascending
+   * @param nodeCount the number of registered nodes, running or not
    * @param allowsVeto false for a cluster without tables, whose time may be that of one wrong clock
    */
   synchronized ClockSteps followWallClocks(
-      long[] offsetsMillis, ClockSteps steps, boolean allowsVeto) {
+      long[] offsetsMillis, int nodeCount, ClockSteps steps, boolean allowsVeto) {
     long expectedMillis = baseOffsetMillis + steps.getOffsetMillis();
-    long deviationMillis = offsetsMillis[(offsetsMillis.length - 1) / 2] - expectedMillis;
+    long medianMillis = getMedian(offsetsMillis);
+    boolean isConfirmed =
+        offsetsMillis.length == nodeCount
+            || 2 * countClocks(offsetsMillis, medianMillis) > nodeCount;
+    if (!isConfirmed && medianMillis < expectedMillis - TOLERANCE_MILLIS) {
+      // No outage is negative, so a clock that is behind the stored time is the less likely one.
+      long[] plausibleMillis =
+          Arrays.stream(offsetsMillis)
+              .filter(offset -> offset >= expectedMillis - TOLERANCE_MILLIS)
+              .toArray();
+      medianMillis = plausibleMillis.length == 0 ? medianMillis : getMedian(plausibleMillis);
+    }
+    long deviationMillis = medianMillis - expectedMillis;
+    boolean confirmsOutage = isConfirmed && steps.hasUnconfirmedOutage();
     if (Math.abs(deviationMillis) <= TOLERANCE_MILLIS) {
       correctionMillis = deviationMillis;
       agreedTimeMillis = getTimeMillis();
       isLastStepTooLarge = false;
-      return steps;
+      hasAgreed = true;
+      isContinuous |= isConfirmed;
+      return confirmsOutage ? steps.confirmOutages(0) : steps;
     }
-    if (Math.abs(deviationMillis - correctionMillis) <= TOLERANCE_MILLIS) {
+    long deltaMillis = deviationMillis - correctionMillis;
+    if (Math.abs(deltaMillis) <= TOLERANCE_MILLIS) {
       // The clocks have drifted, and the correction becomes part of the step.
       correctionMillis = 0;
-      return steps.appendStep(new ClockSteps.Step(getTimeMillis(), deviationMillis));
+      return steps.appendChange(new Change(getTimeMillis(), deviationMillis, Cause.ADJUSTMENT));
     }
-    if (allowsVeto
-        && getTimeMillis() - agreedTimeMillis < MAX_VETO_MILLIS
-        && Arrays.stream(offsetsMillis)
-            .anyMatch(offset -> Math.abs(offset - expectedMillis) <= TOLERANCE_MILLIS)) {
+    Cause cause;
+    if (isLastStepTooLarge) {
+      cause = Cause.ADJUSTMENT;
+    } else if (confirmsOutage) {
+      return steps.confirmOutages(deltaMillis);
+    } else if (!isContinuous && !hasAgreed) {
+      cause = isConfirmed ? Cause.OUTAGE : Cause.UNCONFIRMED_OUTAGE;
+    } else if (allowsVeto
+        && isVetoed(isConfirmed, countClocks(offsetsMillis, expectedMillis) > 0)) {
       return steps;
+    } else {
+      cause = Cause.JUMP;
     }
-    var step = new ClockSteps.Step(agreedTimeMillis + 1, deviationMillis - correctionMillis);
     hasAddedStep = true;
-    return isLastStepTooLarge ? steps.appendStep(step) : steps.applyClockJump(step);
+    return steps.appendChange(new Change(agreedTimeMillis + 1, deltaMillis, cause));
+  }
+
+  /** A minority never overrules a majority's time, and a time without a majority has no veto. */
+  private boolean isVetoed(boolean isConfirmed, boolean hasSteadyClock) {
+    return isConfirmed
+        ? isContinuous && hasSteadyClock && getTimeMillis() - agreedTimeMillis < MAX_VETO_MILLIS
+        : isContinuous || hasSteadyClock;
+  }
+
+  private static long getMedian(long[] ascendingValues) {
+    return ascendingValues[(ascendingValues.length - 1) / 2];
+  }
+
+  private static long countClocks(long[] offsetsMillis, long matchedMillis) {
+    return Arrays.stream(offsetsMillis)
+        .filter(offset -> Math.abs(offset - matchedMillis) <= TOLERANCE_MILLIS)
+        .count();
   }
 }

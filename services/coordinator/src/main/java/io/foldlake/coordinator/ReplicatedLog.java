@@ -33,12 +33,14 @@ public interface ReplicatedLog {
    * A term in which this member leads and has applied every entry of earlier terms.
    *
    * @param previousLeaderAddress the leader that this member followed last, if any
+   * @param lastEntryTerm the term of the last {@link LogEntry} before this term, or a later one
    */
   record Leadership(
       String clusterId,
       long term,
       CoordinatorState state,
-      @Nullable String previousLeaderAddress) {}
+      @Nullable String previousLeaderAddress,
+      long lastEntryTerm) {}
 
   /** Returns null unless this member believes that it leads. Does not block. */
   @Nullable Leadership getLeadership();
@@ -47,6 +49,9 @@ public interface ReplicatedLog {
   void setLeadershipListener(Runnable listener);
 
   List<String> listMemberAddresses();
+
+  /** On a leader, returns whether the member at {@code address} accepts entries. */
+  boolean isMemberActive(String address);
 
   /**
    * Completes when the entry is committed and applied. After a failure it can still be. May block.

@@ -29,7 +29,7 @@ class ClusterMonitorTest {
                   "n" + index, "host:" + index, null, List.of(NodeRole.WORKER), "host", false)));
     }
     return new ClusterMonitor(
-        new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress),
+        new ReplicatedLog.Leadership("cluster", 1, state, previousLeaderAddress, 0),
         3,
         new LeaderClock(() -> nanoTime, 4_500));
   }

@@ -6,12 +6,15 @@ import io.foldlake.runtime.ClockSteps;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
   private static final long HOUR_MILLIS = 3_600_000;
 
   private long elapsedMillis;
+  private int stoppedNodeCount;
   private final LeaderClock clock = new LeaderClock(() -> elapsedMillis * 1_000_000, START_MILLIS);
   private ClockSteps steps = ClockSteps.NONE;
 
@@ -21,7 +24,7 @@ class LeaderClockTest {
     long[] offsets =
         Arrays.stream(clockErrorsMillis).map(error -> START_MILLIS + error).sorted().toArray();
     for (int tick = 0; tick < 2; tick++) {
-      steps = clock.followWallClocks(offsets, steps, true);
+      steps = clock.followWallClocks(offsets, offsets.length + stoppedNodeCount, steps, true);
     }
     return steps.convertToWallTime(clock.getTimeMillis()) - START_MILLIS - elapsedMillis;
   }
@@ -65,5 +68,36 @@ class LeaderClockTest {
     estimate.addSample(START_MILLIS, 0);
     estimate.addSample(START_MILLIS + 200, 5000);
     assertThat(estimate.getOffsetMillis()).isEqualTo(START_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, -20_000, HOUR_MILLIS})
+  void correctsAnOutageThatTwoWrongClocksOfFiveMeasured(long errorMillis) {
+    long outageMillis = 60_000;
+    long wrongMillis = outageMillis + errorMillis;
+    stoppedNodeCount = 2;
+    advanceTime(50, wrongMillis, wrongMillis, outageMillis);
+    advanceTime(5000, wrongMillis, wrongMillis, outageMillis);
+    stoppedNodeCount = 0;
+    advanceTime(50, wrongMillis, wrongMillis, outageMillis, outageMillis, outageMillis);
+    assertThat(steps.steps()).containsExactly(new ClockSteps.Step(START_MILLIS + 1, outageMillis));
+  }
+
+  @Test
+  void takesNoJumpFromAMinorityThatRunsAlone() {
+    advanceTime(50, 0, 0, 0, HOUR_MILLIS, HOUR_MILLIS);
+    stoppedNodeCount = 3;
+    assertThat(advanceTime(HOUR_MILLIS, HOUR_MILLIS, HOUR_MILLIS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -100_000, 70_000})
+  void keepsAnOutageThatATemporaryJumpMatches(long secondErrorMillis) {
+    advanceTime(50, 35_000);
+    advanceTime(10_000, 35_000);
+    advanceTime(4000, 0);
+    advanceTime(4000, secondErrorMillis);
+    advanceTime(50, 35_000);
+    assertThat(steps.steps()).containsExactly(new ClockSteps.Step(START_MILLIS + 1, 35_000));
   }
 }

@@ -8,6 +8,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
+import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.Futures;
@@ -141,7 +142,7 @@ public final class ClusterInspector {
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
-        describeNodes(status.view(), status.storage(), status.versions()),
+        describeNodes(status.view(), status.storage(), status.versions(), status.members()),
         tableReports,
         Futures.join(activity));
   }
@@ -180,7 +181,7 @@ public final class ClusterInspector {
         getReplicaCount(view),
         false,
         0,
-        describeNodes(probedView, Map.of(), Map.of()),
+        describeNodes(probedView, Map.of(), Map.of(), Map.of()),
         List.of(),
         Futures.join(activity));
   }
@@ -206,7 +207,10 @@ public final class ClusterInspector {
   }
 
   private static List<ClusterReport.Node> describeNodes(
-      ClusterView view, Map<String, StorageStatus> storage, Map<String, NodeVersion> versions) {
+      ClusterView view,
+      Map<String, StorageStatus> storage,
+      Map<String, NodeVersion> versions,
+      Map<String, MemberState> members) {
     return view.nodes().values().stream()
         .map(node ->
             new ClusterReport.Node(
@@ -217,7 +221,8 @@ public final class ClusterInspector {
                 view.isAlive(node.nodeId()),
                 node.isDraining(),
                 storage.get(node.nodeId()),
-                versions.get(node.nodeId())))
+                versions.get(node.nodeId()),
+                node.roles().contains(NodeRole.COORDINATOR) ? members.get(node.address()) : null))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package io.foldlake.monitoring;
 
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.rpc.NodeVersion;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
@@ -40,7 +41,7 @@ record ClusterReport(
 
   /**
    * {@code storage} and {@code version} are null for a node that has reported none to the current
-   * leader.
+   * leader. {@code member} is null outside the coordinator group.
    */
   record Node(
       String id,
@@ -50,7 +51,8 @@ record ClusterReport(
       boolean isAlive,
       boolean isDraining,
       @Nullable StorageStatus storage,
-      @Nullable NodeVersion version) {}
+      @Nullable NodeVersion version,
+      @Nullable MemberState member) {}
 
   /** Has either {@code content}, or the {@code error} that prevented reading it. */
   record Table(

@@ -3,6 +3,7 @@ package io.foldlake.monitoring;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.Durations;
+import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.monitoring.ClusterReport.Node;
 import io.foldlake.monitoring.Problem.Code;
 import io.foldlake.server.api.ConsumerLag;
@@ -35,6 +36,7 @@ final class Diagnosis {
     } else {
       diagnosis.checkCatalog();
       diagnosis.checkNodes();
+      diagnosis.checkCoordinators();
       diagnosis.checkReplication();
       diagnosis.checkDisks();
       diagnosis.checkDrains();
@@ -88,23 +90,57 @@ final class Diagnosis {
       addProblem(
           Code.NODE_DOWN,
           describeNodes(downIds, "down") + ".",
-          "Restart the process; it catches up by itself. If the machine is lost, start a new node and run:",
+          "Restart the process; it catches up by itself. If the machine is lost, start a new node"
+              + (listNodeIds(node -> !node.isAlive() && node.member() != null).isEmpty()
+                  ? ""
+                  : ", which to replace a coordinator must list itself in --coordinators,")
+              + " and run:",
           formatRemoval(downIds));
     }
-    int coordinatorCount = listNodeIds(node -> node.roles().contains(NodeRole.COORDINATOR)).size();
-    int liveCount = countLiveNodes(NodeRole.COORDINATOR);
-    if (liveCount < coordinatorCount && liveCount <= coordinatorCount / 2 + 1) {
-      addProblem(
-          Code.QUORUM_AT_RISK,
-          "Only %d of %d coordinators are up. The loss of another stops the cluster."
-              .formatted(liveCount, coordinatorCount),
-          "Restart or replace the missing coordinator before you restart any other.");
-    }
+
     if (countLiveNodes(NodeRole.WORKER) == 0) {
       addProblem(
           Code.NO_WORKER,
           "No worker is up, so no commit is published.",
           "Start a node with the worker role.");
+    }
+  }
+
+  private void checkCoordinators() {
+    List<String> inactiveIds =
+        listNodeIds(node -> node.isAlive() && node.member() == MemberState.INACTIVE);
+    if (!inactiveIds.isEmpty()) {
+      addProblem(
+          Code.COORDINATOR_INACTIVE,
+          describeNodes(inactiveIds, "running, but not storing the coordinator's log") + ".",
+          "The node's log gives the cause: a disk that has failed, is full or stalls, or a member that it waits for. It rejoins by itself afterwards.");
+    }
+    List<String> outsideIds =
+        listNodeIds(node ->
+            node.isAlive() && node.member() == null && node.roles().contains(NodeRole.COORDINATOR));
+    if (!outsideIds.isEmpty()) {
+      addProblem(
+          Code.COORDINATOR_INACTIVE,
+          describeNodes(outsideIds, "not in the coordinator group, despite having that role") + ".",
+          "A new coordinator joins by itself. To add a removed one again, restart it without its coordinator directory.");
+    }
+    // A replacement with another node id can have taken over a member's address.
+    long memberCount =
+        report.nodes().stream()
+            .filter(node -> node.member() != null)
+            .map(Node::address)
+            .distinct()
+            .count();
+    int activeCount =
+        listNodeIds(node -> node.isAlive() && node.member() == MemberState.ACTIVE).size();
+    if (memberCount > 1 && activeCount <= memberCount / 2 + 1) {
+      addProblem(
+          Code.QUORUM_AT_RISK,
+          "Only %d of %d coordinators are up. The loss of another stops the cluster."
+              .formatted(activeCount, memberCount),
+          activeCount < memberCount
+              ? "Restart or replace the missing coordinator before you restart any other."
+              : "Start a third coordinator with an empty directory, and with --coordinators listing itself and the two members.");
     }
   }
 
@@ -191,7 +227,7 @@ final class Diagnosis {
     return node.isDraining()
         && (node.storage() == null
             ? !node.roles().contains(NodeRole.STORAGE)
-            : node.storage().objectCount() == 0);
+            : node.storage().isDrained());
   }
 
   private void checkBackpressure() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.monitoring.Problem.Code;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
@@ -43,8 +44,9 @@ class DiagnosisTest {
         "rack",
         isAlive,
         isDraining,
-        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0),
-        null);
+        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0, objectCount == 0),
+        null,
+        index < 3 ? MemberState.ACTIVE : null);
   }
 
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
@@ -72,9 +74,10 @@ class DiagnosisTest {
 
   @Test
   void estimatesWhenAFillingDiskReachesItsReserve() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4, false);
     nodes.add(
-        new ClusterReport.Node("n3", "host:3", List.of(), "rack", true, false, storage, null));
+        new ClusterReport.Node(
+            "n3", "host:3", List.of(), "rack", true, false, storage, null, null));
 
     assertThat(DiskUsage.computeUsage(createReport()).nodes())
         .extracting(DiskUsage.NodeDisk::fullInMillis)
@@ -143,7 +146,8 @@ class DiagnosisTest {
             true,
             false,
             null,
-            null));
+            null,
+            MemberState.ACTIVE));
     assertThat(findProblems()).isEmpty();
   }
 
@@ -175,10 +179,10 @@ class DiagnosisTest {
 
   @Test
   void countOfZeroIsNotTrustedUntilEveryNodeHasCounted() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0, false);
     nodes.add(
         new ClusterReport.Node(
-            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage, null));
+            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage, null, null));
     assertThat(findCodes()).containsExactly(Code.UNDER_REPLICATED);
   }
 
@@ -237,5 +241,50 @@ class DiagnosisTest {
     assertThat(new String(Metrics.describeCluster(filtered).body(), UTF_8))
         .contains("table=\"public\"")
         .doesNotContain("secret");
+  }
+
+  private static ClusterReport.Node createCoordinator(int index, MemberState state) {
+    return new ClusterReport.Node(
+        "n" + index,
+        "host:" + index,
+        List.of(NodeRole.values()),
+        "rack",
+        true,
+        false,
+        null,
+        null,
+        state);
+  }
+
+  @Test
+  void twoMembersCannotLoseOne() {
+    nodes.set(2, createNode(3, true, false, 500, 10));
+    assertThat(findCodes()).containsExactly(Code.QUORUM_AT_RISK);
+    assertThat(findProblems().getFirst().action()).contains("--coordinators listing itself");
+  }
+
+  @Test
+  void runningMemberWithAFailedLogDoesNotCountForTheQuorum() {
+    nodes.set(2, createCoordinator(2, MemberState.INACTIVE));
+    assertThat(findCodes()).containsExactly(Code.COORDINATOR_INACTIVE, Code.QUORUM_AT_RISK);
+  }
+
+  @Test
+  void removedCoordinatorsDoNotCountForTheQuorum() {
+    nodes.set(2, createNode(2, false, false, 500, 10));
+    nodes.add(createCoordinator(3, null));
+    nodes.add(createCoordinator(4, null));
+    assertThat(findCodes())
+        .containsExactly(Code.NODE_DOWN, Code.COORDINATOR_INACTIVE, Code.QUORUM_AT_RISK);
+    assertThat(findProblems().getFirst().action()).contains("list itself in --coordinators");
+  }
+
+  @Test
+  void objectCountOfZeroDoesNotEndADrain() {
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 0, 0, false);
+    nodes.add(
+        new ClusterReport.Node(
+            "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, true, storage, null, null));
+    assertThat(findCodes()).containsExactly(Code.NODE_DRAINING);
   }
 }

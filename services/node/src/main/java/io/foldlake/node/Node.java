@@ -93,6 +93,7 @@ public final class Node implements AutoCloseable {
                 transport, config.nodeId(), config.coordinatorAddresses());
     // A refused node must not have upgraded its stored files.
     versionCheck.run();
+    var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
     BooleanSupplier hasRecovered = () -> true;
     if (hasRole(NodeRole.COORDINATOR)) {
       CoordinatorServer server =
@@ -105,11 +106,12 @@ public final class Node implements AutoCloseable {
                   config.coordinatorAddresses(),
                   config.replicaCount()));
       hasRecovered = server::hasRecovered;
+      server.setLogLossListener(coordinator::forgetOpenCatalog);
       if (config.hasCoordinatorOverride()) {
         server.overrideRecovery();
       }
     }
-    var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
+
     if (credentials != null) {
       security =
           new GatewaySecurity(

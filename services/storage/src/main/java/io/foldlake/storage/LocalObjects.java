@@ -291,6 +291,18 @@ final class LocalObjects {
     bodies.keySet().forEach(listeners.onUnreportedCopy);
   }
 
+  /** Unlike {@link #getObjectCount}, this lists the files, which are not counted at the start. */
+  boolean isEmpty() throws IOException {
+    for (var page = listings.readPage(listings.startListing());
+        page != null;
+        page = listings.readPage(page.nextPosition())) {
+      if (!page.names().isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   long getObjectCount() {
     return files.getFileCount() + packedStore.getUsage().liveCount();
   }

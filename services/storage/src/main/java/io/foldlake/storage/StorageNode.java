@@ -2,6 +2,7 @@ package io.foldlake.storage;
 
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.PlacementGroup;
+import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -134,7 +135,21 @@ public final class StorageNode implements AutoCloseable {
         repairLoop.getRepairedVersion(),
         repairLoop.isCountOutdated(),
         objects.getDeadBytes(),
-        growth.recordFreeBytes(scheduler.getNanoTime(), totals.freeBytes()));
+        growth.recordFreeBytes(scheduler.getNanoTime(), totals.freeBytes()),
+        isDrained());
+  }
+
+  private boolean isDrained() {
+    PlacementMap.Generation generation = cluster.getPlacement().getMap().getCurrentGeneration();
+    try {
+      return membership.getLocalNode().isDraining()
+          && generation.members().stream().noneMatch(member -> cluster.isLocal(member.nodeId()))
+          && repairLoop.getRepairedVersion() == generation.version()
+          && objects.isEmpty();
+    } catch (IOException e) {
+      LOG.debug("Cannot list the copies of the draining node", e);
+      return false;
+    }
   }
 
   /** Refuses further requests and tells the background tasks to stop, without waiting for them. */

@@ -4,13 +4,16 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.raft.RaftProtocol.DiskStatus;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,7 +29,7 @@ final class MemberDirectory implements AutoCloseable {
   private final Path root;
   private final PathSyncer syncer;
   private final RaftTreeSyncer raftSyncer;
-  private final FileChannel lockChannel;
+  private volatile FileChannel lockChannel;
   private volatile MemberFile file;
 
   /** Throws INVALID_ARGUMENT if another member has locked {@code root}. */
@@ -34,18 +37,48 @@ final class MemberDirectory implements AutoCloseable {
     this.root = root;
     this.syncer = syncer;
     raftSyncer = new RaftTreeSyncer(getRaftDirectory(), syncer);
-    new LocalDisk(root).createDirectories("");
-    lockChannel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lockChannel = lockRoot();
     try {
-      if (!acquireLock(lockChannel)) {
-        throw FoldlakeException.invalidArgument(
-            "dataDirectory=%s is in use by another coordinator", root);
-      }
       file = loadFile();
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
+    }
+  }
+
+  private FileChannel lockRoot() throws IOException {
+    new LocalDisk(root).createDirectories("");
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!acquireLock(channel)) {
+        throw FoldlakeException.invalidArgument(
+            "dataDirectory=%s is in use by another coordinator", root);
+      }
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Prepares another run of Ratis after a failure, in which any file can have been deleted or
+   * replaced. Throws while the disk refuses writes.
+   */
+  synchronized void prepareRestart() throws IOException {
+    lockChannel.close();
+    lockChannel = lockRoot();
+    checkWritable();
+    if (hasRaftFiles()) {
+      storeFile(file);
+      // After a failed sync, the page cache can hold data that no later sync writes.
+      for (Path segment : TornWriteRepair.listOpenSegments(this)) {
+        Path copy = Files.write(root.resolve("segment.tmp"), Files.readAllBytes(segment));
+        syncer.syncPath(copy);
+        Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
+      }
+      syncRaftFiles();
     }
   }
 
@@ -82,6 +115,17 @@ final class MemberDirectory implements AutoCloseable {
     raftSyncer.syncChanges();
   }
 
+  /** See {@link RaftTreeSyncer#requireOpenSegment}. */
+  void requireOpenSegment() throws IOException {
+    raftSyncer.requireOpenSegment();
+  }
+
+  List<Path> listRaftPaths() throws IOException {
+    try (Stream<Path> paths = Files.walk(getRaftDirectory())) {
+      return paths.toList();
+    }
+  }
+
   boolean hasRaftFiles() throws IOException {
     if (!Files.isDirectory(getRaftDirectory())) {
       return false;
@@ -100,8 +144,7 @@ final class MemberDirectory implements AutoCloseable {
     MemberFile updated = update.apply(file);
     if (updated.status() != DiskStatus.NEW && !updated.equals(file)) {
       try {
-        Files.createDirectories(getRaftDirectory());
-        writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(updated));
+        storeFile(updated);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -109,11 +152,26 @@ final class MemberDirectory implements AutoCloseable {
     file = updated;
   }
 
+  private void storeFile(MemberFile stored) throws IOException {
+    Files.createDirectories(getRaftDirectory());
+    writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(stored));
+  }
+
   /**
-   * Throws if the disk refuses writes, in which case a failure to open the log is no sign of
-   * corruption.
+   * Throws if a path of Ratis's storage cannot be read or written, in which case a failure to open
+   * the log is no sign of corruption. Ratis must be stopped.
    */
-  void checkWritable() throws IOException {
+  void checkAccessible() throws IOException {
+    checkWritable();
+    for (Path path : listRaftPaths()) {
+      path.getFileSystem().provider().checkAccess(path, AccessMode.READ, AccessMode.WRITE);
+      if (Files.isRegularFile(path)) {
+        Files.copy(path, OutputStream.nullOutputStream());
+      }
+    }
+  }
+
+  private void checkWritable() throws IOException {
     Path probe = root.resolve("write-probe");
     writeAtomically(probe, new byte[WRITE_PROBE_BYTES]);
     Files.delete(probe);

@@ -82,6 +82,7 @@ final class MemberRecovery {
   }
 
   void runUntilClosed() {
+    long nextErrorNanos = scheduler.getNanoTime();
     while (!closed.isDone()) {
       Duration interval = LONG_INTERVAL;
       try {
@@ -89,11 +90,22 @@ final class MemberRecovery {
           interval = SHORT_INTERVAL;
         }
       } catch (IOException | RuntimeException e) {
-        if (!closed.isDone()) {
+        if (!closed.isDone() && scheduler.getNanoTime() - nextErrorNanos >= 0) {
+          nextErrorNanos = scheduler.getNanoTime() + WARNING_INTERVAL.toNanos();
           LOG.error("Recovery of the coordinator at address={} failed and is retried", address, e);
         }
       }
       scheduler.await(closed, interval);
+    }
+  }
+
+  /** Detects a stalled log. It needs its own task, because the recovery waits for the disk. */
+  void sampleUntilClosed() {
+    while (!scheduler.await(closed, LogHealth.SAMPLE_INTERVAL)) {
+      RatisServer server = storage.findServer();
+      if (server != null) {
+        server.sampleProgress();
+      }
     }
   }
 

@@ -9,7 +9,10 @@ import io.foldlake.coordinator.raft.RaftProtocol.Report;
 import io.foldlake.coordinator.state.RecordEnvelope;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +39,21 @@ final class MemberStorage implements AutoCloseable {
 
   private boolean isClosed;
 
+  /** The last index that the previous run of Ratis in this process synced. */
+  private long syncedIndex = LogPosition.EMPTY.index();
+
+  private volatile Runnable lossListener = () -> {};
+
   MemberStorage(
       MemberDirectory directory, RecoveryGate gate, boolean isOnlyAddress, ServerStarter starter) {
     this.directory = directory;
     this.gate = gate;
     this.isOnlyAddress = isOnlyAddress;
     this.starter = starter;
+  }
+
+  void setLossListener(Runnable listener) {
+    lossListener = listener;
   }
 
   @Nullable RatisServer findServer() {
@@ -53,51 +65,106 @@ final class MemberStorage implements AutoCloseable {
     if (current == null) {
       throw RecoveryGate.createRefusal("The member has not opened its log");
     }
+    current.getHealth().requireNoFailure();
     return current;
   }
 
   /**
    * Starts Ratis on an existing log. Throws DATA_UNAVAILABLE if the only copy of the log is
-   * corrupt.
+   * corrupt. An I/O error is thrown too, and leaves the log in place.
    */
   synchronized void openLog() throws IOException {
     MemberFile file = directory.getFile();
-    boolean isOnlyMember =
-        file.clusterId() == null ? isOnlyAddress : file.initialMembers().size() == 1;
-    if (isOnlyMember && file.status() == DiskStatus.INCOMPLETE) {
+    if (isOnlyMember() && file.status() == DiskStatus.INCOMPLETE) {
       throw createDataLossException("the member file or the log is missing or corrupt", null);
     }
     if (!directory.hasRaftFiles()) {
+      detectLostEntries(LogPosition.EMPTY);
       isLogEmpty = true;
       return;
     }
     String cause = "its member file is missing or corrupt";
     if (file.clusterId() != null) {
-      try {
-        TornWriteRepair.repairLog(directory);
-        startServer();
+      // Ratis hides some I/O errors behind other failures. Only corruption repeats on a sound disk.
+      Exception corruption = tryOpeningLog() == null ? null : tryOpeningLog();
+      if (corruption == null) {
         return;
-      } catch (IOException | RuntimeException e) {
-        Throwable rootCause = findRootCause(e);
-        if (rootCause instanceof Error
-            || rootCause instanceof InterruptedException
-            || rootCause instanceof OverlappingFileLockException
-            || rootCause instanceof RecordEnvelope.UnsupportedVersionException) {
-          throw e;
-        }
-        directory.checkWritable();
-        if (isOnlyMember) {
-          throw createDataLossException(rootCause.toString(), e);
-        }
-        cause = rootCause.toString();
+      }
+      cause = findRootCause(corruption).toString();
+      if (isOnlyMember()) {
+        throw createDataLossException(cause, corruption);
       }
     }
+    lossListener.run();
     LOG.error(
         "The coordinator log in directory={} is unusable: {}. It is kept in {}, and the member recovers as an empty one",
         directory.getRaftDirectory(),
         cause,
         directory.setLogAside());
     isLogEmpty = true;
+  }
+
+  private boolean isOnlyMember() {
+    MemberFile file = directory.getFile();
+    return file.clusterId() == null ? isOnlyAddress : file.initialMembers().size() == 1;
+  }
+
+  /** Returns null if Ratis has started, or a failure that the files' content can have caused. */
+  private @Nullable Exception tryOpeningLog() throws IOException {
+    RatisServer started;
+    try {
+      TornWriteRepair.repairLog(directory);
+      started = starter.startServer(directory.getFile().initialMembers());
+    } catch (IOException | RuntimeException e) {
+      Throwable rootCause = findRootCause(e);
+      if (rootCause instanceof Error
+          || rootCause instanceof InterruptedException
+          || rootCause instanceof OverlappingFileLockException
+          || rootCause instanceof RecordEnvelope.UnsupportedVersionException
+          || (isSystemCallFailure(e) && !(rootCause instanceof NoSuchFileException))) {
+        throw e;
+      }
+      directory.checkAccessible();
+      return e;
+    }
+    try {
+      detectLostEntries(started.getLastEntry());
+    } catch (RuntimeException e) {
+      started.close();
+      throw e;
+    }
+    server = started;
+    return null;
+  }
+
+  /** Makes the member INCOMPLETE if its reopened log lacks entries that it had synced. */
+  private void detectLostEntries(LogPosition lastEntry) {
+    if (lastEntry.index() >= syncedIndex) {
+      return;
+    }
+    String loss =
+        "the log ends at index=%d, but was synced up to index=%d"
+            .formatted(lastEntry.index(), syncedIndex);
+    if (isOnlyMember()) {
+      throw createDataLossException(loss, null);
+    }
+    LOG.error(
+        "Files in directory={} were deleted or replaced: {}", directory.getRaftDirectory(), loss);
+    directory.updateFile(file -> file.withStatus(DiskStatus.INCOMPLETE));
+    lossListener.run();
+  }
+
+  /**
+   * Returns whether the operating system reported {@code failure}. Java has no exception type for
+   * EIO or ENOSPC, which native methods throw as a plain IOException.
+   */
+  static boolean isSystemCallFailure(Throwable failure) {
+    Throwable rootCause = findRootCause(failure);
+    return rootCause instanceof FileSystemException
+        || (rootCause instanceof IOException
+            && Stream.of(rootCause.getStackTrace())
+                .limit(1)
+                .anyMatch(StackTraceElement::isNativeMethod));
   }
 
   private FoldlakeException createDataLossException(String reason, @Nullable Exception cause) {
@@ -108,7 +175,7 @@ final class MemberStorage implements AutoCloseable {
         cause);
   }
 
-  private static Throwable findRootCause(Throwable failure) {
+  static Throwable findRootCause(Throwable failure) {
     return failure.getCause() == null ? failure : findRootCause(failure.getCause());
   }
 
@@ -121,7 +188,7 @@ final class MemberStorage implements AutoCloseable {
   }
 
   /**
-   * Ratis stops after a disk error and after its removal from the group. A restart is a recovery.
+   * Restarts Ratis after a failure of its log or its removal from the group. That is a recovery.
    */
   synchronized void restartStoppedServer() throws IOException {
     RatisServer current = server;
@@ -129,9 +196,11 @@ final class MemberStorage implements AutoCloseable {
       LOG.warn(
           "The Raft server in directory={} has stopped working and is restarted",
           directory.getRaftDirectory());
+      syncedIndex = current.getFlushIndex();
       stopServer();
     }
     if (server == null && !isLogEmpty && !isClosed) {
+      directory.prepareRestart();
       openLog();
     }
   }

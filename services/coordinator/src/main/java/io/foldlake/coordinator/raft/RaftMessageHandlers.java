@@ -62,7 +62,7 @@ final class RaftMessageHandlers {
         (server, content) -> {
           AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
           checkLeader(server, request.getServerRequest(), request.getLeaderTerm());
-          return server.getProtocol().appendEntries(request);
+          return server.appendEntries(request);
         });
     registerHandler(
         RaftProtocol.INSTALL_SNAPSHOT,
@@ -104,15 +104,23 @@ final class RaftMessageHandlers {
     long fenceCount = gate.getFenceCount();
     RatisServer server = requireServer.get();
     String clusterId = gate.requireClusterId(request.clusterId());
+    LogHealth health = server.getHealth();
     MessageLite reply;
+    health.setRequestRunning(true);
     try {
       reply = handler.handleRequest(server, request.content());
       directory.syncRaftFiles();
       server.recordRequestResult(true);
     } catch (IOException e) {
+      if (MemberStorage.isSystemCallFailure(e)) {
+        health.recordFailure(e.toString());
+      }
       server.recordRequestResult(false);
       throw RecoveryGate.createRefusal(e.toString());
+    } finally {
+      health.setRequestRunning(false);
     }
+    health.requireNoFailure();
     // The report that follows a fence must cover everything acknowledged to the fenced member.
     if (gate.getFenceCount() != fenceCount) {
       throw RecoveryGate.createRefusal("A member was fenced during the request");

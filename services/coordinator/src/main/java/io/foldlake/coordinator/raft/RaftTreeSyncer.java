@@ -1,6 +1,7 @@
 package io.foldlake.coordinator.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftTreeSyncer {
   /** Closing any descriptor of this file would release the lock that Ratis holds on it. */
-  private static final String LOCK_FILE = "in_use.lock";
+  static final String LOCK_FILE = "in_use.lock";
 
   private static final String VOTE_FILE = "raft-meta";
 
@@ -52,6 +53,14 @@ final class RaftTreeSyncer {
           throw e;
         }
       }
+    }
+  }
+
+  /** Throws unless the last sync found an open segment. Writes to a deleted one succeed. */
+  synchronized void requireOpenSegment() throws IOException {
+    if (syncedVersions.values().stream()
+        .noneMatch(version -> version.name().startsWith(TornWriteRepair.OPEN_SEGMENT_PREFIX))) {
+      throw new NoSuchFileException(root.toString(), null, "the open log segment was deleted");
     }
   }
 
@@ -90,6 +99,8 @@ final class RaftTreeSyncer {
           .filter(entry -> !entry.endsWith(LOCK_FILE) && !entry.toString().endsWith(".tmp"))
           .sorted(Comparator.reverseOrder())
           .toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

@@ -60,14 +60,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             directory,
             gate,
             addresses.size() == 1,
-            initialMembers ->
-                new RatisServer(
-                    transport.getLocalAddress(),
-                    directory.getRaftDirectory(),
-                    initialMembers,
-                    snapshotEntryCount,
-                    new TransportRpc(transport, directory, gate),
-                    new RatisStateMachine(directory, () -> leadershipListener.run())));
+            initialMembers -> {
+              var health = new LogHealth();
+              return new RatisServer(
+                  transport.getLocalAddress(),
+                  directory.getRaftDirectory(),
+                  initialMembers,
+                  snapshotEntryCount,
+                  health,
+                  new TransportRpc(transport, directory, gate, health),
+                  new RatisStateMachine(directory, health, () -> leadershipListener.run()));
+            });
     recovery = new MemberRecovery(transport, scheduler, addresses, storage, directory, gate);
   }
 
@@ -113,6 +116,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       }
       log.registerHandlers();
       scheduler.execute(log.recovery::runUntilClosed);
+      scheduler.execute(log.recovery::sampleUntilClosed);
       return log;
     } catch (IOException e) {
       throw new UncheckedIOException(
@@ -123,6 +127,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   /** See {@link io.foldlake.coordinator.CoordinatorServer#overrideRecovery}. */
   public void overrideRecovery() {
     recovery.overrideRule();
+  }
+
+  /** See {@link io.foldlake.coordinator.CoordinatorServer#setLogLossListener}. */
+  public void setLossListener(Runnable listener) {
+    storage.setLossListener(listener);
   }
 
   private void registerHandlers() {
@@ -172,7 +181,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   /** Returns the check of the current term if this member is its ready leader. */
   private @Nullable QuorumCheck findQuorumCheck() {
     RatisServer server = storage.findServer();
-    if (server == null) {
+    if (server == null || !server.getHealth().canLead()) {
       return null;
     }
     DivisionInfo info = server.getInfo();
@@ -194,7 +203,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                         requireNonNull(directory.getFile().clusterId()),
                         term,
                         server.getStateMachine().getState(),
-                        server.getStateMachine().getPreviousLeaderAddress()),
+                        server.getStateMachine().getPreviousLeaderAddress(),
+                        server.getStateMachine().getLastEntryTerm()),
                     server::getConfiguration));
     return check.getLeadership().term() == term ? check : null;
   }
@@ -216,6 +226,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   public List<String> listMemberAddresses() {
     RatisServer server = storage.findServer();
     return server == null ? List.of() : List.copyOf(server.getConfiguration().listAllMembers());
+  }
+
+  @Override
+  public boolean isMemberActive(String address) {
+    RatisServer server = storage.findServer();
+    return server != null
+        && (address.equals(transport.getLocalAddress()) || server.isFollowerActive(address));
   }
 
   @Override
@@ -291,10 +308,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return gate.isOpen();
   }
 
-  /** Returns whether the member has caught up since its start. */
+  /** Returns whether the member has caught up since its start, and its log works. */
   public boolean hasRecovered() {
     RatisServer server = storage.findServer();
     return server != null
+        && server.getHealth().isWorking()
+        && server.getInfo().isAlive()
         && gate.hasReachedFloor(server.getLastEntry())
         && directory.getFile().status() == RaftProtocol.DiskStatus.COMPLETE;
   }

@@ -1,13 +1,19 @@
 package io.foldlake.coordinator.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.foldlake.coordinator.raft.RaftProtocol.Configuration;
 import io.foldlake.coordinator.raft.RaftProtocol.LogPosition;
 import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -33,8 +41,10 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -61,6 +71,13 @@ final class RatisServer implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RatisStateMachine stateMachine;
+  private final TransportRpc rpc;
+  private final LogHealth health;
+
+  /** Ratis keeps this file open, so no other file can get its key. */
+  private final Path lockFile;
+
+  private final @Nullable Object lockFileKey;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicInteger consecutiveFailureCount = new AtomicInteger();
   private final AtomicLong nextCallId = new AtomicLong();
@@ -71,6 +88,7 @@ final class RatisServer implements AutoCloseable {
       Path directory,
       List<String> initialMembers,
       int snapshotEntryCount,
+      LogHealth health,
       TransportRpc rpc,
       RatisStateMachine stateMachine)
       throws IOException {
@@ -78,6 +96,9 @@ final class RatisServer implements AutoCloseable {
     Parameters parameters = new Parameters();
     parameters.put(TransportRpcType.PARAMETER_KEY, rpc, TransportRpc.class);
     this.stateMachine = stateMachine;
+    this.rpc = rpc;
+    this.health = health;
+    lockFile = directory.resolve(GROUP_ID.getUuid().toString(), RaftTreeSyncer.LOCK_FILE);
     server =
         RaftServer.newBuilder()
             .setServerId(createPeerId(address))
@@ -91,6 +112,7 @@ final class RatisServer implements AutoCloseable {
       server.start();
       division = server.getDivision(GROUP_ID);
       checkLogStart();
+      lockFileKey = readLockFileKey();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -177,9 +199,62 @@ final class RatisServer implements AutoCloseable {
     consecutiveFailureCount.updateAndGet(count -> hasSucceeded ? 0 : count + 1);
   }
 
-  /** Returns whether Ratis has closed itself or keeps failing other members' requests. */
+  LogHealth getHealth() {
+    return health;
+  }
+
+  /** See {@link TransportRpc#isFollowerActive}. */
+  boolean isFollowerActive(String address) {
+    return rpc.isFollowerActive(address);
+  }
+
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    return health.awaitReply(
+        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request));
+  }
+
+  /** Gives {@link LogHealth} a sample. Does not touch the disk. */
+  void sampleProgress() {
+    long[] matchIndexes = requireNonNullElse(getInfo().getFollowerMatchIndices(), new long[0]);
+    Arrays.sort(matchIndexes);
+    int position = matchIndexes.length - (getConfiguration().members().size() / 2 + 1);
+    health.addSample(
+        getFlushIndex(), position < 0 ? RaftLog.INVALID_LOG_INDEX : matchIndexes[position]);
+  }
+
+  long getFlushIndex() {
+    return division.getRaftLog().getFlushIndex();
+  }
+
+  private @Nullable Object readLockFileKey() throws IOException {
+    return Files.readAttributes(lockFile, BasicFileAttributes.class).fileKey();
+  }
+
+  /** Detects the failures that Ratis does not report. */
+  private void checkStorage() throws IOException {
+    if (!Objects.equals(lockFileKey, readLockFileKey())) {
+      throw new IOException("path=%s was replaced".formatted(lockFile));
+    }
+    // Ratis changes and stores its term under this monitor.
+    synchronized (division) {
+      if (division.getRaftLog().loadMetadata().getTerm() != getInfo().getCurrentTerm()) {
+        throw new IOException("term=%d was not stored".formatted(getInfo().getCurrentTerm()));
+      }
+    }
+  }
+
+  /** Returns whether the log has failed, or Ratis has closed itself or keeps failing requests. */
   boolean needsRestart() {
-    return getInfo().getLifeCycleState() == LifeCycle.State.CLOSED
+    boolean isClosed = getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
+    if (getInfo().isAlive()) {
+      try {
+        checkStorage();
+      } catch (IOException e) {
+        health.recordFailure(e.toString());
+      }
+    }
+    return isClosed
+        || health.hasFailed()
         || consecutiveFailureCount.get() >= MAX_CONSECUTIVE_FAILURE_COUNT;
   }
 
@@ -200,7 +275,7 @@ final class RatisServer implements AutoCloseable {
 
   /** Returns whether the log is on disk up to {@code index}, or to its end if that is earlier. */
   boolean hasSyncedEntry(long index) {
-    return Math.max(division.getRaftLog().getFlushIndex(), division.getRaftLog().getSnapshotIndex())
+    return Math.max(getFlushIndex(), division.getRaftLog().getSnapshotIndex())
         >= Math.min(index, getLastEntry().index());
   }
 

@@ -45,18 +45,25 @@ final class RatisStateMachine extends BaseStateMachine {
   private final CoordinatorState state = new CoordinatorState();
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final MemberDirectory directory;
+  private final LogHealth health;
   private final Runnable leadershipListener;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
+  private volatile long lastEntryTerm;
   private volatile @Nullable String leaderAddress;
   private volatile @Nullable String previousLeaderAddress;
 
-  RatisStateMachine(MemberDirectory directory, Runnable leadershipListener) {
+  RatisStateMachine(MemberDirectory directory, LogHealth health, Runnable leadershipListener) {
+    this.health = health;
     this.directory = directory;
     this.leadershipListener = leadershipListener;
   }
 
   CoordinatorState getState() {
     return state;
+  }
+
+  long getLastEntryTerm() {
+    return lastEntryTerm;
   }
 
   @Nullable String getPreviousLeaderAddress() {
@@ -76,10 +83,20 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Void> flush(long logIndex) {
     try {
       directory.syncRaftFiles();
+      if (logIndex != RaftLog.INVALID_LOG_INDEX) {
+        directory.requireOpenSegment();
+      }
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {
+      health.recordFailure(e.toString());
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Called before the request that wrote {@code entry} fails. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    health.recordFailure(MemberStorage.findRootCause(cause).toString());
   }
 
   /** Called when a received snapshot is complete, before it replaces the previous one. */
@@ -96,6 +113,7 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot != null) {
       state.restoreSnapshot(Files.readAllBytes(snapshot.getFile().getPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
+      lastEntryTerm = snapshot.getTerm();
       latestSnapshot = snapshot;
     }
     getLifeCycle().transition(LifeCycle.State.STARTING);
@@ -122,6 +140,7 @@ final class RatisStateMachine extends BaseStateMachine {
     Outcome outcome =
         state.applyEntry(
             LogEntry.decodeEntry(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    lastEntryTerm = entry.getTerm();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(new OutcomeMessage(outcome));
   }

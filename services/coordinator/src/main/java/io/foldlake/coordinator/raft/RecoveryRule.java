@@ -102,8 +102,10 @@ final class RecoveryRule {
           && !configuration.hasWitnessOutside(
               Stream.concat(Stream.of(address), unreliableMembers.stream()).toList())) {
         return new Wait(
-            "acknowledged entries may exist only on addresses=%s, which are unreachable or incomplete"
-                .formatted(unreliableMembers));
+            silentMembers.isEmpty() && latest.lastEntry().equals(LogPosition.EMPTY)
+                ? "no member holds a log, so an override has no effect; follow \"After all coordinators are lost\" in docs/backup.md"
+                : "acknowledged entries may exist only on addresses=%s, which are unreachable or incomplete"
+                    .formatted(unreliableMembers));
       }
     }
     if (!fencedAddresses.containsAll(silentMembers)) {

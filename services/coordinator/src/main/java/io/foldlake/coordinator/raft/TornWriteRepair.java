@@ -9,7 +9,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.slf4j.Logger;
@@ -32,15 +31,14 @@ final class TornWriteRepair {
 
   private TornWriteRepair() {}
 
+  static List<Path> listOpenSegments(MemberDirectory directory) throws IOException {
+    return directory.listRaftPaths().stream()
+        .filter(path -> path.getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX))
+        .toList();
+  }
+
   static void repairLog(MemberDirectory directory) throws IOException {
-    List<Path> segments;
-    try (Stream<Path> paths = Files.walk(directory.getRaftDirectory())) {
-      segments =
-          paths
-              .filter(path -> path.getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX))
-              .toList();
-    }
-    for (Path segment : segments) {
+    for (Path segment : listOpenSegments(directory)) {
       byte[] bytes = Files.readAllBytes(segment);
       OptionalInt offset = findTornWrite(bytes);
       if (offset.isPresent()) {

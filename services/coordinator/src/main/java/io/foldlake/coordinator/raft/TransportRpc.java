@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -42,6 +43,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.Timestamp;
 
 /** Sends Ratis's requests over the node-to-node transport. Methods block Ratis's own threads. */
 final class TransportRpc implements RaftServerRpc, ServerFactory {
@@ -50,17 +52,32 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(150);
 
-  private record Follower(LeaderState leader, FollowerInfo info) {}
+  private static final Duration INACTIVITY_TIMEOUT = Duration.ofSeconds(3);
+
+  /** {@code acceptedAt} is the start of the term, or when the follower last accepted an append. */
+  private record Follower(
+      LeaderState leader, FollowerInfo info, AtomicReference<Timestamp> acceptedAt) {}
 
   private final Transport transport;
   private final MemberDirectory directory;
   private final RecoveryGate gate;
+  private final LogHealth health;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
-  TransportRpc(Transport transport, MemberDirectory directory, RecoveryGate gate) {
+  TransportRpc(
+      Transport transport, MemberDirectory directory, RecoveryGate gate, LogHealth health) {
     this.transport = transport;
     this.directory = directory;
     this.gate = gate;
+    this.health = health;
+  }
+
+  /** On a leader, returns false for a member that has recently accepted no entry or heartbeat. */
+  boolean isFollowerActive(String address) {
+    Follower follower = followers.get(address);
+    return follower == null
+        || requireNonNull(follower.acceptedAt().get()).elapsedTimeMs()
+            < INACTIVITY_TIMEOUT.toMillis();
   }
 
   @Override
@@ -91,7 +108,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     String address = getReceiver(request.getServerRequest());
-    FollowerInfo follower = requireNonNull(followers.get(address)).info();
+    Follower receiver = requireNonNull(followers.get(address));
+    FollowerInfo follower = receiver.info();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             callPeer(
@@ -101,6 +119,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
                 () -> checkLiveness(address, follower, request.getLeaderTerm())));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       throw reportFollowerTerm(address, reply.getTerm());
+    }
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      receiver.acceptedAt().set(Timestamp.currentTime());
     }
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
@@ -170,6 +191,10 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       Runnable handleDelay)
       throws IOException {
     String address = getReceiver(header);
+    if (!health.canLead()) {
+      // Without this member's heartbeats, the others elect a leader.
+      throw new IOException("The member's log has failed or is stalled");
+    }
     try {
       CompletableFuture<RaftMessage> reply =
           transport.call(
@@ -197,7 +222,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    followers.put(RatisServer.getAddress(follower.getId()), new Follower(state, follower));
+    followers.put(
+        RatisServer.getAddress(follower.getId()),
+        new Follower(state, follower, new AtomicReference<>(Timestamp.currentTime())));
     return ServerFactory.super.newLogAppender(server, state, follower);
   }
 

@@ -45,6 +45,7 @@ final class RatisGroup implements AutoCloseable {
   private final TestNetwork.Endpoint clientEndpoint = network.openEndpoint("client");
   private final CoordinatorClient client;
   private final Map<String, VolatileDisk> disks = new ConcurrentHashMap<>();
+  private final Map<String, PathSyncer> syncers = new ConcurrentHashMap<>();
   private boolean hasVolatileDisks;
   private String tableId;
   private long headSnapshotId;
@@ -108,7 +109,9 @@ final class RatisGroup implements AutoCloseable {
               getDirectory(address),
               configured,
               SNAPSHOT_ENTRY_COUNT,
-              hasVolatileDisks ? mountDisk(address) : PathSyncer.FSYNC);
+              hasVolatileDisks
+                  ? mountDisk(address)
+                  : path -> syncers.getOrDefault(address, PathSyncer.FSYNC).syncPath(path));
       members.put(
           address,
           new Member(
@@ -119,6 +122,10 @@ final class RatisGroup implements AutoCloseable {
       endpoint.close();
       throw e;
     }
+  }
+
+  void setSyncer(String address, PathSyncer syncer) {
+    syncers.put(address, syncer);
   }
 
   private VolatileDisk mountDisk(String address) {

@@ -84,6 +84,30 @@ class ClockScenarioTest {
     });
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void ignoresTheTimeOfANodeThatWasPausedDuringAnOutage(boolean returnsDuringElection) {
+    runSteps(() -> {
+      List<SimulatedNode> nodes = scenario.cluster.getNodes();
+      nodes.getLast().getProcess().pauseProcess(Duration.ofSeconds(140));
+      nodes.subList(0, 3).forEach(node -> node.crashNode(true, Duration.ofSeconds(120)));
+      scenario.sleepSeconds(128);
+      scenario.sendCommit(nodes.getFirst(), null, 0, put(3, "after the outage"));
+      scenario.cluster.waitUntil(
+          "the node continues",
+          () -> {
+            if (returnsDuringElection) {
+              scenario.cluster.getLogGroup().deposeLeader();
+            }
+            return !nodes.getLast().getProcess().isPaused();
+          });
+      scenario.sleepSeconds(5);
+      commitRow();
+      assertNothingExpired();
+      assertSnapshotTimes(0);
+    });
+  }
+
   @Test
   void continuesTheTimeOfAnIdleClusterUnderANewLeader() {
     runSteps(() -> {

@@ -1,0 +1,160 @@
+package io.foldlake.coordinator.raft;
+
+import static io.foldlake.coordinator.TestNetwork.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import io.foldlake.coordinator.state.Command;
+import io.foldlake.coordinator.state.LogEntry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The log of a running member fails, stalls or vanishes. */
+@Execution(ExecutionMode.CONCURRENT)
+class FailedLogTest {
+  private static final String OPEN_SEGMENT = "log_inprogress_\\d+";
+
+  @TempDir Path root;
+
+  /** Fails the first sync of the member's next segment, and returns a future for that event. */
+  private static CompletableFuture<Void> failNextSegment(RatisGroup group, String address) {
+    CompletableFuture<Void> failed = new CompletableFuture<>();
+    group.setSyncer(
+        address,
+        path -> {
+          if (path.getFileName().toString().matches(OPEN_SEGMENT) && failed.complete(null)) {
+            throw new IOException("injected sync failure");
+          }
+          PathSyncer.FSYNC.syncPath(path);
+        });
+    return failed;
+  }
+
+  @Test
+  void followerWritesWhatItAcknowledgesAfterAFailedSync() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      List<String> members = group.listMembersLeaderFirst();
+      CompletableFuture<Void> failed = failNextSegment(group, members.get(1));
+      group.getClient().createTable("large0", new byte[1 << 20]);
+      group.getClient().createTable("large1", new byte[1 << 20]);
+      waitUntil("the sync has failed", failed::isDone);
+      group.commitSnapshots(1);
+      group.awaitRecovery();
+      group.stopMember(members.get(2));
+      group.commitSnapshots(1);
+      group.stopAllMembers();
+      assertThat(group.findFiles(members.get(1), "log_.*"))
+          .anyMatch(
+              path -> contentOf(path.toFile(), StandardCharsets.ISO_8859_1).contains("manifest-2"));
+    }
+  }
+
+  @Test
+  void resumesAfterTheLogsOfAllMembersHaveFailed() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(3);
+      List<CompletableFuture<Void>> failures =
+          group.addresses.stream().map(address -> failNextSegment(group, address)).toList();
+      // Each term starts a segment.
+      group.getLog(group.awaitLeader()).stepDown();
+      waitUntil(
+          "all syncs have failed", () -> failures.stream().allMatch(CompletableFuture::isDone));
+      group.awaitRecovery();
+      group.commitSnapshots(1);
+      group.assertNoCommitLost();
+    }
+  }
+
+  @Test
+  void stalledLeaderIsReplacedAndRejoins() {
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      try {
+        group.getClient().createTable("large0", new byte[1 << 20]);
+        String leader = group.awaitLeader();
+        group.setSyncer(leader, _ -> stall.join());
+        var _ =
+            CompletableFuture.runAsync(
+                () -> group.getClient().createTable("large1", new byte[1 << 20]),
+                Thread::startVirtualThread);
+        waitUntil("another member leads", () -> !group.findLeader().orElse(leader).equals(leader));
+        group.commitSnapshots(3);
+        waitUntil(
+            "the stall is reported",
+            () ->
+                !group.getLog(leader).hasRecovered()
+                    && !group.getLog(group.awaitLeader()).isMemberActive(leader));
+        stall.complete(null);
+        group.assertMemberHoldsAllCommits(leader);
+      } finally {
+        stall.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void membersWhoseDirectoriesVanishWaitAsEmptyOnes() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      List<String> members = group.listMembersLeaderFirst();
+      group.network.isolateAddress(members.get(2));
+      group.commitSnapshots(3);
+      Set<String> reporters = ConcurrentHashMap.newKeySet();
+      for (String address : members.subList(0, 2)) {
+        group.getLog(address).setLossListener(() -> reporters.add(address));
+        group.removeDirectory(address);
+      }
+      waitUntil("both members have reported their loss", () -> reporters.size() == 2);
+      group.network.healLinks();
+      group.assertNoLeader();
+      assertThat(members.subList(0, 2)).noneMatch(address -> group.getLog(address).hasReports());
+    }
+  }
+
+  @Test
+  void leaderWhoseSegmentsVanishCatchesUp() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      String member = group.awaitLeader();
+      CompletableFuture<Void> reported = new CompletableFuture<>();
+      group.getLog(member).setLossListener(() -> reported.complete(null));
+      for (Path segment : group.findFiles(member, "log_.*")) {
+        Files.deleteIfExists(segment);
+      }
+      var _ =
+          group
+              .getLog(member)
+              .appendEntry(new LogEntry(1, null, new Command.DeleteToken("absent")));
+      waitUntil("the member has reported its loss", reported::isDone);
+      group.assertMemberHoldsAllCommits(member);
+    }
+  }
+
+  @Test
+  void keepsALogThatCannotBeRead() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(3);
+      String member = group.awaitLeader();
+      group.stopAllMembers();
+      // Unlike a file mode, a directory in place of the file also fails the reads of root.
+      Path segment = group.findFiles(member, OPEN_SEGMENT).getFirst();
+      Path saved = Files.move(segment, root.resolve("segment"));
+      Files.createDirectory(segment);
+      assertThatThrownBy(() -> group.startMember(member)).hasRootCauseInstanceOf(IOException.class);
+      assertThat(group.findFiles(member, "damaged-.*")).isEmpty();
+      Files.delete(segment);
+      Files.move(saved, segment);
+      group.addresses.forEach(group::startMember);
+      group.assertNoCommitLost();
+    }
+  }
+}
