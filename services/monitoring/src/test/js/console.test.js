@@ -303,6 +303,47 @@ test("updates a panel that has a selection, and keeps the selection of unchanged
     assert.doesNotMatch(await page.locator("#problems").textContent(), /n0/);
   }));
 
+test("keeps a selection while the text around it changes and its row moves", () =>
+  checkPage("moved-selection", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    reply.problems = ["n0", "n2"].map(createNodeDownProblem);
+    await page.goto("/");
+    await page
+      .getByText("Node n2 is down.")
+      .evaluate(({ firstChild }) => getSelection().setBaseAndExtent(firstChild, 5, firstChild, 7));
+    reply.problems[1].message = "Node n2 is still down.";
+    await waitForText(page, "#problems", "still down");
+    reply.problems.reverse();
+    await waitForText(page, "#problems tbody tr:first-child", "n2");
+    assert.equal(await page.evaluate(() => String(getSelection())), "n2");
+  }));
+
+test("shows neither clipped run counts nor figures that are not known yet", () =>
+  checkPage("unknown-figures", {}, async (page) => {
+    const { cluster: report } = await serveFixedReply(page);
+    Object.assign(report, { file_state: "unchecked", under_replicated_count: 0 });
+    Object.assign(report.nodes[0], { is_alive: true, storage: null });
+    report.activity.usage = {};
+    const detail = await (await page.request.get("/console/api/table?name=expiring")).json();
+    detail.sorted_run_counts = new Array(256).fill(14);
+    await page.route("**/api/table*", (route) => route.fulfill({ json: detail }));
+    await page.setViewportSize({ width: 400, height: 900 });
+    await page.goto("/");
+    await waitForText(page, "#detail", "256 buckets");
+    assert.match(
+      await page.locator("#summary").textContent(),
+      /not sampled yet.*Checking.*not all nodes have reported/,
+    );
+    assert.ok(
+      await page
+        .locator(".cells > *")
+        .first()
+        .evaluate((cell) => cell.scrollWidth <= cell.clientWidth),
+    );
+    await page.route("**/api/cluster", (route) => route.fulfill({ status: 403, body: "revoked" }));
+    await waitForText(page, "#connection", "refused the request (403 revoked)");
+  }));
+
 test("keeps the focus and a click on a link across an update", () =>
   checkPage("focus", {}, async (page) => {
     const reply = await serveFixedReply(page);
@@ -454,3 +495,36 @@ test("reports a dead node, a lost quorum and a dead gateway", () =>
     await cluster.killNode(1);
     await waitForText(page, "#connection", "out of date");
   }));
+
+test("reports lost files unasked, offers no removal, and keeps the problem of an opened table", async () => {
+  const previousCluster = cluster;
+  cluster = await createTestCluster({ nodeCount: 4, replicaCount: 1 });
+  await Promise.all([previousCluster.deleteCluster(), cluster.startNodes()]);
+  const file = join(cluster.directory, "rows.csv");
+  await writeFile(file, ["id", ...new Array(1000).keys()].join("\n"));
+  const [token] = await Promise.all([
+    cluster.createToken("all", "*"),
+    cluster.runCommand(
+      "table",
+      "create",
+      "lost",
+      "--columns=id:int64",
+      "--primary-key=id",
+      "--bucket-count=64",
+    ),
+  ]);
+  await cluster.runCommand("import", "lost", file);
+  await checkPage("lost-files", { token }, async (page) => {
+    await page.goto("/console/#table=absent");
+    await waitForText(page, "#summary", "Complete");
+    await cluster.killNode(3);
+    await waitForText(page, "#problems", "Node n3 is down");
+    assert.doesNotMatch(await page.locator("main").textContent(), /Complete|cluster remove/);
+    await waitForText(page, "#problems", 'Files of table "lost"');
+    await page.locator("#tables a").click();
+    for (let pollIndex = 0; pollIndex < 2; pollIndex++) {
+      const { problems } = await (await page.waitForResponse("**/api/cluster")).json();
+      assert.ok(problems.some(({ code }) => code === "files_missing"));
+    }
+  });
+});

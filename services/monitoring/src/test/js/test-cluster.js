@@ -11,7 +11,7 @@ import { promisify } from "node:util";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../../bin/foldlake", import.meta.url));
 const DIAGNOSIS_SCRIPT = fileURLToPath(new URL("diagnose-report.sh", import.meta.url));
-const NODE_COUNT = 3;
+
 const PORTS_PER_NODE = 10;
 const HTTP_PORT_OFFSET = 3;
 
@@ -27,20 +27,20 @@ async function isPortFree(port) {
 }
 
 /** Returns the start of a free range that neither other suites nor outgoing connections use. */
-async function findBasePort() {
+async function findBasePort(nodeCount) {
   const basePort = randomInt(19_100, 19_900);
   const results = await Promise.all(
-    Array.from({ length: NODE_COUNT * PORTS_PER_NODE }, (_, offset) =>
+    Array.from({ length: nodeCount * PORTS_PER_NODE }, (_, offset) =>
       isPortFree(basePort + offset),
     ),
   );
-  return results.every(Boolean) ? basePort : findBasePort();
+  return results.every(Boolean) ? basePort : findBasePort(nodeCount);
 }
 
-export async function createTestCluster() {
+export async function createTestCluster({ nodeCount = 3, replicaCount = 3 } = {}) {
   const directory = await mkdtemp(join(tmpdir(), "foldlake-console-"));
   const dataDirectory = join(directory, "cluster");
-  const basePort = await findBasePort();
+  const basePort = await findBasePort(nodeCount);
   const env = { ...process.env };
   const runCommand = (...commandArguments) =>
     promisify(execFile)(LAUNCHER, commandArguments, { env });
@@ -56,6 +56,8 @@ export async function createTestCluster() {
         "start",
         "--secure",
         "--memory=1g",
+        `--nodes=${nodeCount}`,
+        `--replicas=${replicaCount}`,
         `--data-dir=${dataDirectory}`,
         `--base-port=${basePort}`,
       );

@@ -31,6 +31,7 @@ public final class PlacementPlanner {
 
   private final long removalDelayNanos;
   private final Map<String, Long> suspectedSinceNanos = new HashMap<>();
+  private final Map<String, Long> failedSinceNanos = new HashMap<>();
   private long lastCallNanos;
 
   private List<Member> pendingMembers = List.of();
@@ -57,6 +58,13 @@ public final class PlacementPlanner {
   public Optional<PlacementMap> planPlacement(
       ClusterView view, Map<String, StorageStatus> statuses, long nanoTime) {
     updateTimers(view, nanoTime);
+    statuses.forEach((nodeId, status) -> {
+      if (status.hasFailedDisk()) {
+        failedSinceNanos.putIfAbsent(nodeId, nanoTime);
+      } else {
+        failedSinceNanos.remove(nodeId);
+      }
+    });
     PlacementMap map = view.placement();
     List<Member> members = selectMembers(view, nanoTime);
     if (members.size() < map.replicaCount()
@@ -106,8 +114,12 @@ public final class PlacementPlanner {
     SortedMap<String, Member> selected = new TreeMap<>();
     for (NodeInfo node : view.nodes().values()) {
       String nodeId = node.nodeId();
+      Long failedNanos = failedSinceNanos.get(nodeId);
       boolean isAvailable =
-          currentIds.contains(nodeId) ? !isLost(view, nodeId, nanoTime) : view.isAlive(nodeId);
+          currentIds.contains(nodeId)
+              ? !isLost(view, nodeId, nanoTime)
+                  && (failedNanos == null || nanoTime - failedNanos < removalDelayNanos)
+              : view.isAlive(nodeId) && failedNanos == null;
       if (isAvailable && !node.isDraining() && node.roles().contains(NodeRole.STORAGE)) {
         selected.put(nodeId, new Member(nodeId, node.failureDomain()));
       }

@@ -14,6 +14,8 @@ package io.foldlake.cluster;
  * @param growthBytesPerSecond the recent decrease of {@code freeBytes}
  * @param isDrained whether the node is draining, takes no further copy, and has listed none on its
  *     disk. {@code objectCount} is an estimate, and does not show that
+ * @param hasFailedDisk whether the latest probe of a volume failed or is stalled
+ * @param lossVersion changes whenever copies can have been lost: at a start, and on damage
  */
 public record StorageStatus(
     long capacityBytes,
@@ -26,4 +28,6 @@ public record StorageStatus(
     boolean isCountOutdated,
     long deletedBytes,
     long growthBytesPerSecond,
-    boolean isDrained) {}
+    boolean isDrained,
+    boolean hasFailedDisk,
+    long lossVersion) {}

@@ -138,7 +138,19 @@ class PlacementPlannerTest {
       statuses.put(
           nodeId,
           new StorageStatus(
-              0, 0, 0, 0, 0, 0, map.getCurrentGeneration().version(), false, 0, 0, false));
+              0,
+              0,
+              0,
+              0,
+              0,
+              0,
+              map.getCurrentGeneration().version(),
+              false,
+              0,
+              0,
+              false,
+              false,
+              0));
     }
     advanceTime(STEP_MILLIS);
   }

@@ -32,7 +32,10 @@ public final class ClusterMembership implements Membership, AutoCloseable {
   /** Longer than a heartbeat is held, and short enough to repeat a lost one before suspicion. */
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(320);
 
+  private static final Duration LEADER_LOSS_TIMEOUT = Duration.ofMillis(600);
+
   private final CoordinatorClient client;
+  private final PeerMonitor peerMonitor;
   private final NodeInfo localNode;
   private final @Nullable String objectStore;
   private final SharedRead<ClusterView> viewRead = new SharedRead<>(this::fetchView);
@@ -56,6 +59,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     this.client = client;
     this.localNode = localNode;
     this.objectStore = objectStore;
+    peerMonitor = new PeerMonitor(client.getTransport(), client.getScheduler(), localNode);
   }
 
   /** Returns without blocking. The view is empty until {@link #awaitRegistration} succeeds. */
@@ -72,6 +76,12 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     Limits.checkCommand(new Command.RegisterNode(localNode, objectStore));
     ClusterMembership membership = new ClusterMembership(client, localNode, objectStore);
     client.getScheduler().execute(WorkClass.CONTROL, membership::sendHeartbeats);
+    client
+        .getTransport()
+        .registerAsync(
+            PeerMonitor.PROBE_PEER,
+            _ -> CompletableFuture.completedFuture(membership.answerProbe()));
+    client.getScheduler().execute(WorkClass.CONTROL, membership::probePeers);
     return membership;
   }
 
@@ -135,11 +145,31 @@ public final class ClusterMembership implements Membership, AutoCloseable {
     return view;
   }
 
+  private PeerMonitor.PeerReply answerProbe() {
+    return new PeerMonitor.PeerReply(
+        registration.isDone() && !hasReachedLeaderWithin(LEADER_LOSS_TIMEOUT));
+  }
+
+  private void probePeers() {
+    while (!isClosed) {
+      peerMonitor.runRound(view);
+    }
+  }
+
+  /** Returns whether another process took this id while the node was silent, and has ended. */
+  private boolean isIdAbandoned() {
+    ClusterView current = view;
+    NodeInfo registered = current.nodes().getOrDefault(localNode.nodeId(), localNode);
+    return !registered.address().equals(localNode.address())
+        && !current.isAlive(localNode.nodeId());
+  }
+
   private void sendHeartbeats() {
     boolean isRegistered = false;
     while (!isClosed) {
       try {
-        if (!isRegistered) {
+        if (!isRegistered || (isLastHeartbeatAnswered && isIdAbandoned())) {
+          isLastHeartbeatAnswered = false;
           client.submitCommand(new Command.RegisterNode(localNode, objectStore));
           isRegistered = true;
         }
@@ -170,6 +200,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
       return new Heartbeat(
           leader.term(),
           localNode.nodeId(),
+          localNode.address(),
           viewVersion,
           isSameTerm ? suspicionVersion : -1,
           isSameTerm ? List.of() : List.copyOf(view.suspectedNodeIds()),
@@ -178,7 +209,8 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           client.getScheduler().getCurrentTimeMillis(),
           client.getClock().findInheritedTime(leader.term()),
           followsAnswer,
-          NodeVersion.LOCAL);
+          NodeVersion.LOCAL,
+          peerMonitor.getConnectivity());
     } finally {
       lock.unlock();
     }

@@ -6,6 +6,8 @@ import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.InheritedTime;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
@@ -13,6 +15,7 @@ import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,6 +49,9 @@ final class ClusterMonitor {
   private static final int OVERLOAD_WINDOW_TICKS = 300;
   private static final int OVERLOAD_LATE_HEARTBEAT_COUNT = 5;
 
+  /** Until then, a report of a cut-off leader can be about the previous one. */
+  private static final int MIN_TERM_TICKS = 40;
+
   /** The previous leader has already been silent for an election timeout. */
   private static final int PREVIOUS_LEADER_SUSPICION_TICKS = 3;
 
@@ -60,6 +66,9 @@ final class ClusterMonitor {
     long suspicionTick;
     long heartbeatTick;
     boolean hasSentHeartbeat;
+
+    CompletableFuture<Void> nextHeartbeat = new CompletableFuture<>();
+
     final LeaderClock.OffsetEstimate clockOffset = new LeaderClock.OffsetEstimate();
     @Nullable HeldHeartbeat heldHeartbeat;
     @Nullable StorageStatus storage;
@@ -79,6 +88,7 @@ final class ClusterMonitor {
   private long viewVersion = ViewDelta.NO_VERSION;
   private long suspicionVersion;
   private long tick;
+  private long nextStepDownTick = MIN_TERM_TICKS;
 
   ClusterMonitor(ReplicatedLog.Leadership leadership, int replicaCount, LeaderClock clock) {
     this.leadership = leadership;
@@ -123,8 +133,9 @@ final class ClusterMonitor {
     synchronized (this) {
       long previousSuspicionVersion = suspicionVersion;
       NodeState node = nodes.get(heartbeat.nodeId());
-      if (node == null) {
-        // A removed node still follows the view.
+      if (node == null
+          || !requireNonNull(findNode(heartbeat.nodeId())).address().equals(heartbeat.address())) {
+        // A removed or replaced node still follows the view.
         dueHeartbeats.add(held);
         return held.response();
       }
@@ -134,7 +145,13 @@ final class ClusterMonitor {
       node.clockOffset.addSample(heartbeat.wallClockMillis(), clock.getMonotonicMillis());
       node.storage = heartbeat.storage();
       node.version = heartbeat.nodeVersion();
-      if (suspectedNodeIds.remove(heartbeat.nodeId())) {
+      node.nextHeartbeat.complete(null);
+      // On saturated nodes, probes are late without any partition.
+      boolean isCutOff =
+          heartbeat.connectivity() == PeerMonitor.Connectivity.CUT_FROM_PEERS && !isSaturated();
+      if (isCutOff
+          ? suspectedNodeIds.add(heartbeat.nodeId())
+          : suspectedNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
       }
       inheritSuspicions(heartbeat.suspectedNodeIds());
@@ -229,9 +246,50 @@ final class ClusterMonitor {
             && tick - lateHeartbeatTicks.getFirst() > OVERLOAD_WINDOW_TICKS)) {
       lateHeartbeatTicks.removeFirst();
     }
-    return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT
-        ? OVERLOAD_SUSPICION_TICKS
-        : SUSPICION_TICKS;
+    return isSaturated() ? OVERLOAD_SUSPICION_TICKS : SUSPICION_TICKS;
+  }
+
+  /** Returns whether to act on a report that this leader is cut off from the data nodes. */
+  synchronized boolean beginStepDown() {
+    if (tick < nextStepDownTick || isSaturated()) {
+      return false;
+    }
+    nextStepDownTick = tick + MIN_TERM_TICKS;
+    return true;
+  }
+
+  private boolean isSaturated() {
+    return lateHeartbeatTicks.size() == OVERLOAD_LATE_HEARTBEAT_COUNT;
+  }
+
+  /** Throws if another process sends heartbeats with the id of {@code added}. May block. */
+  void checkIdIsFree(NodeInfo added, Scheduler scheduler) {
+    NodeInfo registered;
+    CompletableFuture<Void> nextHeartbeat;
+    synchronized (this) {
+      registered = findNode(added.nodeId());
+      if (registered == null || registered.address().equals(added.address())) {
+        return;
+      }
+      NodeState node = requireNonNull(nodes.get(added.nodeId()));
+      if (node.nextHeartbeat.isDone()) {
+        node.nextHeartbeat = new CompletableFuture<>();
+      }
+      nextHeartbeat = node.nextHeartbeat;
+    }
+    if (scheduler.await(nextHeartbeat, TICK_INTERVAL.multipliedBy(SUSPICION_TICKS))) {
+      throw FoldlakeException.invalidArgument(
+          "nodeId=%s belongs to the running node at address=%s; give the node at address=%s another id",
+          added.nodeId(), registered.address(), added.address());
+    }
+    synchronized (this) {
+      if (!suspectedNodeIds.contains(added.nodeId())) {
+        throw new FoldlakeException(
+            ErrorCode.TEMPORARILY_REFUSED,
+            "nodeId=%s may still run at address=%s"
+                .formatted(added.nodeId(), registered.address()));
+      }
+    }
   }
 
   void suspectSilentNodes() {

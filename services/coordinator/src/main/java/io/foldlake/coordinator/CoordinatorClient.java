@@ -433,6 +433,10 @@ public final class CoordinatorClient implements Coordinator {
     return clock;
   }
 
+  Transport getTransport() {
+    return transport;
+  }
+
   LeaderConnection getConnection() {
     return connection;
   }

@@ -133,6 +133,7 @@ final class CoordinatorProtocol {
   record Heartbeat(
       long term,
       String nodeId,
+      String address,
       long viewVersion,
       long suspicionVersion,
       List<String> suspectedNodeIds,
@@ -141,7 +142,8 @@ final class CoordinatorProtocol {
       long wallClockMillis,
       @Nullable InheritedTime inheritedTime,
       boolean followsAnswer,
-      NodeVersion nodeVersion) {}
+      NodeVersion nodeVersion,
+      PeerMonitor.Connectivity connectivity) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in

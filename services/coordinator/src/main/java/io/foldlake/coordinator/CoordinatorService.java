@@ -184,6 +184,15 @@ public final class CoordinatorService implements AutoCloseable {
     if (heartbeat.followsAnswer() && isOtherCoordinator(current.findNode(heartbeat.nodeId()))) {
       confirmedAnswerNanos = scheduler.getNanoTime();
     }
+    if (heartbeat.connectivity() == PeerMonitor.Connectivity.LEADER_CUT_FROM_NODES
+        && current.beginStepDown()) {
+      LOG.warn(
+          "nodeId={} gives up term={}: most data nodes reach nodeId={}, but not the leader",
+          nodeId,
+          heartbeat.term(),
+          heartbeat.nodeId());
+      log.stepDown();
+    }
     return current.receiveHeartbeat(heartbeat);
   }
 
@@ -320,6 +329,7 @@ public final class CoordinatorService implements AutoCloseable {
     if (request.command() instanceof Command.RemoveNode remove) {
       prepareNodeRemoval(current.getStatus(nodeId).view(), remove.nodeId());
     } else if (request.command() instanceof Command.RegisterNode register) {
+      current.checkIdIsFree(register.node(), scheduler);
       current.clearStorageStatus(register.node().nodeId());
     }
     return (request.command() instanceof Command.ImportClock imported

@@ -44,6 +44,7 @@ class ClusterMonitorTest {
         new Heartbeat(
             1,
             nodeId,
+            "host:" + nodeId.substring(1),
             state.getViewVersion(),
             0,
             List.of(suspectedNodeIds),
@@ -52,7 +53,8 @@ class ClusterMonitorTest {
             0,
             null,
             false,
-            NodeVersion.LOCAL));
+            NodeVersion.LOCAL,
+            PeerMonitor.Connectivity.NORMAL));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -110,6 +112,7 @@ class ClusterMonitorTest {
               new Heartbeat(
                   1,
                   "n" + index,
+                  "host:" + index,
                   state.getViewVersion(),
                   0,
                   List.of(),
@@ -118,7 +121,8 @@ class ClusterMonitorTest {
                   wallClockMillis[index],
                   null,
                   false,
-                  NodeVersion.LOCAL));
+                  NodeVersion.LOCAL,
+                  PeerMonitor.Connectivity.NORMAL));
       assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }

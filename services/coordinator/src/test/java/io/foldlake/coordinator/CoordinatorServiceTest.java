@@ -12,10 +12,12 @@ import io.foldlake.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -210,11 +212,63 @@ class CoordinatorServiceTest {
     assertThat(client.getClusterStatus().leaderNodeId()).isEqualTo("b");
   }
 
+  private ClusterMembership startDuplicate(String nodeId) {
+    return ClusterMembership.start(
+        createClient("duplicate:1"),
+        new NodeInfo(nodeId, "duplicate:1", null, List.of(NodeRole.WORKER), nodeId, false));
+  }
+
+  @Test
+  void refusesASecondProcessWithTheIdOfARunningNode() {
+    ClusterMembership original = startNode("n0", NodeRole.WORKER);
+    assertThatThrownBy(() -> startDuplicate("n0").awaitRegistration(Duration.ofSeconds(30)))
+        .hasMessageContaining("belongs to the running node at address=n0:1");
+    assertThat(original.refreshView().nodes().get("n0").address()).isEqualTo("n0:1");
+  }
+
+  @Test
+  void silentNodeRegainsItsIdAfterTheSecondProcessEnds() {
+    ClusterMembership original = startNode("n0", NodeRole.WORKER);
+    network.isolateAddress("n0:1");
+    waitUntil("n0 is suspected", () -> !client.getClusterStatus().view().isAlive("n0"));
+    ClusterMembership duplicate = startDuplicate("n0");
+    assertThat(duplicate.awaitRegistration(Duration.ofSeconds(30))).isTrue();
+    network.healLinks();
+    duplicate.close();
+    waitUntil(
+        "n0 has its address",
+        () -> original.refreshView().nodes().get("n0").address().equals("n0:1"));
+  }
+
+  @Test
+  void suspectsANodeThatReachesOnlyTheCoordinators() {
+    Stream.of("n0", "n1", "n2").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
+    network.blockLink("n0:1", "n1:1");
+    network.blockLink("n0:1", "n2:1");
+    waitUntil(
+        "only n0 is suspected",
+        () -> client.getClusterStatus().view().suspectedNodeIds().equals(Set.of("n0")));
+    network.healLinks();
+    waitUntil("n0 is alive", () -> client.getClusterStatus().view().isAlive("n0"));
+  }
+
+  @Test
+  void leaderThatOnlyCoordinatorsReachStepsDown() {
+    TestNetwork.Endpoint follower = endpoints.get(1);
+    var _ =
+        ClusterMembership.start(
+            new CoordinatorClient(follower, follower.getScheduler(), ADDRESSES),
+            new NodeInfo("b", "b:1", null, List.of(NodeRole.COORDINATOR), "b", false));
+    startNode("n0", NodeRole.WORKER);
+    network.blockLink("n0:1", "a:1");
+    waitUntil("the leader has stepped down", () -> !group.hasLeader());
+  }
+
   @Test
   void placesDrainsAndRemovesStorageNodes() {
     ClusterMembership node = startNode("n0", NodeRole.STORAGE);
     StorageStatus status =
-        new StorageStatus(1L << 41, 1L << 32, 1L << 40, 1, 2, 0, 0, false, 0, 0, false);
+        new StorageStatus(1L << 41, 1L << 32, 1L << 40, 1, 2, 0, 0, false, 0, 0, false, false, 0);
     node.setStorageStatus(status);
     waitUntil("n0 is placed", () -> node.getView().placement().containsNode("n0"));
     waitUntil(

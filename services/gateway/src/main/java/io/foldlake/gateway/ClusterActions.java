@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The actions on the cluster and its nodes. Each returns a value that serializes to JSON. */
 final class ClusterActions {
   private static final StorageStatus NO_STORAGE =
-      new StorageStatus(0, 0, 0, 0, 0, 0, 0, false, 0, 0, false);
+      new StorageStatus(0, 0, 0, 0, 0, 0, 0, false, 0, 0, false, false, 0);
 
   private final GatewayContext context;
 

@@ -10,12 +10,12 @@ import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.rpc.NodeVersion;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
-import io.foldlake.server.api.TableAudit;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.table.metadata.BucketState;
@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ public final class ClusterInspector {
   /** Allows one read of the cluster at a time, and guards the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
 
+  private final TableAuditSurvey survey;
   private @Nullable ClusterReport latestReport;
   private long latestStartNanos;
 
@@ -72,6 +74,7 @@ public final class ClusterInspector {
     this.collector = collector;
     this.coordinatorAddresses = coordinatorAddresses;
     this.usesFileService = usesFileService;
+    survey = new TableAuditSurvey(scheduler, tables::auditTable);
   }
 
   /** Returns the reply of {@code diagnose_cluster}, from a read that begins after the call. */
@@ -130,6 +133,7 @@ public final class ClusterInspector {
       }
       return readReportWithoutLeader(activity);
     }
+    survey.observeLossVersions(listLossVersions(status));
     List<ClusterReport.Table> tableReports = readTables(states, refreshesAudits);
     return new ClusterReport(
         membership.getClusterTimeMillis(),
@@ -142,6 +146,7 @@ public final class ClusterInspector {
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
+        status.catalogProblem() == null ? computeFileState(states) : FileState.UNCHECKED,
         describeNodes(status.view(), status.storage(), status.versions(), status.members()),
         tableReports,
         Futures.join(activity));
@@ -181,9 +186,27 @@ public final class ClusterInspector {
         getReplicaCount(view),
         false,
         0,
+        FileState.UNCHECKED,
         describeNodes(probedView, Map.of(), Map.of(), Map.of()),
         List.of(),
         Futures.join(activity));
+  }
+
+  /** Returns the {@link StorageStatus#lossVersion} of each working storage node, by node id. */
+  private static Map<String, Long> listLossVersions(ClusterStatus status) {
+    return status.storage().entrySet().stream()
+        .filter(entry -> status.view().isAlive(entry.getKey()) && !entry.getValue().hasFailedDisk())
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().lossVersion()));
+  }
+
+  private FileState computeFileState(List<TableState> states) {
+    List<TableAuditSurvey.Finding> findings = states.stream().map(survey::getFinding).toList();
+    if (findings.stream().anyMatch(TableAuditSurvey.Finding::hasMissingObjects)) {
+      return FileState.MISSING;
+    }
+    return findings.stream().allMatch(TableAuditSurvey.Finding::isCurrent)
+        ? FileState.COMPLETE
+        : FileState.UNCHECKED;
   }
 
   private long getWallClockOffsetMillis() {
@@ -228,9 +251,9 @@ public final class ClusterInspector {
 
   /** A table that cannot be read must not hide the nodes, whose state is the likely cause. */
   private List<ClusterReport.Table> readTables(List<TableState> states, boolean refreshesAudits) {
-    CompletableFuture<Map<String, TableAudit>> survey =
-        scheduler.submit(
-            () -> TableAuditSurvey.surveyTables(scheduler, tables, states, refreshesAudits));
+    CompletableFuture<Void> audits =
+        CompletableFuture.runAsync(
+            () -> survey.surveyTables(states, refreshesAudits), scheduler::execute);
     Queue<TableState> unread = new ConcurrentLinkedQueue<>(states);
     Map<String, ClusterReport.Table> reports = new ConcurrentHashMap<>();
     Set<String> droppedTableIds = ConcurrentHashMap.newKeySet();
@@ -253,18 +276,19 @@ public final class ClusterInspector {
             Stream.generate(() -> CompletableFuture.runAsync(reader, scheduler::execute))
                 .limit(Math.min(TABLE_READER_COUNT, states.size()))
                 .toArray(CompletableFuture[]::new));
-    if (scheduler.await(readers, TABLE_READ_TIMEOUT)) {
+    boolean areTablesRead = scheduler.await(readers, TABLE_READ_TIMEOUT);
+    unread.clear();
+    Futures.join(audits);
+    if (areTablesRead) {
       Futures.join(readers);
     }
-    unread.clear();
-    Map<String, TableAudit> audits = Futures.join(survey);
     String timeoutError = "not read within timeout=%ds".formatted(TABLE_READ_TIMEOUT.toSeconds());
     return states.stream()
         .filter(state -> !droppedTableIds.contains(state.tableId()))
         .map(state ->
             reports
                 .getOrDefault(state.tableId(), describeTable(state, null, timeoutError))
-                .withAudit(audits.getOrDefault(state.tableId(), TableAudit.NONE)))
+                .withAudit(survey.getFinding(state).audit()))
         .sorted(Comparator.comparing(ClusterReport.Table::name))
         .toList();
   }

@@ -35,9 +35,16 @@ record ClusterReport(
     int replicaCount,
     boolean isRebalancing,
     long underReplicatedCount,
+    FileState fileState,
     List<Node> nodes,
     List<Table> tables,
     Activity activity) {
+  /** Whether the running nodes hold every file of every table, visible or not. */
+  enum FileState {
+    COMPLETE,
+    UNCHECKED,
+    MISSING
+  }
 
   /**
    * {@code storage} and {@code version} are null for a node that has reported none to the current
@@ -102,6 +109,7 @@ record ClusterReport(
         replicaCount,
         isRebalancing,
         underReplicatedCount,
+        fileState,
         nodes,
         tables.stream().filter(table -> isTableVisible.test(table.name())).toList(),
         activity);

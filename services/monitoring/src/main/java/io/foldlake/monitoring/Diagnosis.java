@@ -4,6 +4,7 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.Durations;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
+import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.monitoring.ClusterReport.Node;
 import io.foldlake.monitoring.Problem.Code;
 import io.foldlake.server.api.ConsumerLag;
@@ -86,7 +87,14 @@ final class Diagnosis {
 
   private void checkNodes() {
     List<String> downIds = listNodeIds(node -> !node.isAlive() && !isDrained(node));
-    if (!downIds.isEmpty()) {
+    if (!downIds.isEmpty()
+        && report.replicaCount() > 0
+        && report.fileState() != FileState.COMPLETE) {
+      addProblem(
+          Code.NODE_DOWN,
+          describeNodes(downIds, "down") + ".",
+          "Restart the process with its disks. Remove no node and erase no disk: it may hold the only copy of a file.");
+    } else if (!downIds.isEmpty()) {
       addProblem(
           Code.NODE_DOWN,
           describeNodes(downIds, "down") + ".",
@@ -164,7 +172,11 @@ final class Diagnosis {
                   .formatted(liveCount)
               : "Repair is automatic, and begins 30 s after a node is lost. Stop no other storage node until the count is 0. If it does not fall, check free space and the storage nodes' logs.");
     }
-    List<String> countingIds = listStorageNodeIds(StorageStatus::isCountOutdated);
+    List<String> countingIds =
+        listNodeIds(node ->
+            node.isAlive()
+                && node.roles().contains(NodeRole.STORAGE)
+                && (node.storage() == null || node.storage().isCountOutdated()));
     if (report.underReplicatedCount() == 0 && !countingIds.isEmpty()) {
       addProblem(
           Code.UNDER_REPLICATED,
@@ -172,9 +184,22 @@ final class Diagnosis {
               + ", so objects may lack one.",
           "Stop no other storage node until this ends. If it lasts, read those nodes' logs.");
     }
+    if (report.fileState() == FileState.UNCHECKED && report.catalogProblem() == null) {
+      addProblem(
+          Code.FILES_UNCHECKED,
+          "Not all tables have been checked for missing files since a storage node last started, stopped or found damage.",
+          "Each request for the status continues the check. Remove no node and erase no disk until it ends.");
+    }
   }
 
   private void checkDisks() {
+    List<String> failedIds = listStorageNodeIds(StorageStatus::hasFailedDisk);
+    if (!failedIds.isEmpty()) {
+      addProblem(
+          Code.DISK_FAILED,
+          describeNodes(failedIds, "unable to write or read a disk") + ".",
+          "After 30 s, the copies are restored on other nodes if there are enough. Repair the disk, or once no file is missing or under-replicated, replace it.");
+    }
     List<String> fullIds = listStorageNodeIds(disk -> disk.freeBytes() < disk.reserveBytes());
     List<String> lowIds =
         listStorageNodeIds(disk ->

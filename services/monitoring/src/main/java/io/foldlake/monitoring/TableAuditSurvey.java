@@ -4,15 +4,21 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableAudit;
-import io.foldlake.server.api.TableService;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
-/** Asks the committers of all tables for their disk usage and the objects that the store lacks. */
+/**
+ * Asks the committers of all tables for their disk usage and the objects that the store lacks, and
+ * remembers the answers. An audit counts only if it began after the latest possible loss of copies.
+ * Not thread-safe.
+ */
 final class TableAuditSurvey {
   private static final int BATCH_TABLE_COUNT = 32;
 
@@ -21,29 +27,90 @@ final class TableAuditSurvey {
 
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private TableAuditSurvey() {}
+  record Finding(TableAudit audit, boolean isCurrent) {
+    static final Finding NONE = new Finding(TableAudit.NONE, false);
 
-  /** Returns the answers by table id. A committer that does not answer counts as finding none. */
-  static Map<String, TableAudit> surveyTables(
-      Scheduler scheduler, TableService service, List<TableState> tables, boolean isRefreshed) {
-    Map<String, TableAudit> answers = new HashMap<>();
+    boolean hasMissingObjects() {
+      return audit.missingObjects().count() > 0;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final BiFunction<TableState, Boolean, CompletableFuture<TableAudit>> auditTable;
+  private final Map<String, Finding> findingsByTableId = new HashMap<>();
+  private final Map<String, Long> refreshNumbersByTableId = new HashMap<>();
+  private Map<String, Long> lossVersionsByNodeId = Map.of();
+  private long lossNanos;
+  private long refreshCount;
+
+  /** {@code auditTable} is {@link io.foldlake.server.api.TableService#auditTable}. */
+  TableAuditSurvey(
+      Scheduler scheduler,
+      BiFunction<TableState, Boolean, CompletableFuture<TableAudit>> auditTable) {
+    this.scheduler = scheduler;
+    this.auditTable = auditTable;
+    lossNanos = scheduler.getNanoTime();
+  }
+
+  /** Outdates all findings if a storage node has started, stopped or found damage. */
+  void observeLossVersions(Map<String, Long> lossVersions) {
+    if (!lossVersions.equals(lossVersionsByNodeId)) {
+      lossVersionsByNodeId = lossVersions;
+      lossNanos = scheduler.getNanoTime();
+      findingsByTableId.replaceAll((_, finding) -> new Finding(finding.audit(), false));
+    }
+  }
+
+  Finding getFinding(TableState table) {
+    return findingsByTableId.getOrDefault(table.tableId(), Finding.NONE);
+  }
+
+  /** Starts new audits of the tables without a current one, or with {@code refreshesAll} of all. */
+  void surveyTables(List<TableState> tables, boolean refreshesAll) {
+    var tableIds = tables.stream().map(TableState::tableId).collect(Collectors.toSet());
+    findingsByTableId.keySet().retainAll(tableIds);
+    refreshNumbersByTableId.keySet().retainAll(tableIds);
     long startNanos = scheduler.getNanoTime();
     for (List<TableState> batch :
-        tables.stream().gather(Gatherers.windowFixed(BATCH_TABLE_COUNT)).toList()) {
+        tables.stream()
+            .sorted(
+                Comparator.comparing((TableState table) -> getFinding(table).isCurrent())
+                    .thenComparing(
+                        table -> refreshNumbersByTableId.getOrDefault(table.tableId(), 0L)))
+            .gather(Gatherers.windowFixed(BATCH_TABLE_COUNT))
+            .toList()) {
       long elapsedNanos = scheduler.getNanoTime() - startNanos;
       if (elapsedNanos > TIMEOUT_NANOS) {
         break;
       }
-      Map<String, CompletableFuture<TableAudit>> calls = new HashMap<>();
+      Map<String, CompletableFuture<Finding>> calls = new HashMap<>();
       for (TableState table : batch) {
+        Finding known = getFinding(table);
+        boolean isRefreshed =
+            elapsedNanos < REFRESH_TIMEOUT_NANOS
+                && (refreshesAll || !known.isCurrent() || known.hasMissingObjects());
+        if (isRefreshed) {
+          refreshNumbersByTableId.put(table.tableId(), ++refreshCount);
+        }
         calls.put(
             table.tableId(),
-            service
-                .auditTable(table, isRefreshed && elapsedNanos < REFRESH_TIMEOUT_NANOS)
-                .exceptionally(_ -> TableAudit.NONE));
+            auditTable
+                .apply(table, isRefreshed)
+                .thenApply(audit -> mergeAudit(known, audit))
+                .exceptionally(_ -> known));
       }
-      calls.forEach((tableId, call) -> answers.put(tableId, Futures.join(call)));
+      calls.forEach((tableId, call) -> findingsByTableId.put(tableId, Futures.join(call)));
     }
-    return answers;
+  }
+
+  /** A committer that has just started, and an idle table, have no result of their own. */
+  private Finding mergeAudit(Finding known, TableAudit audit) {
+    if (audit.equals(TableAudit.NONE)) {
+      return known;
+    }
+    Long ageNanos = audit.ageNanos();
+    return new Finding(
+        audit,
+        known.isCurrent() || (ageNanos != null && ageNanos <= scheduler.getNanoTime() - lossNanos));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.ClusterStatus.MemberState;
+import io.foldlake.monitoring.ClusterReport.FileState;
 import io.foldlake.monitoring.Problem.Code;
 import io.foldlake.server.api.ConsumerLag;
 import io.foldlake.server.api.MissingObjects;
@@ -25,6 +26,7 @@ class DiagnosisTest {
   private final List<Activity.Point> points = new ArrayList<>();
   private int replicaCount = 3;
   private String catalogProblem;
+  private FileState fileState = FileState.COMPLETE;
   private long underReplicatedCount;
 
   @BeforeEach
@@ -44,7 +46,8 @@ class DiagnosisTest {
         "rack",
         isAlive,
         isDraining,
-        new StorageStatus(1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0, objectCount == 0),
+        new StorageStatus(
+            1000, 40, freeBytes, 0, objectCount, 0, 0, false, 0, 0, objectCount == 0, false, 0),
         null,
         index < 3 ? MemberState.ACTIVE : null);
   }
@@ -67,6 +70,7 @@ class DiagnosisTest {
         replicaCount,
         false,
         underReplicatedCount,
+        fileState,
         nodes,
         tables,
         new Activity(2000, points, NodeUsage.CLASSES, Map.of()));
@@ -74,7 +78,7 @@ class DiagnosisTest {
 
   @Test
   void estimatesWhenAFillingDiskReachesItsReserve() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4, false);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 20, 4, false, false, 0);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(), "rack", true, false, storage, null, null));
@@ -179,7 +183,7 @@ class DiagnosisTest {
 
   @Test
   void countOfZeroIsNotTrustedUntilEveryNodeHasCounted() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0, false);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, true, 0, 0, false, false, 0);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, false, storage, null, null));
@@ -247,7 +251,7 @@ class DiagnosisTest {
     return new ClusterReport.Node(
         "n" + index,
         "host:" + index,
-        List.of(NodeRole.values()),
+        List.of(NodeRole.COORDINATOR),
         "rack",
         true,
         false,
@@ -281,10 +285,20 @@ class DiagnosisTest {
 
   @Test
   void objectCountOfZeroDoesNotEndADrain() {
-    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 0, 0, false);
+    var storage = new StorageStatus(1000, 40, 500, 0, 0, 0, 0, false, 0, 0, false, false, 0);
     nodes.add(
         new ClusterReport.Node(
             "n3", "host:3", List.of(NodeRole.STORAGE), "rack", true, true, storage, null, null));
     assertThat(findCodes()).containsExactly(Code.NODE_DRAINING);
+  }
+
+  @Test
+  void offersNoRemovalUnlessAllFilesAreKnownToExistElsewhere() {
+    nodes.add(createNode(3, false, false, 500, 10));
+    fileState = FileState.UNCHECKED;
+    assertThat(findCodes()).containsExactly(Code.NODE_DOWN, Code.FILES_UNCHECKED);
+    assertThat(findProblems().getFirst().command()).isNull();
+    fileState = FileState.MISSING;
+    assertThat(findProblems().getFirst().command()).isNull();
   }
 }

@@ -94,11 +94,15 @@ final class DiskSpace {
 
   /** Returns the volumes that are above their floor, or all volumes if none is. */
   List<Disk> listWritableVolumes() {
-    List<Volume> writable =
-        volumes.stream()
-            .filter(volume -> volume.readFreeBytes() >= volume.getFloorBytes())
-            .toList();
-    return (writable.isEmpty() ? volumes : writable).stream().map(Volume::disk).toList();
+    List<Disk> writable = listVolumesAboveFloor();
+    return writable.isEmpty() ? volumes.stream().map(Volume::disk).toList() : writable;
+  }
+
+  List<Disk> listVolumesAboveFloor() {
+    return volumes.stream()
+        .filter(volume -> volume.readFreeBytes() >= volume.getFloorBytes())
+        .map(Volume::disk)
+        .toList();
   }
 
   /** Throws BACKPRESSURE if an object of {@code sizeBytes} fits in no volume. */

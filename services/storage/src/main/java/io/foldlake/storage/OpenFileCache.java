@@ -1,6 +1,8 @@
 package io.foldlake.storage;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class OpenFileCache {
-  private static final int MAX_FILE_COUNT = 1024;
+  /** Leaves most of the process's descriptors to sockets, uploads and the coordinator's log. */
+  private static final long MAX_FILE_COUNT =
+      Math.min(
+          1024,
+          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                  .getMaxFileDescriptorCount()
+              / 8);
 
   interface ReaderFactory {
     ObjectFileReader openReader(String name) throws IOException;

@@ -52,6 +52,10 @@ final class PlacementFence {
     version = newVersion;
   }
 
+  void setVersionInMemory(long newVersion) {
+    version = newVersion;
+  }
+
   private static ByteBuffer encodeFence(long version) {
     ByteBuffer content =
         ByteBuffer.allocate(CHECKSUM_OFFSET + Integer.BYTES).putInt(MAGIC).putLong(version);

@@ -6,7 +6,7 @@ import java.time.Duration;
 /** Bounds the bytes per second of background work, shared among tasks. */
 final class RateLimiter {
   /** The minimum charge of a call, which also bounds the rate of small objects. */
-  private static final int MIN_CHARGE_BYTES = 32 << 10;
+  static final int MIN_CHARGE_BYTES = 32 << 10;
 
   /**
    * Tasks run ahead by this much, so that they sleep a few times a second and not once an object.

@@ -209,7 +209,7 @@ final class RepairLoop {
           version);
     }
     if (version != fence.getVersion()) {
-      fence.setVersion(version);
+      raiseFence(placement);
     }
     if (version != listedVersion) {
       peerIds = computePeerIds(placement);
@@ -262,6 +262,23 @@ final class RepairLoop {
         || backlog != null
         || !objects.getDamagedNames().isEmpty()
         || isCountOutdated();
+  }
+
+  /**
+   * A node outside the generation must give its copies away even if its disk takes no write. After
+   * a restart it then has an old fence, which its first pass raises.
+   */
+  private void raiseFence(Placement placement) throws IOException {
+    try {
+      fence.setVersion(placement.getGenerationVersion());
+    } catch (IOException e) {
+      if (cluster.getLocalGroupIndexes(placement).length > 0) {
+        throw e;
+      }
+      LOG.warn(
+          "The placement fence is kept only in memory, because its write failed: {}", e.toString());
+      fence.setVersionInMemory(placement.getGenerationVersion());
+    }
   }
 
   /** Offers pages while the pending names have space. A full pass also counts the other pages. */

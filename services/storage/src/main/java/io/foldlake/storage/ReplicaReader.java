@@ -1,5 +1,7 @@
 package io.foldlake.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -26,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a range from any holder: the local copy on the calling task, else other holders in turn,
+ * Reads a range from any holder: an open local copy on the calling task, else the holders in turn,
  * with a hedged request whenever the latest one is late and the {@link RetryBudget} allows it.
  * Thread-safe.
  */
@@ -41,8 +43,17 @@ final class ReplicaReader {
   private final NodeHealth health;
   private final @Nullable LocalObjects localObjects;
 
+  /** While this read of the local disk is unfinished, no task waits for that disk alone. */
+  private volatile CompletableFuture<?> lateLocalRead = CompletableFuture.completedFuture(null);
+
+  /**
+   * @param response a {@link ReadResponse}, or the result of {@code localRead} or its timeout
+   */
   private record Attempt(
-      String nodeId, long startNanos, CompletableFuture<ReadResponse> response) {}
+      String nodeId,
+      long startNanos,
+      CompletableFuture<?> response,
+      @Nullable CompletableFuture<ObjectRange> localRead) {}
 
   ReplicaReader(
       Scheduler scheduler,
@@ -62,7 +73,9 @@ final class ReplicaReader {
    * @param extraHolderId a node outside the group's holders that may have a copy
    */
   ObjectRange readRange(String name, long offset, int maxLength, @Nullable String extraHolderId) {
-    if (localObjects != null && !health.isSlow(cluster.getLocalNodeId())) {
+    if (localObjects != null
+        && lateLocalRead.isDone()
+        && !health.isSlow(cluster.getLocalNodeId())) {
       ObjectRange range = localObjects.readRangeIfOpen(name, offset, maxLength);
       if (range != null) {
         return range;
@@ -115,7 +128,8 @@ final class ReplicaReader {
     for (String nodeId : holderIds) {
       if (!cluster.isAlive(nodeId)) {
         suspectedIds.add(nodeId);
-      } else if (health.isSlowForReads(nodeId)) {
+      } else if (health.isSlowForReads(nodeId)
+          || (cluster.isLocal(nodeId) && !lateLocalRead.isDone())) {
         slowIds.add(nodeId);
       } else if (cluster.isLocal(nodeId)
           && group.spares().stream().noneMatch(spare -> spare.nodeId().equals(nodeId))) {
@@ -134,16 +148,7 @@ final class ReplicaReader {
       PlacementGroup group,
       Deque<String> holderIds,
       Map<String, Throwable> failures) {
-    if (localObjects != null
-        && request.projection() == null
-        && cluster.getLocalNodeId().equals(holderIds.peekFirst())) {
-      String nodeId = holderIds.removeFirst();
-      try {
-        return localObjects.readRange(request.name(), request.offset(), request.maxLength());
-      } catch (FoldlakeException e) {
-        failures.put(nodeId, e);
-      }
-    }
+
     long nominalDelayNanos =
         StorageProtocol.computeHedgeDelayNanos(
             HEDGE_DELAY_NANOS,
@@ -173,7 +178,7 @@ final class ReplicaReader {
       if (awaitsBudget) {
         scheduler.await(anyResponse, backoff.takeDelay());
       } else if (!scheduler.await(anyResponse, holderIds.isEmpty() ? READ_TIMEOUT : hedgeDelay)) {
-        attempts.forEach(attempt -> health.recordLateRead(attempt.nodeId()));
+        attempts.forEach(this::recordLateAttempt);
       }
       for (Iterator<Attempt> iterator = attempts.iterator(); iterator.hasNext(); ) {
         Attempt attempt = iterator.next();
@@ -212,14 +217,43 @@ final class ReplicaReader {
   }
 
   private Attempt startAttempt(String nodeId, ReadRequest request) {
+    long startNanos = scheduler.getNanoTime();
+    if (localObjects != null
+        && request.projection() == null
+        && cluster.isLocal(nodeId)
+        && lateLocalRead.isDone()) {
+      CompletableFuture<ObjectRange> read =
+          scheduler.submit(
+              scheduler.getWorkClass(),
+              () ->
+                  requireNonNull(localObjects)
+                      .readRange(request.name(), request.offset(), request.maxLength()));
+      return new Attempt(nodeId, startNanos, read.copy(), read);
+    }
     return new Attempt(
         nodeId,
-        scheduler.getNanoTime(),
+        startNanos,
         cluster.callNode(
             nodeId,
             StorageProtocol.READ.withWorkClass(scheduler.getWorkClass()),
             request,
-            cluster.isAlive(nodeId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT));
+            cluster.isAlive(nodeId) ? READ_TIMEOUT : SUSPECTED_READ_TIMEOUT),
+        null);
+  }
+
+  private void recordLateAttempt(Attempt attempt) {
+    if (attempt.localRead() == null) {
+      health.recordLateRead(attempt.nodeId());
+      return;
+    }
+    lateLocalRead = attempt.localRead();
+    if (scheduler.getNanoTime() - attempt.startNanos() >= READ_TIMEOUT.toNanos()) {
+      attempt
+          .response()
+          .completeExceptionally(
+              new RpcException(
+                  "the local disk did not answer within timeout=" + READ_TIMEOUT, null));
+    }
   }
 
   private static String describeFailures(Map<String, Throwable> failures) {
@@ -235,7 +269,10 @@ final class ReplicaReader {
 
   private @Nullable ObjectRange decodeResponse(Attempt attempt, Map<String, Throwable> failures) {
     try {
-      ReadResponse response = Futures.join(attempt.response());
+      Object result = Futures.join(attempt.response());
+      if (!(result instanceof ReadResponse response)) {
+        return (ObjectRange) result;
+      }
       if (ObjectFormat.computeChecksum(response.content()) != response.checksum()) {
         throw new RpcException("the response does not match its checksum", null);
       }

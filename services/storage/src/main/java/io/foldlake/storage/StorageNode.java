@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,13 +39,13 @@ public final class StorageNode implements AutoCloseable {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(10);
 
   private static final long COPY_BYTES_PER_SECOND = 64L << 20;
-  private static final long SCRUB_BYTES_PER_SECOND = 1L << 20;
+  private static final long MIN_SCRUB_BYTES_PER_SECOND = 1L << 20;
+  private static final Duration MAX_SCRUB_CYCLE = Duration.ofDays(1);
   private static final Duration FIRST_SCRUB_DELAY = Duration.ofSeconds(10);
   private static final Duration SCRUB_PAUSE = Duration.ofSeconds(30);
   private static final int MAX_CONCURRENT_READ_COUNT = 48;
   private static final int MAX_CONCURRENT_PROJECTION_COUNT = 8;
   private static final int MAX_CONCURRENT_PROBE_COUNT = 8;
-  private static final String PROBE_PATH = "probe";
 
   private final Scheduler scheduler;
   private final Membership membership;
@@ -52,6 +53,7 @@ public final class StorageNode implements AutoCloseable {
   private final StorageCluster cluster;
   private final LocalObjects objects;
   private final DiskSpace space;
+  private final DiskProbe diskProbe;
   private final DiskGrowth growth = new DiskGrowth();
   private final UploadReceiver uploads;
   private final CopyFetcher fetcher;
@@ -59,6 +61,7 @@ public final class StorageNode implements AutoCloseable {
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READ_COUNT);
   private final Semaphore projectionPermits = new Semaphore(MAX_CONCURRENT_PROJECTION_COUNT);
   private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
+  private final AtomicLong lossVersion = new AtomicLong();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private interface DiskHandler<Q, R> {
@@ -75,6 +78,8 @@ public final class StorageNode implements AutoCloseable {
     this.projector = projector;
     this.scheduler = scheduler;
     this.membership = membership;
+    // Small enough for a JavaScript number.
+    lossVersion.set(scheduler.generateRandomLong() >>> 16);
     cluster = new StorageCluster(scheduler, transport, membership);
     objects =
         new LocalObjects(
@@ -83,6 +88,7 @@ public final class StorageNode implements AutoCloseable {
             new LocalObjects.Listeners(
                 this::handleDamage, this::handleRebuild, this::handleStoredCopy));
     space = new DiskSpace(disk);
+    diskProbe = new DiskProbe(space);
     PlacementFence fence = new PlacementFence(disk);
     repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);
     uploads = new UploadReceiver(scheduler, cluster, objects, space, fence, this::handleStoredCopy);
@@ -119,7 +125,15 @@ public final class StorageNode implements AutoCloseable {
           do {
             reportStatus();
             uploads.abortIdleUploads(false);
+            diskProbe.advanceTick();
           } while (!scheduler.await(closed, STATUS_INTERVAL));
+        });
+    startTask(
+        WorkClass.COMMIT,
+        () -> {
+          while (!scheduler.await(closed, DiskProbe.INTERVAL)) {
+            diskProbe.probeVolumes();
+          }
         });
   }
 
@@ -136,7 +150,9 @@ public final class StorageNode implements AutoCloseable {
         repairLoop.isCountOutdated(),
         objects.getDeadBytes(),
         growth.recordFreeBytes(scheduler.getNanoTime(), totals.freeBytes()),
-        isDrained());
+        isDrained(),
+        diskProbe.hasFailed(),
+        lossVersion.get());
   }
 
   private boolean isDrained() {
@@ -263,10 +279,7 @@ public final class StorageNode implements AutoCloseable {
       }
       try {
         for (Disk volume : space.listWritableVolumes()) {
-          try (Disk.OutputFile file = volume.createFile(PROBE_PATH)) {
-            file.write(ByteBuffer.allocate(ObjectFormat.BLOCK_BYTES));
-            file.sync();
-          }
+          DiskProbe.writeProbeFile(volume);
         }
       } finally {
         probePermits.release();
@@ -291,6 +304,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void handleDamage() {
+    lossVersion.incrementAndGet();
     // Null during recovery, whose findings the first pass covers.
     if (repairLoop != null) {
       repairLoop.wakeTask();
@@ -298,6 +312,7 @@ public final class StorageNode implements AutoCloseable {
   }
 
   private void handleRebuild() {
+    lossVersion.incrementAndGet();
     repairLoop.requestFullPass();
   }
 
@@ -330,9 +345,15 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
-  /** Verifies all copies repeatedly, pausing four times as long as each cycle takes. */
+  /** Returns the rate at which a cycle takes at most {@link #MAX_SCRUB_CYCLE}. */
+  static long computeScrubBytesPerSecond(long usedBytes, long objectCount) {
+    long chargedBytes = usedBytes + objectCount * RateLimiter.MIN_CHARGE_BYTES;
+    return Math.max(
+        MIN_SCRUB_BYTES_PER_SECOND, Math.ceilDiv(chargedBytes, MAX_SCRUB_CYCLE.toSeconds()));
+  }
+
+  /** Verifies all copies repeatedly. */
   private void scrubCopies() {
-    RateLimiter rateLimiter = new RateLimiter(scheduler, SCRUB_BYTES_PER_SECOND);
     Duration pause = FIRST_SCRUB_DELAY;
     while (true) {
       try {
@@ -344,6 +365,10 @@ public final class StorageNode implements AutoCloseable {
         return;
       }
       try {
+        RateLimiter rateLimiter =
+            new RateLimiter(
+                scheduler,
+                computeScrubBytesPerSecond(objects.getUsedBytes(), objects.getObjectCount()));
         ObjectListings listings = objects.getListings();
         for (var page = listings.readPage(listings.startListing());
             page != null && !closed.isDone();
@@ -359,6 +384,7 @@ public final class StorageNode implements AutoCloseable {
     }
   }
 
+  /** Starts {@code task}, and again after each failure. */
   private void startTask(WorkClass workClass, Runnable task) {
     scheduler.execute(
         workClass,
@@ -367,6 +393,11 @@ public final class StorageNode implements AutoCloseable {
             task.run();
           } catch (CancellationException e) {
             LOG.debug("A storage task ended with its scheduler", e);
+          } catch (RuntimeException e) {
+            if (!closed.isDone()) {
+              LOG.error("A storage task failed and is restarted", e);
+              scheduler.schedule(STATUS_INTERVAL, () -> startTask(workClass, task));
+            }
           }
         });
   }

@@ -26,6 +26,7 @@ final class FaultyDisk implements Disk {
   volatile boolean failsSyncs;
   volatile boolean failsDirectorySyncs;
   volatile boolean failsReads;
+  volatile boolean failsListings;
 
   /** Syncs block until this completes. */
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
@@ -162,6 +163,9 @@ final class FaultyDisk implements Disk {
   @Override
   public List<String> list(String directory) throws IOException {
     listCount.incrementAndGet();
+    if (failsListings) {
+      throw new IllegalStateException("injected listing failure");
+    }
     return disk.list(directory);
   }
 

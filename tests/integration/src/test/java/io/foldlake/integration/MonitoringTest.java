@@ -256,8 +256,8 @@ class MonitoringTest extends RunningClusterTest {
     commitRows(CounterTable.createTable(client, "replicated", Map.of()), List.of(1, 10));
     cluster.sendSignal(2, "KILL");
     waitUntil(() -> client.diagnoseCluster().hasProblem("under_replicated"));
-    assertThat(waitForStatus("Node n2 is down", "text"))
-        .contains("foldlake cluster remove n2", "quorum_at_risk");
+    assertThat(waitForStatus("foldlake cluster remove n2", "text"))
+        .contains("Node n2 is down", "quorum_at_risk");
 
     cluster.sendSignal(1, "KILL");
     waitUntil(() -> getStatusCode("/ready") == 503);

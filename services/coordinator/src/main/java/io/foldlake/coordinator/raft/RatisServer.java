@@ -341,6 +341,7 @@ final class RatisServer implements AutoCloseable {
 
   /** Names no successor: an ordinary election follows, which passes the recovery gate. */
   void stepDown() {
+    rpc.deferCandidacy(getInfo().getCurrentTerm(), STEP_DOWN_TIMEOUT_MILLIS);
     try {
       var _ =
           server.transferLeadershipAsync(

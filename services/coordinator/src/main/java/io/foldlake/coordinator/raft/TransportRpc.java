@@ -62,6 +62,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final MemberDirectory directory;
   private final RecoveryGate gate;
   private final LogHealth health;
+  private volatile long resignedTerm;
+  private volatile Timestamp candidacyStart = Timestamp.currentTime();
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
   TransportRpc(
@@ -70,6 +72,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     this.directory = directory;
     this.gate = gate;
     this.health = health;
+  }
+
+  /** Keeps the member from succeeding itself in {@code term}, unless no other member does. */
+  void deferCandidacy(long term, long durationMillis) {
+    resignedTerm = term;
+    candidacyStart = Timestamp.currentTime().addTimeMs(durationMillis);
   }
 
   /** On a leader, returns false for a member that has recently accepted no entry or heartbeat. */
@@ -82,6 +90,11 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (request.getCandidateLastEntry().getTerm() <= resignedTerm
+        && candidacyStart.elapsedTimeMs() < 0) {
+      throw new IOException(
+          "The member leaves the election after term=%d to others".formatted(resignedTerm));
+    }
     try {
       gate.checkVote(
           transport.getLocalAddress(),

@@ -91,6 +91,22 @@ class RatisGroupTest {
   }
 
   @Test
+  void leaderThatStepsDownLeavesTheElectionToOthers() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      List<String> members = group.listMembersLeaderFirst();
+      // Only the leader's requests for votes can arrive.
+      group.network.loseRequests(RaftProtocol.REQUEST_VOTE.name(), members.get(0));
+      group.network.blockLink(members.get(1), members.get(2));
+      RatisLog log = group.getLog(members.get(0));
+      waitUntil("the member leads", () -> log.getLeadership() != null);
+      log.stepDown();
+      waitUntil("the term ends", () -> log.getLeadership() == null);
+      group.assertNoLeader();
+      waitUntil("it is elected for lack of another candidate", () -> log.getLeadership() != null);
+    }
+  }
+
+  @Test
   void followersSurviveOverlappingCopiesOfAppends() {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       for (int round = 0; round < 5; round++) {

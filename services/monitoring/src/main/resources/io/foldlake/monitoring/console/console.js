@@ -31,7 +31,7 @@ async function fetchJson(path, timeoutMillis) {
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMillis) });
   if (!response.ok) {
-    throw new Error(`${response.status} ${await response.text()}`);
+    throw new Error(`${response.status} ${await response.text()}`, { cause: response });
   }
   return response.json();
 }
@@ -106,8 +106,13 @@ function setConnectionError(error) {
   document.querySelector("main").classList.toggle("stale", Boolean(error));
   if (error) {
     clearTimeout(staleTimer);
-    getElement("connection").textContent =
-      `No answer from this gateway (${error.message}). The figures below are out of date. Every gateway serves the console.`;
+    const reason =
+      error.cause instanceof Response
+        ? "This gateway refused the request"
+        : "No answer from this gateway";
+    getElement("connection").textContent = document.hidden
+      ? "The page was hidden, so the figures below are out of date."
+      : `${reason} (${error.message}). The figures below are out of date. Every gateway serves the console.`;
     getElement("verdict").replaceChildren();
   }
 }

@@ -37,6 +37,8 @@ function createCard(title, value, note, severity = "") {
 
 export function renderSummary(container, cluster) {
   const liveNodes = cluster.nodes.filter((node) => node.is_alive);
+  const storageNodes = liveNodes.filter((node) => node.roles.includes("storage"));
+  const usages = Object.values(cluster.activity.usage);
   const createAvailabilityCard = (title, nodes, note) => {
     const liveCount = nodes.filter((node) => node.is_alive).length;
     const severity = liveCount < nodes.length ? "warning" : "";
@@ -56,8 +58,15 @@ export function renderSummary(container, cluster) {
     if (lostCount > 0) {
       return [`${formatCompact(lostCount)} missing`, "critical"];
     }
-    return cluster.under_replicated_count > 0
-      ? [`${formatCompact(cluster.under_replicated_count)} under-replicated`, "warning"]
+    if (cluster.file_state === "missing") {
+      return ["Files missing", "critical"];
+    }
+    if (cluster.under_replicated_count > 0) {
+      return [`${formatCompact(cluster.under_replicated_count)} under-replicated`, "warning"];
+    }
+    const isCounting = storageNodes.some(({ storage }) => storage?.is_count_outdated ?? true);
+    return isCounting || cluster.file_state === "unchecked"
+      ? ["Checking", "warning"]
       : ["Complete", ""];
   };
   const [replicationState, replicationSeverity] = describeReplication();
@@ -66,11 +75,15 @@ export function renderSummary(container, cluster) {
     createAvailabilityCard(
       "Nodes",
       cluster.nodes,
-      `${computeSum(Object.values(cluster.activity.usage), (usage) => usage.cpu_cores).toFixed(1)} CPU cores in use`,
+      usages.length > 0
+        ? `${computeSum(usages, (usage) => usage.cpu_cores).toFixed(1)} CPU cores in use`
+        : "CPU use not sampled yet",
     ),
     createAvailabilityCard(
       "Coordinators",
-      cluster.nodes.filter((node) => node.roles.includes("coordinator")),
+      cluster.nodes.filter((node) =>
+        cluster.leader ? node.member : node.roles.includes("coordinator"),
+      ),
       cluster.leader ? `leader ${cluster.leader}` : "no leader",
     ),
     cluster.replica_count > 0
@@ -81,14 +94,16 @@ export function renderSummary(container, cluster) {
             `${formatCount(cluster.replica_count, "replica")}${cluster.is_rebalancing ? ", rebalancing" : ""}`,
             replicationSeverity,
           ),
-          createLeaderCard(
-            "Stored",
-            formatBytes(computeSum(liveNodes, (node) => node.storage?.used_bytes)),
-            `in ${formatCount(
-              computeSum(liveNodes, (node) => node.storage?.object_count),
-              "object",
-            )}, with replicas`,
-          ),
+          storageNodes.some((node) => !node.storage)
+            ? createLeaderCard("Stored", MISSING_VALUE, "not all nodes have reported")
+            : createLeaderCard(
+                "Stored",
+                formatBytes(computeSum(liveNodes, (node) => node.storage?.used_bytes)),
+                `in ${formatCount(
+                  computeSum(liveNodes, (node) => node.storage?.object_count),
+                  "object",
+                )}, with replicas`,
+              ),
         ]
       : createCard("Storage", "Object store", "replicated by its provider"),
     createLeaderCard(

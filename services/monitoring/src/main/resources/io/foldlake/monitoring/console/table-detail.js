@@ -81,6 +81,8 @@ function createHeatMap(detail) {
   const columnCount = Math.max(8, 2 ** Math.ceil(Math.log2(4 * runCounts.length) / 2));
   const rowCount = Math.ceil(runCounts.length / columnCount);
   cells.style.setProperty("--column-count", columnCount);
+  const labelLengths = [...cells.children].map((cell) => cell.textContent.length);
+  cells.style.setProperty("--min-cell-width", `${Math.max(...labelLengths)}ch`);
   cells.style.setProperty(
     "--cell-height",
     `${Math.max(3, Math.min(50, Math.floor(HEAT_MAP_HEIGHT / rowCount) - 2))}px`,

@@ -60,7 +60,7 @@ const CONSUMER_COLUMNS = [
   { title: "Consumer", renderCell: (consumer) => createName(consumer.consumer) },
   { title: "Table", renderCell: (consumer) => createTableLink(consumer.table, false) },
   {
-    title: "Unread",
+    title: "Unread snapshots",
     isNumber: true,
     renderCell: (consumer) => formatInteger(consumer.lag_snapshots),
   },

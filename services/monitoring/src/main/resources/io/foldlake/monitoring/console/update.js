@@ -5,10 +5,31 @@ function getKind(node) {
   return `${node.nodeName} ${node.dataset?.key ?? ""}`;
 }
 
+/** Keeps the common prefix and suffix, since a replacement ends the selections inside it. */
+function updateText(node, text) {
+  const maxLength = Math.min(node.length, text.length);
+  let prefixLength = 0;
+  while (prefixLength < maxLength && node.data[prefixLength] === text[prefixLength]) {
+    prefixLength++;
+  }
+  let suffixLength = 0;
+  while (
+    prefixLength + suffixLength < maxLength &&
+    node.data.at(-1 - suffixLength) === text.at(-1 - suffixLength)
+  ) {
+    suffixLength++;
+  }
+  node.replaceData(
+    prefixLength,
+    node.length - prefixLength - suffixLength,
+    text.slice(prefixLength, text.length - suffixLength),
+  );
+}
+
 function updateNode(node, source) {
   if (node.nodeType === Node.TEXT_NODE) {
     if (node.data !== source.data) {
-      node.data = source.data;
+      updateText(node, source.data);
     }
     return;
   }
@@ -56,7 +77,20 @@ export function updateContent(container, ...children) {
   const source = document.createDocumentFragment();
   source.append(...children.flat());
   const focused = document.activeElement;
+  const selection = getSelection();
+  const { anchorNode, anchorOffset, focusNode, focusOffset, isCollapsed } = selection;
+  const getBoundaryText = () => `${anchorNode?.textContent} ${focusNode?.textContent}`;
+  const boundaryText = isCollapsed ? undefined : getBoundaryText();
   updateChildren(container, source);
+  // Text loses its selection when its row moves.
+  if (
+    !isCollapsed &&
+    container.contains(anchorNode) &&
+    container.contains(focusNode) &&
+    boundaryText === getBoundaryText()
+  ) {
+    selection.setBaseAndExtent(anchorNode, anchorOffset, focusNode, focusOffset);
+  }
   // An element loses the focus when its row moves.
   if (focused !== document.activeElement && container.contains(focused)) {
     focused.focus({ preventScroll: true });

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
  * The latest comparison of a table with the object store.
  *
  * @param usage null before the first complete comparison
+ * @param ageNanos an upper bound on the time since the comparison began, or null if none is known
  */
-public record TableAudit(MissingObjects missingObjects, @Nullable Usage usage) {
-  public static final TableAudit NONE = new TableAudit(MissingObjects.NONE, null);
+public record TableAudit(
+    MissingObjects missingObjects, @Nullable Usage usage, @Nullable Long ageNanos) {
+  public static final TableAudit NONE = new TableAudit(MissingObjects.NONE, null, null);
 
   /**
    * The bytes of one copy of a table's objects. Each object is in one part.

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Reports the missing objects of idle tables without starting their committers. It keeps state only
- * for the tables in which an audit found some. Thread-safe; methods block.
+ * for the tables in which an audit found some or has not finished. Thread-safe; methods block.
  */
 final class IdleTableAuditor {
   private final ServerContext context;
@@ -44,7 +44,12 @@ final class IdleTableAuditor {
               context, registry.getTable(state), settings, state, () -> 0, () -> 0, _ -> {});
     }
     TableAudit result = maintenance.auditTable(true);
-    recordAudit(tableId, maintenance);
+    if (result.ageNanos() == null) {
+      // A later request takes the result of the unfinished audit.
+      damagedTables.put(tableId, maintenance);
+    } else {
+      recordAudit(tableId, maintenance);
+    }
     return result;
   }
 

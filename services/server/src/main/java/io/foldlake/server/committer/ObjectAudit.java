@@ -1,5 +1,8 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableAudit;
@@ -9,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which of a table's live objects the store lacks. Storage nodes compare only the copies
@@ -27,6 +31,9 @@ final class ObjectAudit {
   private final String tableId;
   private final Runnable runAudit;
   private volatile TableAudit result = TableAudit.NONE;
+
+  /** The start of the latest requested audit that succeeded. {@code result} is no older. */
+  private volatile @Nullable Long resultStartNanos;
 
   // Guarded by this.
   private CompletableFuture<?> requestedAudit = CompletableFuture.completedFuture(null);
@@ -51,11 +58,12 @@ final class ObjectAudit {
         new TableAudit(
             new MissingObjects(
                 names.size(), names.stream().limit(MAX_REPORTED_NAME_COUNT).toList()),
-            usage);
+            usage,
+            null);
   }
 
   void recordUnreadableManifest(String errorDetail) {
-    result = new TableAudit(new MissingObjects(1, List.of(errorDetail)), null);
+    result = new TableAudit(new MissingObjects(1, List.of(errorDetail)), null, null);
   }
 
   /**
@@ -66,7 +74,12 @@ final class ObjectAudit {
     if (isRefreshed || hasMissingObjects()) {
       scheduler.await(requestAudit(), RESULT_TIMEOUT);
     }
-    return result;
+    Long startNanos = resultStartNanos;
+    TableAudit latest = result;
+    return new TableAudit(
+        latest.missingObjects(),
+        latest.usage(),
+        startNanos == null ? null : scheduler.getNanoTime() - startNanos);
   }
 
   boolean hasMissingObjects() {
@@ -78,7 +91,16 @@ final class ObjectAudit {
     if (requestedAudit.isDone() && startNanos - earliestRequestNanos >= 0) {
       requestedAudit =
           CompletableFuture.runAsync(runAudit, scheduler::execute)
-              .whenComplete((_, _) -> pauseRequests(startNanos));
+              .thenRun(() -> resultStartNanos = startNanos)
+              .whenComplete((_, failure) -> {
+                // Without the head's manifest, the comparison does not even begin.
+                if (failure != null
+                    && Futures.unwrapFailure(failure) instanceof FoldlakeException e
+                    && e.getCode() == ErrorCode.DATA_UNAVAILABLE) {
+                  recordUnreadableManifest(e.getDetail());
+                }
+                pauseRequests(startNanos);
+              });
     }
     return requestedAudit;
   }

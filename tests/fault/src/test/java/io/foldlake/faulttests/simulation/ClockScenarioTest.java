@@ -90,7 +90,7 @@ class ClockScenarioTest {
     runSteps(() -> {
       List<SimulatedNode> nodes = scenario.cluster.getNodes();
       nodes.getLast().getProcess().pauseProcess(Duration.ofSeconds(140));
-      nodes.subList(0, 3).forEach(node -> node.crashNode(true, Duration.ofSeconds(120)));
+      nodes.subList(0, 3).forEach(node -> node.crashNode(true, Duration.ofMinutes(2)));
       scenario.sleepSeconds(128);
       scenario.sendCommit(nodes.getFirst(), null, 0, put(3, "after the outage"));
       scenario.cluster.waitUntil(

@@ -1,0 +1,26 @@
+# STOP-7: partial partitions stopped a table or the cluster
+
+## Symptom
+
+An independent test of client histories used dedicated coordinators. A committer that lost only its links to the other data nodes stopped
+its table, and a leader that lost only its links to the data nodes stopped the cluster.
+
+## Cause
+
+The only evidence of a node's health was its heartbeats to the leader, and the only evidence of the leader's was the other coordinators'
+heartbeats.
+
+## Fix
+
+`PeerMonitor` probes four data nodes twice a second. A node on the minority side of its sample says so in its heartbeats, and is suspected.
+While most data nodes are suspected, each coordinator probes them. If they answer that they have lost the leader, the leader steps down.
+
+## Alternatives and cost
+
+A committer that resigns after failed puts would be chosen again, since the choice follows the suspicions. A leader that steps down whenever
+most data nodes are silent would do so for ever while they are stopped. The cost is 8 small calls a second for each node. Reports are
+ignored while the cluster counts as saturated.
+
+## Test
+
+`CoordinatorServiceTest.suspectsANodeThatReachesOnlyTheCoordinators` and `leaderThatOnlyCoordinatorsReachStepsDown`.
