@@ -12,14 +12,14 @@ heartbeats.
 
 ## Fix
 
-`PeerMonitor` probes four data nodes twice a second. A node on the minority side of its sample says so in its heartbeats, and is suspected.
+`PeerMonitor` probes four data nodes twice a second. Each node reports those that do not answer while most do, and the leader suspects
+one that most of its probers report.
 While most data nodes are suspected, each coordinator probes them. If they answer that they have lost the leader, the leader steps down.
 
 ## Alternatives and cost
 
 A committer that resigns after failed puts would be chosen again, since the choice follows the suspicions. A leader that steps down whenever
-most data nodes are silent would do so for ever while they are stopped. The cost is 8 small calls a second for each node. Reports are
-ignored while the cluster counts as saturated.
+most data nodes are silent would do so for ever while they are stopped. The cost is 8 small calls a second for each node. In a first version each node judged itself, which missed a [starved node](bug-starved-node.md).
 
 ## Test
 

@@ -210,7 +210,7 @@ public final class ClusterMembership implements Membership, AutoCloseable {
           client.getClock().findInheritedTime(leader.term()),
           followsAnswer,
           NodeVersion.LOCAL,
-          peerMonitor.getConnectivity());
+          peerMonitor.getReport());
     } finally {
       lock.unlock();
     }

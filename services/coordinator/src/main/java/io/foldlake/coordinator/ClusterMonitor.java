@@ -82,6 +82,7 @@ final class ClusterMonitor {
   private final SortedMap<String, NodeState> nodes = new TreeMap<>();
   private final NavigableSet<String> suspectedNodeIds = new TreeSet<>();
   private final Map<Long, ViewDelta> deltasByKnownVersion = new HashMap<>();
+  private final Map<String, List<String>> unresponsiveIdsByReporterId = new HashMap<>();
   private final List<HeldHeartbeat> dueHeartbeats = new ArrayList<>();
   private final ArrayDeque<Long> lateHeartbeatTicks = new ArrayDeque<>();
   private ClusterView view;
@@ -146,12 +147,9 @@ final class ClusterMonitor {
       node.storage = heartbeat.storage();
       node.version = heartbeat.nodeVersion();
       node.nextHeartbeat.complete(null);
-      // On saturated nodes, probes are late without any partition.
-      boolean isCutOff =
-          heartbeat.connectivity() == PeerMonitor.Connectivity.CUT_FROM_PEERS && !isSaturated();
-      if (isCutOff
-          ? suspectedNodeIds.add(heartbeat.nodeId())
-          : suspectedNodeIds.remove(heartbeat.nodeId())) {
+      applyPeerReport(heartbeat.nodeId(), heartbeat.peerReport().unresponsiveNodeIds());
+      if (suspectedNodeIds.contains(heartbeat.nodeId()) && !isUnresponsive(heartbeat.nodeId())) {
+        suspectedNodeIds.remove(heartbeat.nodeId());
         suspicionVersion++;
       }
       inheritSuspicions(heartbeat.suspectedNodeIds());
@@ -171,6 +169,39 @@ final class ClusterMonitor {
       publishChanges();
     }
     return held.response();
+  }
+
+  private void applyPeerReport(String reporterId, List<String> unresponsiveIds) {
+    unresponsiveIdsByReporterId.compute(
+        reporterId, (_, _) -> unresponsiveIds.isEmpty() ? null : unresponsiveIds);
+    for (String nodeId : unresponsiveIds) {
+      if (nodes.containsKey(nodeId)
+          && !suspectedNodeIds.contains(nodeId)
+          && isUnresponsive(nodeId)) {
+        suspectedNodeIds.add(nodeId);
+        suspicionVersion++;
+      }
+    }
+  }
+
+  /** Returns whether most of the nodes that probe {@code nodeId} report it. */
+  private boolean isUnresponsive(String nodeId) {
+    long reportCount =
+        unresponsiveIdsByReporterId.entrySet().stream()
+            .filter(report -> isAlive(report.getKey()) && report.getValue().contains(nodeId))
+            .count();
+    return reportCount > 0
+        && reportCount
+            >= PeerMonitor.computeRequiredReportCount(
+                view.nodes().values().stream()
+                    .filter(node ->
+                        PeerMonitor.isDataNode(node)
+                            && (isAlive(node.nodeId()) || node.nodeId().equals(nodeId)))
+                    .count());
+  }
+
+  private boolean isAlive(String nodeId) {
+    return nodes.containsKey(nodeId) && !suspectedNodeIds.contains(nodeId);
   }
 
   /** Keeps the previous leader's suspicions of nodes that have not contacted this one. */
@@ -249,9 +280,12 @@ final class ClusterMonitor {
     return isSaturated() ? OVERLOAD_SUSPICION_TICKS : SUSPICION_TICKS;
   }
 
-  /** Returns whether to act on a report that this leader is cut off from the data nodes. */
-  synchronized boolean beginStepDown() {
-    if (tick < nextStepDownTick || isSaturated()) {
+  /** Returns whether the data nodes cannot use this leader, once per {@link #MIN_TERM_TICKS}. */
+  synchronized boolean shouldStepDown(String leaderNodeId, PeerMonitor.PeerReport report) {
+    if (tick < nextStepDownTick
+        || !((report.isLeaderCutOff() && !isSaturated())
+            || (report.unresponsiveNodeIds().contains(leaderNodeId)
+                && isUnresponsive(leaderNodeId)))) {
       return false;
     }
     nextStepDownTick = tick + MIN_TERM_TICKS;

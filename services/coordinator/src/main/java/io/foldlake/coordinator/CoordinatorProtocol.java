@@ -143,7 +143,7 @@ final class CoordinatorProtocol {
       @Nullable InheritedTime inheritedTime,
       boolean followsAnswer,
       NodeVersion nodeVersion,
-      PeerMonitor.Connectivity connectivity) {}
+      PeerMonitor.PeerReport peerReport) {}
 
   /**
    * {@code delta} and {@code suspectedNodeIds} are null if unchanged; suspicion versions restart in

@@ -184,13 +184,12 @@ public final class CoordinatorService implements AutoCloseable {
     if (heartbeat.followsAnswer() && isOtherCoordinator(current.findNode(heartbeat.nodeId()))) {
       confirmedAnswerNanos = scheduler.getNanoTime();
     }
-    if (heartbeat.connectivity() == PeerMonitor.Connectivity.LEADER_CUT_FROM_NODES
-        && current.beginStepDown()) {
+    if (current.shouldStepDown(nodeId, heartbeat.peerReport())
+        && log.listMemberAddresses().size() > 1) {
       LOG.warn(
-          "nodeId={} gives up term={}: most data nodes reach nodeId={}, but not the leader",
+          "nodeId={} gives up term={}: most data nodes get no timely answer from it",
           nodeId,
-          heartbeat.term(),
-          heartbeat.nodeId());
+          heartbeat.term());
       log.stepDown();
     }
     return current.receiveHeartbeat(heartbeat);

@@ -9,18 +9,25 @@ import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.WorkClass;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Detects the partial partitions that heartbeats to the leader do not show, by probing a sample of
- * the other nodes. One task calls {@link #runRound}; the result travels with the heartbeats.
+ * Detects the partial partitions and starved nodes that heartbeats to the leader do not show, by
+ * probing a sample of the other nodes. One task calls {@link #runRound}; the result travels with
+ * the heartbeats.
  */
 final class PeerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
@@ -29,26 +36,31 @@ final class PeerMonitor {
       new RpcMethod<>("membership.probePeer", Empty.class, PeerReply.class, WorkClass.CONTROL);
 
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(500);
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration MAX_PROMPT_DELAY = Duration.ofMillis(100);
+  private static final Duration MIN_LATE_DELAY = Duration.ofMillis(300);
   private static final int SAMPLE_NODE_COUNT = 4;
   private static final int CONFIRMING_ROUND_COUNT = 3;
 
   /** {@code hasLostLeader} is true for a node that had a leader, and gets no answer any more. */
   record PeerReply(boolean hasLostLeader) {}
 
-  enum Connectivity {
-    NORMAL,
-    /** Most live data nodes do not answer this one. The leader then suspects it. */
-    CUT_FROM_PEERS,
-    /** This coordinator reaches most data nodes, and the leader does not. It then steps down. */
-    LEADER_CUT_FROM_NODES
+  /**
+   * @param unresponsiveNodeIds the probed nodes that answer late or never, while most are prompt
+   * @param isLeaderCutOff whether this coordinator reaches most data nodes, and the leader does not
+   */
+  record PeerReport(List<String> unresponsiveNodeIds, boolean isLeaderCutOff) {
+    static final PeerReport NONE = new PeerReport(List.of(), false);
   }
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final NodeInfo localNode;
-  private volatile Connectivity connectivity = Connectivity.NORMAL;
-  private int abnormalRoundCount;
+  private volatile PeerReport report = PeerReport.NONE;
+  private int cutOffRoundCount;
+
+  /** By node id, the consecutive rounds whose result contradicts {@code report}. */
+  private Map<String, Integer> contraryRoundCounts = Map.of();
 
   PeerMonitor(Transport transport, Scheduler scheduler, NodeInfo localNode) {
     this.transport = transport;
@@ -56,37 +68,55 @@ final class PeerMonitor {
     this.localNode = localNode;
   }
 
-  Connectivity getConnectivity() {
-    return connectivity;
+  PeerReport getReport() {
+    return report;
+  }
+
+  /** Returns how many reports are most of those about one of {@code dataNodeCount} nodes. */
+  static int computeRequiredReportCount(long dataNodeCount) {
+    return Math.clamp(dataNodeCount - 1, 2, SAMPLE_NODE_COUNT) / 2 + 1;
   }
 
   void runRound(ClusterView view) {
     long endNanos = scheduler.getNanoTime() + ROUND_INTERVAL.toNanos();
-    Connectivity found =
-        isCutFromPeers(view)
-            ? Connectivity.CUT_FROM_PEERS
-            : isLeaderCutFromNodes(view) ? Connectivity.LEADER_CUT_FROM_NODES : Connectivity.NORMAL;
-    abnormalRoundCount = found == Connectivity.NORMAL ? 0 : abnormalRoundCount + 1;
-    if (found != connectivity
-        && (found == Connectivity.NORMAL || abnormalRoundCount >= CONFIRMING_ROUND_COUNT)) {
-      connectivity = found;
-      LOG.warn("nodeId={} reports connectivity={}", localNode.nodeId(), found);
+    cutOffRoundCount = isLeaderCutFromNodes(view) ? cutOffRoundCount + 1 : 0;
+    var found =
+        new PeerReport(
+            isDataNode(localNode) ? findUnresponsiveNodes(view) : List.of(),
+            cutOffRoundCount >= CONFIRMING_ROUND_COUNT);
+    if (!found.equals(report)) {
+      report = found;
+      LOG.info("The probes of nodeId={} found {}", localNode.nodeId(), found);
     }
     scheduler.sleep(Duration.ofNanos(Math.max(0, endNanos - scheduler.getNanoTime())));
   }
 
-  private static boolean isDataNode(NodeInfo node) {
+  static boolean isDataNode(NodeInfo node) {
     return !node.roles().equals(List.of(NodeRole.COORDINATOR));
   }
 
-  private boolean isCutFromPeers(ClusterView view) {
-    if (!isDataNode(localNode)) {
-      return false;
+  private List<String> findUnresponsiveNodes(ClusterView view) {
+    List<String> reportedIds = report.unresponsiveNodeIds();
+    SortedMap<String, CompletableFuture<PeerReply>> probes =
+        probeSample(
+            view, node -> view.isAlive(node.nodeId()) || reportedIds.contains(node.nodeId()));
+    Set<String> promptIds = awaitReplies(probes, MAX_PROMPT_DELAY).keySet();
+    Set<String> timelyIds = awaitReplies(probes, MIN_LATE_DELAY.minus(MAX_PROMPT_DELAY)).keySet();
+    // Otherwise this node, which counts for its own side, is cut off, or all nodes are overloaded.
+    boolean areMostPrompt = 2 * (promptIds.size() + 1) > probes.size() + 1;
+    List<String> unresponsiveIds = new ArrayList<>();
+    Map<String, Integer> roundCounts = new HashMap<>();
+    for (String nodeId : probes.keySet()) {
+      boolean isReported = reportedIds.contains(nodeId);
+      boolean isLate = areMostPrompt && !(isReported ? promptIds : timelyIds).contains(nodeId);
+      int roundCount = isLate == isReported ? 0 : contraryRoundCounts.getOrDefault(nodeId, 0) + 1;
+      roundCounts.put(nodeId, roundCount % CONFIRMING_ROUND_COUNT);
+      if (roundCount == CONFIRMING_ROUND_COUNT ? isLate : isReported) {
+        unresponsiveIds.add(nodeId);
+      }
     }
-    List<NodeInfo> peers =
-        selectSample(view, node -> isDataNode(node) && view.isAlive(node.nodeId()));
-    // This node counts for its own side, so neither of two nodes is cut off.
-    return peers.size() > 1 && 2 * (probeNodes(peers).size() + 1) < peers.size() + 1;
+    contraryRoundCounts = roundCounts;
+    return unresponsiveIds;
   }
 
   private boolean isLeaderCutFromNodes(ClusterView view) {
@@ -99,37 +129,41 @@ final class PeerMonitor {
         >= dataNodes.size()) {
       return false;
     }
-    List<NodeInfo> suspected =
-        selectSample(view, node -> isDataNode(node) && !view.isAlive(node.nodeId()));
-    return 2 * probeNodes(suspected).stream().filter(PeerReply::hasLostLeader).count()
-        > suspected.size();
+    var probes = probeSample(view, node -> !view.isAlive(node.nodeId()));
+    return 2
+            * awaitReplies(probes, ROUND_INTERVAL).values().stream()
+                .filter(PeerReply::hasLostLeader)
+                .count()
+        > probes.size();
   }
 
   /** The sample is stable, so that it needs few connections, and spread over the ids. */
-  private List<NodeInfo> selectSample(ClusterView view, Predicate<NodeInfo> condition) {
+  private SortedMap<String, CompletableFuture<PeerReply>> probeSample(
+      ClusterView view, Predicate<NodeInfo> condition) {
     String nodeId = localNode.nodeId();
     List<NodeInfo> nodes =
         Stream.concat(
                 view.nodes().tailMap(nodeId).values().stream(),
                 view.nodes().headMap(nodeId).values().stream())
-            .filter(node -> !node.nodeId().equals(nodeId) && condition.test(node))
+            .filter(
+                node -> !node.nodeId().equals(nodeId) && isDataNode(node) && condition.test(node))
             .toList();
     int count = Math.min(SAMPLE_NODE_COUNT, nodes.size());
-    return IntStream.range(0, count)
-        .mapToObj(index -> nodes.get(index * nodes.size() / count))
-        .toList();
+    SortedMap<String, CompletableFuture<PeerReply>> probes = new TreeMap<>();
+    for (int index = 0; index < count; index++) {
+      NodeInfo node = nodes.get(index * nodes.size() / count);
+      probes.put(
+          node.nodeId(), transport.call(node.address(), PROBE_PEER, new Empty(), PROBE_TIMEOUT));
+    }
+    return probes;
   }
 
-  private List<PeerReply> probeNodes(List<NodeInfo> nodes) {
-    List<CompletableFuture<PeerReply>> calls =
-        nodes.stream()
-            .map(node -> transport.call(node.address(), PROBE_PEER, new Empty(), PROBE_TIMEOUT))
-            .toList();
+  private Map<String, PeerReply> awaitReplies(
+      Map<String, CompletableFuture<PeerReply>> probes, Duration timeout) {
     scheduler.await(
-        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)), PROBE_TIMEOUT);
-    return calls.stream()
-        .filter(call -> call.state() == Future.State.SUCCESS)
-        .map(CompletableFuture::resultNow)
-        .toList();
+        CompletableFuture.allOf(probes.values().toArray(CompletableFuture[]::new)), timeout);
+    return probes.entrySet().stream()
+        .filter(probe -> probe.getValue().state() == Future.State.SUCCESS)
+        .collect(Collectors.toMap(Map.Entry::getKey, probe -> probe.getValue().resultNow()));
   }
 }

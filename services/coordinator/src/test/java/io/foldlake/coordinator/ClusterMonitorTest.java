@@ -54,7 +54,7 @@ class ClusterMonitorTest {
             null,
             false,
             NodeVersion.LOCAL,
-            PeerMonitor.Connectivity.NORMAL));
+            PeerMonitor.PeerReport.NONE));
   }
 
   private static Set<String> advanceTicks(ClusterMonitor monitor, int tickCount) {
@@ -122,7 +122,7 @@ class ClusterMonitorTest {
                   null,
                   false,
                   NodeVersion.LOCAL,
-                  PeerMonitor.Connectivity.NORMAL));
+                  PeerMonitor.PeerReport.NONE));
       assertThat(monitor.followWallClocks()).isNull();
       times.add(monitor.createUpdate(0, 0).clusterTimeMillis());
     }

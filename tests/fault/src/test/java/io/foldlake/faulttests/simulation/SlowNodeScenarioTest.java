@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes that are slow and have not failed. */
 class SlowNodeScenarioTest {
@@ -117,6 +119,40 @@ class SlowNodeScenarioTest {
 
           assertThat(cluster.getLeader()).isNotEqualTo(leader);
           leader.getHardware().setProcessorSlowdown(1);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void movesAllWorkFromAStarvedNode(boolean isLeader, boolean isCommitter) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          scenario.commitRows(put(0, "a"));
+          SimulatedNode committer = scenario.findCommitter();
+          SimulatedNode starved =
+              cluster.getNodes().stream()
+                  .filter(node -> node.equals(committer) == isCommitter)
+                  .findFirst()
+                  .orElseThrow();
+          while (starved.equals(cluster.getLeader()) != isLeader) {
+            cluster.getLogGroup().deposeLeader();
+            scenario.sleepSeconds(1);
+          }
+          scenario.sleepSeconds(12);
+          SimulatedNode gateway = scenario.findOtherNode(starved);
+          starved.getHardware().setProcessorSlowdown(2000);
+          var load =
+              new OpenLoopLoad(
+                  cluster,
+                  Duration.ofMillis(100),
+                  key -> scenario.tryCommit(gateway, put(key, "a")));
+          load.measureRecoveryTime(20, Duration.ofSeconds(10));
+          assertThat(load.measureGoodput(100)).isEqualTo(1);
+          assertThat(List.of(cluster.getLeader(), scenario.findCommitter()))
+              .doesNotContain(starved);
+          starved.getHardware().setProcessorSlowdown(1);
         });
   }
 
