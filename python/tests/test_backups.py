@@ -23,7 +23,7 @@ def test_restores_a_stored_backup(client, run_command, version):
     assert table.describe_writer("job").source_position == "1"
 
 
-def test_restores_an_added_column_with_its_aggregate(client, run_command):
+def test_restores_the_added_columns_and_the_options_of_the_tag(client, run_command):
     table = client.create_table(
         "fees", {"id": [0], "total": [0]}, "id", options={"merge_rule": "aggregation"}
     )
@@ -31,13 +31,15 @@ def test_restores_an_added_column_with_its_aggregate(client, run_command):
     table.alter_table(foldlake.rename_column("charge", "fee"), foldlake.widen_column("fee", "int64"))
     table.resume_writer("job").upsert_rows([STORED_ROW], source_position="1")
     table.create_tag("nightly")
+    schema, options = table.schema, table.describe_table()["options"]
+    table.alter_table(foldlake.drop_column("fee"), options={"changelog_retention": "1h"})
     assert run_command("backup", "create", "fees", "nightly", "backup").stderr == ""
     assert run_command("backup", "restore", "backup", "--table=restored_fees").stderr == ""
     restored = client.open_table("restored_fees")
 
     restored.resume_writer("job").upsert_rows([STORED_ROW], source_position="2")
 
-    assert restored.schema == table.schema
+    assert (restored.schema, restored.describe_table()["options"]) == (schema, options)
     assert restored.scan_rows(snapshot_id=0).schema.names == ["id", "total"]
     assert restored.get_row(1) == {**STORED_ROW, "fee": 4}
 

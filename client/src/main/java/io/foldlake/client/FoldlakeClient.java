@@ -140,6 +140,18 @@ public final class FoldlakeClient implements AutoCloseable {
             runAction("describe_table", Json.encodeObject("table", name)), TableDescription.class));
   }
 
+  /** Drops a table without reading its files, so also one whose files are lost. */
+  public void dropTable(String name) {
+    String tableId =
+        listTables().stream()
+            .filter(summary -> summary.table().equals(name))
+            .map(TableSummary::tableId)
+            .findFirst()
+            // This gives the error for a table that is absent or forbidden.
+            .orElseGet(() -> openTable(name).getTableId());
+    runAction("drop_table", Json.encodeObject("table", name, "table_id", tableId));
+  }
+
   public List<TableSummary> listTables() {
     return Json.convertList(
         runAction("list_tables", Json.encodeObject()).required("tables"), TableSummary.class);

@@ -162,6 +162,12 @@ public final class Table {
         TableDescription.class);
   }
 
+  /** As {@link #describeTable(long)}, also with the options of a snapshot that is retained. */
+  public TableDescription describeTableAt(long snapshotId) {
+    return Json.convertValue(
+        runAction("describe_table", "definition_snapshot_id", snapshotId), TableDescription.class);
+  }
+
   /** Opens a writer with a new random writer id. */
   public TableWriter openWriter() {
     return openWriter(UUID.randomUUID().toString(), 1);

@@ -6,6 +6,7 @@ import io.foldlake.common.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,18 @@ class ActionFailoverTest extends ScriptedClusterTest {
         assertErrorCode(ErrorCode.valueOf(code), update::run);
       }
     }
+  }
+
+  @Test
+  void dropsATableWhoseManifestIsUnavailable() {
+    List<String> types = new CopyOnWriteArrayList<>();
+    cluster.findActionError =
+        type -> {
+          types.add(type);
+          return type.equals("describe_table") ? "DATA_UNAVAILABLE: no manifest" : null;
+        };
+    client.dropTable("t");
+    assertThat(types).contains("drop_table");
   }
 
   @Test

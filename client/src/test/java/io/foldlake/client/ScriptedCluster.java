@@ -233,6 +233,8 @@ final class ScriptedCluster implements AutoCloseable {
                                     true))
                             .toList());
                 case "set_consumer" -> Json.encodeObject("applied", true, "version", 1);
+                case "list_tables" ->
+                    Json.encodeObject("tables", List.of(Map.of("table", "t", "table_id", "1")));
                 default ->
                     Json.encodeObject(
                         "table",

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The actions on tables and their consumers. Each returns a value that serializes to JSON. */
 final class TableActions {
+  private static final String DEFINITION_SNAPSHOT_ID = "definition_snapshot_id";
   private static final int MAX_VIOLATION_COUNT = 1000;
   private static final int PARALLEL_BUCKET_COUNT = 4;
 
@@ -66,12 +67,13 @@ final class TableActions {
   }
 
   private Object describeTable(JsonRequest request) {
-    TableHandle table = context.openTable(request.allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID));
+    TableHandle table =
+        context.openTable(
+            request.allowFields(ColumnBinding.SCHEMA_SNAPSHOT_ID, DEFINITION_SNAPSHOT_ID));
     // This starts the committer of an idle table, which the head then names.
     List<String> bucketOwners = table.getBucketOwners();
     TableHandle.TableHead head = table.readHead();
-    TableDefinition definition =
-        ColumnBinding.findNamingDefinition(table, head.snapshot().getDefinition(), request, null);
+    TableDefinition definition = findDefinition(table, head, request);
     List<BucketState> buckets = head.snapshot().getBuckets();
     List<Slice> slices =
         buckets.stream()
@@ -105,6 +107,20 @@ final class TableActions {
     reply.put("committer", head.state().committerNodeId());
     reply.put("bucket_owners", bucketOwners);
     return reply;
+  }
+
+  /** The latest definition has the history of the columns, but not that of the options. */
+  private static TableDefinition findDefinition(
+      TableHandle table, TableHandle.TableHead head, JsonRequest request) {
+    Long snapshotId = request.findSnapshotId(DEFINITION_SNAPSHOT_ID);
+    if (snapshotId == null) {
+      return ColumnBinding.findNamingDefinition(
+          table, head.snapshot().getDefinition(), request, null);
+    }
+    request.allowFields(DEFINITION_SNAPSHOT_ID);
+    try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
+      return reader.getSnapshot().getDefinition();
+    }
   }
 
   private static Object describeColumn(ColumnDefinition column) {

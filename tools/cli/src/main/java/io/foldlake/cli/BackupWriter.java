@@ -57,7 +57,7 @@ final class BackupWriter {
         throw FoldlakeException.invalidArgument("directory=%s is not empty", directory);
       }
     }
-    TableDescription description = table.describeTable(snapshotId);
+    TableDescription description = table.describeTableAt(snapshotId);
     var manifest =
         new BackupManifest(
             BackupManifest.FORMAT_VERSION,

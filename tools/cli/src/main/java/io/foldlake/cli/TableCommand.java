@@ -143,10 +143,13 @@ final class TableCommand {
   }
 
   @Command(name = "drop", description = "Delete a table with its data and its changelog.")
-  static final class Drop extends SingleTableCommand {
+  static final class Drop extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "TABLE", description = "The name of the table.")
+    String tableName = "";
+
     @Override
-    int runCommand(Table table, BufferAllocator allocator) throws IOException {
-      table.dropTable();
+    int runCommand(FoldlakeClient client) throws IOException {
+      client.dropTable(tableName);
       printer.printResult(Map.of("table", tableName), "Dropped table " + tableName);
       return 0;
     }

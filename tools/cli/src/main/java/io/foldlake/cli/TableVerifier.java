@@ -9,6 +9,7 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableScanner;
+import io.foldlake.client.TagDescription;
 import io.foldlake.client.VerificationResult;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -130,6 +131,7 @@ final class TableVerifier {
             "snapshot_id=%d plus the changelog has %s, but snapshot_id=%d has %s"
                 .formatted(base.getSnapshotId(), folded, latest.getSnapshotId(), scanned));
       }
+      table.listTags().forEach(tag -> violations.addAll(verifyTag(tag)));
       return new Report(
           table.getName(),
           violations.isEmpty(),
@@ -139,6 +141,22 @@ final class TableVerifier {
           changeCount.get(),
           violations);
     }
+  }
+
+  private List<String> verifyTag(TagDescription tag) {
+    List<String> violations;
+    try {
+      violations = table.verifyTable(tag.snapshotId(), null).violations();
+    } catch (FoldlakeException e) {
+      violations =
+          switch (e.getCode()) {
+            case DATA_UNAVAILABLE -> List.of(e.getDetail());
+            // The tag was deleted meanwhile.
+            case SNAPSHOT_EXPIRED -> List.of();
+            default -> throw e;
+          };
+    }
+    return violations.stream().map(violation -> "tag=" + tag.tag() + ": " + violation).toList();
   }
 
   private static void runConcurrently(Runnable... tasks) {
