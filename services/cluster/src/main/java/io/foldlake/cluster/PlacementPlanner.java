@@ -103,7 +103,9 @@ public final class PlacementPlanner {
 
   private boolean isLost(ClusterView view, String nodeId, long nanoTime) {
     Long sinceNanos = suspectedSinceNanos.get(nodeId);
-    return !view.nodes().containsKey(nodeId)
+    NodeInfo node = view.nodes().get(nodeId);
+    return node == null
+        || !node.roles().contains(NodeRole.STORAGE)
         || (sinceNanos != null && nanoTime - sinceNanos >= removalDelayNanos);
   }
 

@@ -56,6 +56,16 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void removesNodeThatRestartsWithoutTheStorageRole() {
+    startCluster("a", "b", "c", "d");
+    nodes.put("d", new NodeInfo("d", "d:1", null, List.of(NodeRole.WORKER), "d", false));
+    statuses.remove("d");
+    advanceTime(7000);
+    reportRepaired("a", "b", "c");
+    assertThat(map.containsNode("d")).isFalse();
+  }
+
+  @Test
   void removesNodeOnlyAfterUninterruptedSuspicion() {
     startCluster("a", "b", "c", "d");
     suspectedNodeIds.add("d");
