@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,22 +36,50 @@ final class DiskFaults {
             .filter(copy -> copy.offset() > 0)
             .toList();
     assertThat(packedCopies).isNotEmpty();
-    for (CopyRange copy : packedCopies) {
-      flipBit(getCopyFile(dataDirectory, copy), copy.offset() + random.nextInt(copy.sizeBytes()));
+    byte[] previousContent = new byte[BLOCK_BYTES];
+    for (int index = 0; index < packedCopies.size(); index++) {
+      CopyRange copy = packedCopies.get(index);
+      try (var file =
+          FileChannel.open(
+              getCopyFile(dataDirectory, copy),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE)) {
+        var content = ByteBuffer.allocate(copy.sizeBytes());
+        file.read(content, copy.offset());
+        file.write(
+            ByteBuffer.wrap(damageContent(content.array(), index, previousContent, random)),
+            copy.offset());
+        previousContent = content.array();
+      } catch (NoSuchFileException _) {
+        // The node has deleted the segment since the inspection.
+      }
     }
     corruptFiles(listStorageFiles(dataDirectory), random);
   }
 
-  private static void flipBit(Path path, int offset) throws IOException {
-    try (FileChannel file =
-        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      ByteBuffer content = ByteBuffer.allocate(1);
-      if (file.read(content, offset) == 1) {
-        file.write(ByteBuffer.wrap(new byte[] {(byte) (content.get(0) ^ 16)}), offset);
-      }
-    } catch (NoSuchFileException _) {
-      // The node has deleted the segment since the inspection.
+  /**
+   * The kinds of {@link #corruptFiles} inside a segment, where the bytes that are gone are zeros.
+   */
+  private static byte[] damageContent(
+      byte[] content, int index, byte[] previousContent, SplittableRandom random) {
+    byte[] damaged = content.clone();
+    int offset = random.nextInt(content.length);
+    int blockOffset = offset - offset % BLOCK_BYTES;
+    switch (index % 5) {
+      case 1 -> Arrays.fill(damaged, offset, damaged.length, (byte) 0);
+      case 2 ->
+          Arrays.fill(
+              damaged, blockOffset, Math.min(damaged.length, blockOffset + BLOCK_BYTES), (byte) 0);
+      case 3 ->
+          System.arraycopy(
+              previousContent, 0, damaged, 0, Math.min(previousContent.length, damaged.length));
+      case 4 -> Arrays.fill(damaged, (byte) 0);
+      default -> {}
     }
+    if (Arrays.equals(damaged, content)) {
+      damaged[offset] ^= 16;
+    }
+    return damaged;
   }
 
   /** Gives each file, in turn, one of five kinds of damage. Files can disappear meanwhile. */

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the workload on node processes while they fail. A failed test keeps its logs and history.
@@ -42,14 +44,21 @@ class ProcessFaultTest {
 
   private final List<HistoryReport.Fault> faults = new ArrayList<>();
 
-  @Test
-  void keepsGuaranteesWhileNodesAndDisksFail() throws Exception {
+  /**
+   * With default settings, the workload's small table has too few owners for partitioned delivery.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsGuaranteesWhileNodesAndDisksFail(boolean hasDefaultSettings) throws Exception {
+    String[] javaOptions =
+        hasDefaultSettings ? new String[0] : new String[] {"-Dfoldlake.bytesPerOwner=65536"};
     SplittableRandom random = new SplittableRandom(1);
-    try (NodeProcesses nodes =
-            new NodeProcesses(directory, INITIAL_NODE_COUNT, "-Dfoldlake.bytesPerOwner=65536");
+    try (NodeProcesses nodes = new NodeProcesses(directory, INITIAL_NODE_COUNT, javaOptions);
         Workload workload = new Workload(createOptions(nodes), getHistoryFile())) {
       awaitCommits(workload);
-      waitUntil("partitioned delivery", () -> isPartitioned(nodes, workload));
+      if (!hasDefaultSettings) {
+        waitUntil("partitioned delivery", () -> isPartitioned(nodes, workload));
+      }
 
       int leader = findLeader(workload);
       recordFault("kill-leader");

@@ -5,7 +5,6 @@ import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordin
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
-import static io.foldlake.faulttests.simulation.Scenario.assertFailure;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -171,12 +170,11 @@ class RecoveryGuardScenarioTest {
 
   private static void storeUnpublishedManifest(Scenario scenario) {
     scenario.commitRows(put(0, "first"));
-    scenario.interceptNextCall(
-        "updateHead",
-        _ -> {
-          throw new FoldlakeException(ErrorCode.COMMIT_UNKNOWN, "the request was lost");
-        });
-    assertFailure(ErrorCode.COMMIT_UNKNOWN, () -> scenario.commitRows(put(1, "unpublished")));
-    scenario.sleepSeconds(3);
+    Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+    var _ =
+        scenario.cluster.startTask(
+            () -> scenario.tryCommit(scenario.cluster.chooseNode(), put(1, "unpublished")));
+    update.arrival().join();
+    scenario.sleepSeconds(1);
   }
 }

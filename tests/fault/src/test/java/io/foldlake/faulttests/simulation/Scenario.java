@@ -53,9 +53,10 @@ final class Scenario {
 
   /**
    * Decides the committer and the owners. Some scenarios need a committer that is a coordinator and
-   * keeps a bucket when the table gets two owners.
+   * keeps a bucket when the table gets two owners. {@code -DtableId} runs the others with another
+   * id.
    */
-  private static final String TABLE_ID = "54820cd25c4ca867";
+  private static final String TABLE_ID = System.getProperty("tableId", "54820cd25c4ca867");
 
   private static final int MACHINE_COUNT = 4;
   private static final int LOOKUP_KEY_COUNT = 200;
