@@ -53,9 +53,6 @@ final class TableCreator implements CallListener {
             request.findLong("bucket_count", 1, TableDefinition.MAX_BUCKET_COUNT),
             (long) TableDefinition.DEFAULT_BUCKET_COUNT);
     TableOptions options = TableOptions.parseOptions(request.getStringMap("options"));
-    if (tableId != null) {
-      context.tables().checkNoUnrecoveredTable(tableId);
-    }
     context
         .tables()
         .createTable(

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves table names through the coordinator and keeps one handle per table id. */
@@ -104,22 +103,6 @@ public final class ClusterTableService implements TableService, AutoCloseable {
             CommitterProtocol.AUDIT,
             new CommitterProtocol.AuditRequest(table.tableId(), isRefreshed),
             AUDIT_TIMEOUT);
-  }
-
-  @Override
-  public void checkNoUnrecoveredTable(String tableId) {
-    var hasObjects = new AtomicBoolean();
-    if (hasLostCluster()) {
-      context
-          .store()
-          .visitPages(tableId, page -> hasObjects.compareAndSet(false, !page.names().isEmpty()));
-    }
-    if (hasObjects.get() && !context.membership().refreshView().tables().containsKey(tableId)) {
-      throw new FoldlakeException(
-          ErrorCode.TABLE_EXISTS,
-          "table_id=%s has stored files from before the loss of the coordinators; run 'foldlake cluster recover'"
-              .formatted(tableId));
-    }
   }
 
   @Override

@@ -51,10 +51,4 @@ public interface TableService {
    * administration.
    */
   Coordinator getCoordinator();
-
-  /**
-   * Throws TABLE_EXISTS if the id has the objects of a table that is not recovered yet, which a new
-   * table would delete as orphans.
-   */
-  void checkNoUnrecoveredTable(String tableId);
 }

@@ -40,7 +40,7 @@ public final class NewClusterGuard {
             .map(TableState::tableId)
             .anyMatch(tableId::equals)) {
           throw new FoldlakeException(
-              ErrorCode.TEMPORARILY_REFUSED,
+              ErrorCode.TABLE_EXISTS,
               "table_id=%s belongs to a table of lost coordinators; run cluster recover"
                   .formatted(tableId));
         }

@@ -45,7 +45,7 @@ class RecoveryGuardScenarioTest {
                               tableId,
                               Scenario.TABLE.createDefinition(2, Map.of()),
                               false)))
-              .hasMessageContainingAll("TEMPORARILY_REFUSED", tableId, "cluster recover");
+              .hasMessageContainingAll("TABLE_EXISTS", tableId, "cluster recover");
           assertThat(recoverTables(scenario, false)).hasSize(1);
         });
   }
