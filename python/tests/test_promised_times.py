@@ -1,0 +1,45 @@
+"""The times of docs/guarantees.md on newly started nodes. They are missed mostly on saturated machines."""
+
+import signal
+import time
+
+import pytest
+from conftest import Cluster
+
+NODE_COUNT = 3
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("times"))
+    try:
+        cluster.start_nodes()
+        yield cluster
+    finally:
+        cluster.run_command("stop")
+
+
+@pytest.mark.xfail(reason="K28: delivery can take over 2 s on newly started nodes")
+def test_delivers_the_first_commit_within_2_seconds(table):
+    snapshot_id = table.upsert_rows({"id": list(range(100_000)), "value": ["x" * 100] * 100_000}).snapshot_id
+    start_seconds = time.monotonic()
+    assert sum(snapshot.rows.num_rows for snapshot in table.read_changes(0, snapshot_id)) == 100_000
+    assert time.monotonic() - start_seconds < 2
+
+
+@pytest.mark.xfail(reason="K29: commits can resume late after a kill or a pause")
+@pytest.mark.parametrize(("signal_number", "max_seconds"), [(signal.SIGKILL, 2), (signal.SIGSTOP, 3)])
+def test_resumes_commits_in_time(cluster, table, signal_number, max_seconds):
+    durations = []
+    for node_index in range(NODE_COUNT):
+        table.upsert_rows([{"id": node_index, "value": "before"}])
+        cluster.send_signal(node_index, signal_number)
+        start_seconds = time.monotonic()
+        try:
+            table.upsert_rows([{"id": node_index, "value": "after"}])
+            durations.append(time.monotonic() - start_seconds)
+        finally:
+            if signal_number == signal.SIGSTOP:
+                cluster.send_signal(node_index, signal.SIGCONT)
+            cluster.start_nodes()
+    assert max(durations) < max_seconds
