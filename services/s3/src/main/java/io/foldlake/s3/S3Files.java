@@ -17,6 +17,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -47,6 +48,7 @@ public final class S3Files implements RemoteFiles, AutoCloseable {
    */
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
 
+  private final SdkHttpClient httpClient;
   private final S3Client client;
   private final S3Location location;
   private final Scheduler scheduler;
@@ -55,13 +57,18 @@ public final class S3Files implements RemoteFiles, AutoCloseable {
   S3Files(S3ClientBuilder builder, S3Location location, Scheduler scheduler) {
     this.location = location;
     this.scheduler = scheduler;
+    httpClient =
+        new UploadTimeoutClient(
+            Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTION_COUNT)
+                .socketTimeout(SOCKET_TIMEOUT)
+                .expectContinueEnabled(false)
+                .build(),
+            scheduler,
+            SOCKET_TIMEOUT);
     client =
         builder
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(MAX_CONNECTION_COUNT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .expectContinueEnabled(false))
+            .httpClient(httpClient)
             .overrideConfiguration(configuration ->
                 configuration.retryStrategy(
                     AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -247,5 +254,6 @@ public final class S3Files implements RemoteFiles, AutoCloseable {
   @Override
   public void close() {
     client.close();
+    httpClient.close();
   }
 }

@@ -15,8 +15,11 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -119,5 +122,24 @@ class S3FailureTest {
                 "<DeleteResult><Error><Key>prefix/t/0/a</Key><Code>AccessDenied</Code></Error></DeleteResult>"));
     assertThatThrownBy(() -> store.delete(List.of("t/0/a", "t/0/b")))
         .hasMessageContainingAll("keyCount=1", "prefix/t/0/a");
+  }
+
+  @Test
+  void repeatsUploadWhoseBodyIsNotRead() throws IOException {
+    RemoteObjectStore store = openStore(_ -> SUCCESS);
+    var isFirst = new AtomicBoolean(true);
+    server.createContext(
+        "/bucket/",
+        exchange -> {
+          if (!isFirst.getAndSet(false)) {
+            answerRequest(exchange, _ -> SUCCESS);
+          }
+        });
+    // The body exceeds the socket buffers.
+    assertThat(
+            CompletableFuture.runAsync(
+                () -> store.put("t/0/a", List.of(ByteBuffer.allocate(7 << 20)))))
+        .succeedsWithin(Duration.ofSeconds(40));
+    assertThat(requests).contains("PUT /bucket/prefix/t/0/a");
   }
 }
