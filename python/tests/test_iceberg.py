@@ -141,8 +141,6 @@ def test_reads_files_of_earlier_schemas(client, engine):
         assert len(expected) > 0
         assert_same_rows(engine.read_table(table.name, table.schema, text)[1], expected)
 
-    # Trino 483 fails on the statistics of a float column that became a double, until its files are rewritten.
-    run_maintenance(table, "compact")
     expected = table.scan_rows(filters=[("f", ">", 20.5)]).to_arrow()
     assert_same_rows(engine.read_table(table.name, table.schema, "f > 20.5")[1], expected)
 
@@ -390,3 +388,75 @@ def test_runs_the_guide(cluster, monkeypatch, capsys):
     exec(source.replace("http://127.0.0.1:7403", get_http_url(cluster, 0)), {})
 
     assert capsys.readouterr().out.splitlines() == re.findall(r"# prints (.*)", source)
+
+
+def scan_table(cluster, table, condition="true"):
+    return open_catalog(cluster).load_table(("main", table.name)).scan(condition).to_arrow().sort_by("id")
+
+
+@pytest.mark.parametrize(
+    ("values", "wide_type", "condition", "expected_ids"),
+    [
+        (pa.array([5, None], pa.int32()), pa.int64(), "value < 3000000000", [1]),
+        (pa.array([0.1, 0.5], pa.float32()), pa.float64(), "value > 0.1", [1, 2]),
+        (pa.array([Decimal("1.5"), None], pa.decimal128(2, 1)), pa.decimal128(9, 1), "value < 1000.5", [1]),
+    ],
+)
+def test_filters_widened_column_in_its_new_type(cluster, client, values, wide_type, condition, expected_ids):
+    rows = pa.table({"id": [1, 2], "value": values})
+    table = create_table(client, rows.schema, bucket_count=1)
+    table.upsert_rows(rows)
+    table.alter_table(foldlake.widen_column("value", wide_type))
+    assert scan_table(cluster, table, condition)["id"].to_pylist() == expected_ids
+
+
+@pytest.mark.xfail(
+    reason="WRONG-23, K14: PyIceberg 0.11 misreads null collections of structs, and fails on nested UUIDs",
+    raises=(AssertionError, pa.ArrowNotImplementedError),
+    strict=True,
+)
+@pytest.mark.parametrize(
+    ("data_type", "condition", "expected"),
+    [
+        (pa.list_(pa.struct({"count": pa.int32()})), "id = 1", [None]),
+        (pa.map_(pa.string(), pa.struct({"count": pa.int32()})), "id = 1", [None]),
+        (pa.list_(pa.uuid()), "id = 2", []),
+    ],
+)
+def test_reads_null_collections(cluster, client, data_type, condition, expected):
+    table = create_table(client, pa.schema({"id": pa.int64(), "value": data_type}), bucket_count=1)
+    table.upsert_rows([{"id": 1, "value": None}])
+    assert scan_table(cluster, table, condition)["value"].to_pylist() == expected
+
+
+def test_refuses_column_that_is_named_like_a_field(cluster, client):
+    rows = pa.table({"id": [1], "route": [{"stops": 1}], "route.stops": [2]})
+    table = create_table(client, rows.schema, bucket_count=1)
+    table.upsert_rows(rows)
+    with pytest.raises(BadRequestError, match=r"route\.stops"):
+        scan_table(cluster, table)
+    table.alter_table(foldlake.rename_column("route.stops", "stop_count"))
+    assert open_catalog(cluster).load_table(("main", table.name)).schema().find_field("stop_count")
+
+
+def test_filters_added_column_as_null(cluster, client):
+    table = create_table(client, bucket_count=1)
+    table.upsert_rows({"id": [1], "value": ["a"]})
+    table.alter_table(foldlake.add_column("note", pa.string()))
+    table.upsert_rows({"id": [2], "value": ["b"], "note": ["new"]})
+    assert scan_table(cluster, table, "note != 'old'")["id"].to_pylist() == [2]
+
+
+@pytest.mark.xfail(
+    reason="OTHER-iceberg-tombstone: a deleted row's version outside Iceberg's range stays in its file",
+    raises=BadRequestError,
+    strict=True,
+)
+def test_reads_table_after_delete_at_greatest_timestamp(cluster, client):
+    schema = pa.schema({"id": pa.int64(), "version": pa.timestamp("ms")})
+    options = {"merge_rule": "version", "version_column": "version"}
+    table = create_table(client, schema, bucket_count=1, options=options)
+    table.upsert_rows(pa.table({"id": [1, 2], "version": [1, 1]}, schema))
+    table.delete_rows(pa.table({"id": [1], "version": [2**63 - 1]}, schema))
+    run_maintenance(table, "compact")
+    assert scan_table(cluster, table)["id"].to_pylist() == [2]

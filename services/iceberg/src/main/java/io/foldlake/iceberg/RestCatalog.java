@@ -38,12 +38,14 @@ final class RestCatalog {
   private final TableService tables;
   private final Scheduler scheduler;
   private final SnapshotLeases leases;
+  private final OutdatedFiles outdatedFiles;
   private final String url;
 
   RestCatalog(TableService tables, Scheduler scheduler, String url) {
     this.tables = tables;
     this.scheduler = scheduler;
     this.url = url;
+    outdatedFiles = new OutdatedFiles(scheduler);
     leases = new SnapshotLeases(tables.getCoordinator()::setPin, scheduler::getNanoTime);
   }
 
@@ -75,7 +77,9 @@ final class RestCatalog {
       if (Responses.isHeadRequest(exchange)) {
         exchange.sendResponseHeaders(204, -1);
       } else if (table != null) {
-        Responses.sendJson(exchange, 200, loadTable(table));
+        String userAgent =
+            Objects.toString(exchange.getRequestHeaders().getFirst("User-Agent"), "");
+        Responses.sendJson(exchange, 200, loadTable(table, userAgent.startsWith("PyIceberg/")));
       } else {
         Responses.sendJson(
             exchange, 200, matcher.group(2) == null ? describeNamespace() : listTables());
@@ -146,8 +150,8 @@ final class RestCatalog {
     return response;
   }
 
-  private ObjectNode loadTable(TableHandle table) {
-    try (SnapshotReader reader = table.openSnapshot(null)) {
+  private ObjectNode loadTable(TableHandle table, boolean needsAddedColumns) {
+    try (SnapshotReader reader = outdatedFiles.openLatestSnapshot(table, needsAddedColumns)) {
       Snapshot snapshot = reader.getSnapshot();
       var location = new SnapshotLocation(table.getTableId(), snapshot.getSnapshotId());
       var exported = ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
@@ -20,10 +21,19 @@ final class SchemaMapping {
 
   private SchemaMapping() {}
 
+  /** Throws INVALID_ARGUMENT if two fields have the same path, by which Iceberg indexes them. */
   static Schema convertSchema(TableSchema schema) {
-    return new Schema(
-        schema.columns().stream().map(SchemaMapping::convertColumn).toList(),
-        schema.getKeyColumns().stream().map(ColumnDefinition::fieldId).collect(Collectors.toSet()));
+    try {
+      return new Schema(
+          schema.columns().stream().map(SchemaMapping::convertColumn).toList(),
+          schema.getKeyColumns().stream()
+              .map(ColumnDefinition::fieldId)
+              .collect(Collectors.toSet()));
+    } catch (ValidationException e) {
+      throw FoldlakeException.invalidArgument(
+          "Iceberg refuses the table's columns; rename the one that is named like another's field: %s",
+          e.getMessage());
+    }
   }
 
   private static Types.NestedField convertColumn(ColumnDefinition column) {

@@ -6,6 +6,8 @@ import io.foldlake.client.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,7 @@ class TableNameAccessTest {
 
   @BeforeAll
   void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new SecuredCluster(directory, 1, "1g");
+    cluster = new SecuredCluster(directory, 3, "1g");
   }
 
   @AfterAll
@@ -45,5 +47,32 @@ class TableNameAccessTest {
     renamed.dropTable();
     assertThat(fetchStatus(path, token)).isEqualTo(404);
     assertThat(fetchStatus(path, cluster.adminToken)).isEqualTo(404);
+  }
+
+  @Test
+  void servesObjectsDuringRenames() throws Exception {
+    Table table = cluster.createTable("orders", List.of(List.of(0, "a")));
+    int snapshotCount = 100;
+    for (int key = 1; key < snapshotCount; key++) {
+      cluster.commitRows(table, List.of(List.of(key, "a")));
+    }
+    var isFinished = new AtomicBoolean();
+    CompletableFuture<?> renames =
+        CompletableFuture.runAsync(() -> {
+          Table renamed = table;
+          for (int index = 0; !isFinished.get(); index++) {
+            renamed = renamed.renameTable("orders_" + index);
+          }
+        });
+    try {
+      for (int snapshotId = 1; snapshotId <= snapshotCount; snapshotId++) {
+        String path =
+            "/foldlake/%s/%d/manifest-list.avro".formatted(table.getTableId(), snapshotId);
+        assertThat(fetchStatus(path, cluster.adminToken)).as(path).isEqualTo(200);
+      }
+    } finally {
+      isFinished.set(true);
+      renames.join();
+    }
   }
 }

@@ -19,7 +19,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.apache.arrow.vector.BaseIntVector;
@@ -58,6 +60,7 @@ final class ParquetExport {
         .getFields()
         .forEach(field -> addElements(field.getName(), field, RepetitionType.OPTIONAL, elements));
     FileSchema fileSchema = FileSchema.fromSchemaElements(elements);
+    checkGroupPaths(fileSchema.getRootNode(), "", new HashSet<>());
     WriterConfig settings =
         WriterConfig.builder()
             .compression(Compression.zstd())
@@ -77,6 +80,22 @@ final class ParquetExport {
                     rows.getVector(index), columns.get(index), columns.get(index).name(), target);
               }
             });
+      }
+    }
+  }
+
+  /** The library addresses a list, map or struct by its path. Throws INVALID_ARGUMENT. */
+  private static void checkGroupPaths(
+      SchemaNode.GroupNode parent, String prefix, Set<String> paths) {
+    for (SchemaNode child : parent.children()) {
+      if (child instanceof SchemaNode.GroupNode group) {
+        String path = prefix + group.name();
+        if (!paths.add(path)) {
+          throw FoldlakeException.invalidArgument(
+              "two nested columns or fields have path=%s, which the Parquet export cannot tell apart; rename one of the columns",
+              path);
+        }
+        checkGroupPaths(group, path + ".", paths);
       }
     }
   }

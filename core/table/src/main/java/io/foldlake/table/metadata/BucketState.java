@@ -28,7 +28,10 @@ public record BucketState(int bucket, long version, long liveRowCount, List<Sort
                 .sum();
   }
 
-  /** Returns whether a file was written before {@code definition} dropped or widened a column. */
+  /**
+   * Returns whether a file was written before {@code definition} added, dropped or widened a
+   * column.
+   */
   public boolean hasOutdatedSlices(TableDefinition definition) {
     long layoutSnapshotId = definition.history().findLayoutSnapshotId();
     return streamSlices().anyMatch(slice -> slice.schemaSnapshotId() < layoutSnapshotId);

@@ -28,6 +28,10 @@ public record DefinitionHistory(
       int columnIndex,
       @Nullable ColumnDefinition before,
       @Nullable ColumnDefinition after) {
+    public boolean changesType() {
+      return before != null && after != null && !after.type().equals(before.type());
+    }
+
     void applyTo(List<ColumnDefinition> columns) {
       replaceColumn(columns, before, after);
     }
@@ -56,15 +60,13 @@ public record DefinitionHistory(
   }
 
   /**
-   * Returns the last snapshot that dropped or widened a column, or 0. Files of earlier schemas are
-   * outdated.
+   * Returns the last snapshot that added, dropped or widened a column, or 0. Files of earlier
+   * schemas are outdated.
    */
   public long findLayoutSnapshotId() {
     return revisions.reversed().stream()
         .filter(revision ->
-            revision.before() != null
-                && (revision.after() == null
-                    || !revision.after().type().equals(revision.before().type())))
+            revision.before() == null || revision.after() == null || revision.changesType())
         .mapToLong(Revision::snapshotId)
         .findFirst()
         .orElse(0);
