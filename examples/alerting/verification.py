@@ -12,6 +12,10 @@ def quote_text(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 
 
+def quote_table(table: foldlake.Table) -> str:
+    return quote_text(f"{table.name}/{table.table_id}")
+
+
 def verify_alerts(client: foldlake.Client, source: foldlake.Table, target: foldlake.Table) -> bool:
     """Print the outcome, and return whether the tables agree. Changes nothing, so the job can be running."""
     # In this order, no commit of the job lies between its last one and the target snapshot.
@@ -25,10 +29,10 @@ def verify_alerts(client: foldlake.Client, source: foldlake.Table, target: foldl
 
     columns = ", ".join(COLUMNS)
     rows = f"""(
-        SELECT 1 AS sign, {columns} FROM at_snapshot({quote_text(source.name)}, {position.snapshot_id})
+        SELECT 1 AS sign, {columns} FROM at_snapshot({quote_table(source)}, {position.snapshot_id})
         WHERE {IS_LATE_SQL}
         UNION ALL
-        SELECT -1, {columns} FROM at_snapshot({quote_text(target.name)}, {target_snapshot_id}))"""
+        SELECT -1, {columns} FROM at_snapshot({quote_table(target)}, {target_snapshot_id}))"""
     # Sums of row hashes compare tables of any size in constant memory.
     partitions = client.run_query(
         f"""SELECT hash(shipment_id) % {PARTITION_COUNT} AS partition_index,

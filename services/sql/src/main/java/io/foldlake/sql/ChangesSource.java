@@ -44,15 +44,15 @@ record ChangesSource(
     List<Integer> columnIndexes = plan.listInputColumns();
     List<ColumnDefinition> columns = columnIndexes.stream().map(getColumns()::get).toList();
     int timeIndex = columns.indexOf(ChangeColumns.COMMIT_TIME);
-    LongFunction<Iterator<RowBatch>> changes =
-        changelogs.openChanges(
-            table,
-            definition,
-            columns.stream().filter(not(ChangeColumns.COMMIT_TIME::equals)).toList(),
-            plan.filters(),
-            endSnapshotId);
     return List.of(() ->
         new Iterator<>() {
+          private final LongFunction<Iterator<RowBatch>> changes =
+              changelogs.openChanges(
+                  table,
+                  definition,
+                  columns.stream().filter(not(ChangeColumns.COMMIT_TIME::equals)).toList(),
+                  plan.filters(),
+                  endSnapshotId);
           private long snapshotId = afterSnapshotId;
           private Iterator<RowBatch> batches = Collections.emptyIterator();
 

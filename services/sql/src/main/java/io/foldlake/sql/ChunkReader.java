@@ -93,5 +93,8 @@ final class ChunkReader implements AutoCloseable {
   @Override
   public void close() {
     chunks.close();
+    if (!isLast) {
+      execution.closeCursor(request.scanId(), request.cursorIndex());
+    }
   }
 }

@@ -25,15 +25,17 @@ final class Database {
           "allocator_background_threads = true",
           // It would merge two scans of a table although they were given different filters.
           "disabled_optimizers = 'common_subplan'",
-          "allowed_configs = ['TimeZone']",
+          "allowed_configs = ['TimeZone', 'max_temp_directory_size']",
           "enable_external_access = false",
           "lock_configuration = true");
 
   private final Handle environment = createHandle("environment", "environment_create");
   private final Handle instance;
+  private final Path spillDirectory;
   private final BufferAllocator allocator = new RootAllocator();
 
   Database(SqlLimits.Budget budget, Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
     try (Arena arena = Arena.ofConfined()) {
       Map<String, String> options =
           Map.of(
@@ -61,10 +63,13 @@ final class Database {
       session.executeCommand(
           "SET GLOBAL temp_directory = '%s'"
               .formatted(spillDirectory.toString().replace("'", "''")));
-      session.executeCommand(
-          "SET GLOBAL max_temp_directory_size = '%dB'".formatted(budget.spillBytes()));
+
       SETTINGS.forEach(setting -> session.executeCommand("SET GLOBAL " + setting));
     }
+  }
+
+  Path getSpillDirectory() {
+    return spillDirectory;
   }
 
   Session openSession() {

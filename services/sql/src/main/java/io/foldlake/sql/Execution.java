@@ -85,7 +85,11 @@ final class Execution {
   }
 
   void closeScan(long scanId) {
-    node.closeScan(new ProcessMessage.CloseScan(getQueryId(), scanId));
+    node.notifyNode(new ProcessMessage.CloseScan(getQueryId(), scanId));
+  }
+
+  void closeCursor(long scanId, int cursorIndex) {
+    node.notifyNode(new ProcessMessage.CloseCursor(getQueryId(), scanId, cursorIndex));
   }
 
   /** Runs a part of a callback, and keeps its exception, of which DuckDB would pass only text. */
@@ -128,6 +132,8 @@ final class Execution {
   }
 
   private ProcessMessage executeStatement(Session opened, ProcessConnection output) {
+    opened.executeCommand(
+        "SET GLOBAL max_temp_directory_size = '%dB'".formatted(request.maxSpillBytes()));
     ZonedStatement zoned = ZonedStatement.parseText(request.sql());
     zoned.applyTimeZone(opened);
     isUtc = zoned.isUtc();

@@ -28,7 +28,8 @@ final class NodeClient {
     }
   }
 
-  void closeScan(ProcessMessage.CloseScan request) {
+  /** Sends a request that has no answer. */
+  void notifyNode(ProcessMessage.TableRequest request) {
     ProcessConnection connection = takeConnection();
     connection.sendMessage(request);
     idleConnections.push(connection);

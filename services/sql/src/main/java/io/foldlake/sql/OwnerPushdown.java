@@ -29,6 +29,9 @@ final class OwnerPushdown {
       Pattern.compile(
           "(?i)\\b(?:count|sum|avg|mean|min|max|group|distinct|limit|fetch|approx_count_distinct)\\b");
 
+  /** The rewrite holds three syntax trees, which for a longer query exceed its share of memory. */
+  private static final int MAX_TOKEN_COUNT = 20_000;
+
   /** A rewritten query, and the rows that {@code DESCRIBE} returns for it and for the original. */
   record Rewrite(String query, List<List<String>> description) {}
 
@@ -49,7 +52,7 @@ final class OwnerPushdown {
   /** Returns null if the admitted {@code query} must run as it is. */
   static @Nullable Rewrite rewriteQuery(
       Execution execution, Session session, String query, List<QueryParameter> parameters) {
-    if (!CANDIDATE.matcher(query).find()) {
+    if (!CANDIDATE.matcher(query).find() || session.splitTokens(query).size() > MAX_TOKEN_COUNT) {
       return null;
     }
     try {

@@ -34,6 +34,13 @@ final class OwnerSplit implements RowSource.Split {
   }
 
   @Override
+  public synchronized void stopReadAhead() {
+    if (results != null) {
+      results.stopReadAhead();
+    }
+  }
+
+  @Override
   public synchronized void closeSplit() {
     isClosed = true;
     if (results != null) {

@@ -2,7 +2,6 @@ package io.foldlake.sql;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.server.api.CommitTimes;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An argument of {@code changes} that is a snapshot id or a time, and its text in a message. */
@@ -11,7 +10,6 @@ final class PositionArgument {
   private static final int ANY_TYPE_ID = 3;
 
   private static final String TIME_PREFIX = "@";
-  private static final Pattern INTEGER_TYPE = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?");
 
   private PositionArgument() {}
 
@@ -33,8 +31,7 @@ final class PositionArgument {
       return null;
     }
     Object text = isString ? SqlTypes.readValue(SqlTypes.STRING, value) : null;
-    boolean isId =
-        text == null ? INTEGER_TYPE.matcher(typeName).matches() : text.toString().matches("\\d+");
+    boolean isId = text == null ? SqlTypes.isInteger(typeName) : text.toString().matches("\\d+");
     if (!isId && text == null && !typeName.equals("DATE") && !typeName.startsWith("TIMESTAMP")) {
       throw FoldlakeException.invalidArgument(
           "a position of function=changes has type=%s; expected a snapshot id or a timestamp",

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 sealed interface ProcessMessage {
   /** Offers a connection for queries. Each ends with {@link Completion} or {@link Failure}. */
-  record Ready() implements ProcessMessage {}
+  record Ready(String spillDirectory) implements ProcessMessage {}
 
   /** Opens a connection for table requests, and names the file of its {@link SharedRegion}. */
   record Region(String file) implements ProcessMessage {}
@@ -30,7 +30,8 @@ sealed interface ProcessMessage {
       String sql,
       @Nullable List<QueryParameter> parameters,
       boolean isSchemaOnly,
-      long maxResidentBytes)
+      long maxResidentBytes,
+      long maxSpillBytes)
       implements ProcessMessage {}
 
   /** Has the Arrow message of the result's schema. */
@@ -80,6 +81,9 @@ sealed interface ProcessMessage {
 
   /** Answers {@link ReadRows}. The body has the chunks of {@link ChunkEncoder}. */
   record Rows(boolean isLast) implements ProcessMessage {}
+
+  /** Releases a cursor, which can be before its end. It has no answer. */
+  record CloseCursor(long queryId, long scanId, int cursorIndex) implements TableRequest {}
 
   /** Releases a scan. It has no answer. */
   record CloseScan(long queryId, long scanId) implements TableRequest {}

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -37,6 +38,9 @@ final class Query {
   private final Map<Long, TableScan> scans = new ConcurrentHashMap<>();
   private final AtomicInteger openRequestCount = new AtomicInteger();
   private final AtomicLong interruptedMillis = new AtomicLong();
+  private final Semaphore readAheadPermits;
+  private volatile @Nullable Long stallStartNanos;
+  private boolean hasSentSchema;
   private boolean hasSentRows;
   private Schema resultSchema = new Schema(List.of());
 
@@ -49,7 +53,10 @@ final class Query {
       QueryCatalog catalog,
       String sql,
       @Nullable List<QueryParameter> parameters,
-      @Nullable ResultSink sink) {
+      @Nullable ResultSink sink,
+      int threadCount) {
+    // DuckDB starts the next scan before the node hears that the last one has ended.
+    readAheadPermits = new Semaphore(threadCount + 1);
     this.scheduler = scheduler;
     this.catalog = catalog;
     this.sql = sql;
@@ -76,6 +83,12 @@ final class Query {
     }
   }
 
+  /** Returns for how long the query has been waiting for its client to read a batch. */
+  Duration getStallDuration() {
+    Long startNanos = stallStartNanos;
+    return Duration.ofNanos(startNanos == null ? 0 : scheduler.getNanoTime() - startNanos);
+  }
+
   /** Returns whether DuckDB has ignored interrupts for too long without waiting for the node. */
   boolean recordInterrupt(Duration interval) {
     return openRequestCount.get() == 0
@@ -83,9 +96,11 @@ final class Query {
   }
 
   /** Starts the query and passes on its result. Returns its last message, also after a failure. */
-  ProcessMessage exchangeMessages(ProcessConnection connection, long maxResidentBytes) {
+  ProcessMessage exchangeMessages(
+      ProcessConnection connection, long maxResidentBytes, long maxSpillBytes) {
     connection.sendMessage(
-        new ProcessMessage.Execute(queryId, sql, parameters, sink == null, maxResidentBytes));
+        new ProcessMessage.Execute(
+            queryId, sql, parameters, sink == null, maxResidentBytes, maxSpillBytes));
     try (var body = new NativeBuffer()) {
       while (true) {
         ProcessMessage message = connection.receiveMessage(body);
@@ -110,7 +125,8 @@ final class Query {
               Schema.deserializeMessage(schema.viewBytes()).getFields().stream()
                   .map(Query::addDecimalMetadata)
                   .toList());
-      if (sink != null) {
+      if (sink != null && !hasSentSchema) {
+        hasSentSchema = true;
         sink.sendSchema(resultSchema);
       }
     } else if (message instanceof ProcessMessage.ResultBatch(ProcessMessage.Bytes header)
@@ -122,7 +138,9 @@ final class Query {
       hasSentRows = true;
       CompletableFuture<?> readiness = sink.sendBatch(header.viewBytes(), body.viewBytes());
       if (!readiness.isDone()) {
+        stallStartNanos = scheduler.getNanoTime();
         CompletableFuture.anyOf(readiness, outcome).join();
+        stallStartNanos = null;
       }
     }
   }
@@ -140,9 +158,26 @@ final class Query {
         field.getName(), new FieldType(field.isNullable(), decimal, null, metadata), null);
   }
 
+  /** Prepares another execution on the same snapshots. Returns false if rows have been sent. */
+  boolean tryReset() {
+    closeScans();
+    return !hasSentRows;
+  }
+
+  private void closeScans() {
+    scans.keySet().forEach(this::closeScan);
+  }
+
+  private void closeScan(long scanId) {
+    TableScan scan = scans.remove(scanId);
+    if (scan != null) {
+      scan.closeSplits();
+    }
+  }
+
   /** Stops the scans that DuckDB has not closed, and releases their snapshots. */
   void releaseTables() {
-    scans.values().forEach(TableScan::closeSplits);
+    closeScans();
     catalog.close();
   }
 
@@ -170,16 +205,23 @@ final class Query {
             new ProcessMessage.Rows(
                 !Objects.requireNonNull(scans.get(read.scanId()))
                     .encodeRows(read.cursorIndex(), body));
-        case ProcessMessage.CloseScan close -> {
-          TableScan scan = scans.remove(close.scanId());
+        case ProcessMessage.CloseCursor close -> {
+          TableScan scan = scans.get(close.scanId());
           if (scan != null) {
-            scan.closeSplits();
+            scan.closeCursor(close.cursorIndex());
           }
+          yield null;
+        }
+        case ProcessMessage.CloseScan close -> {
+          closeScan(close.scanId());
           yield null;
         }
       };
     } catch (RuntimeException | Error e) {
-      outcome.completeExceptionally(e);
+      // The read of a process that has ended must not fail the query's next execution.
+      if (!(request instanceof ProcessMessage.ReadRows read) || scans.containsKey(read.scanId())) {
+        outcome.completeExceptionally(e);
+      }
       return ProcessMessage.Failure.describeError(e);
     } finally {
       openRequestCount.decrementAndGet();
@@ -205,7 +247,7 @@ final class Query {
     List<ColumnType> types =
         open.plan().outputs().stream().map(output -> output.getType(source.getColumns())).toList();
     long scanId = LAST_ID.incrementAndGet();
-    scans.put(scanId, new TableScan(scheduler, this, types, splits));
+    scans.put(scanId, new TableScan(scheduler, this, types, splits, readAheadPermits));
     return new ProcessMessage.Scan(scanId, splits.size());
   }
 }

@@ -156,6 +156,9 @@ final class QueryCatalog implements AutoCloseable {
             function == TableFunction.READ_TABLE || (isSchemaOnly && arguments.get(1) == null)
                 ? latestId
                 : findSnapshotId(table, function, getArgument(function, arguments, 1));
+        if (function == TableFunction.AT_SNAPSHOT && arguments.get(1) != null) {
+          state.checkPosition(tableId, snapshotId);
+        }
         Snapshot snapshot =
             snapshotId == latestId
                 ? table.snapshot()

@@ -17,6 +17,9 @@ interface RowSource {
       return WorkClass.BULK;
     }
 
+    /** Frees the rows that were read ahead, and reads only on demand from now on. Thread-safe. */
+    default void stopReadAhead() {}
+
     /** Stops any work in the background. It can be called repeatedly, and on any thread. */
     default void closeSplit() {}
   }

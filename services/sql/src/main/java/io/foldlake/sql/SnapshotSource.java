@@ -8,7 +8,6 @@ import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Futures;
-import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
@@ -19,10 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +32,8 @@ record SnapshotSource(
     long rowCount)
     implements RowSource {
   private static final int MAX_LOOKUP_KEY_COUNT = 8192;
-  private static final int KEYS_PER_SPLIT = 512;
-
-  private record LookupSplit(Supplier<RowBatch> lookup) implements Split {
-    @Override
-    public Iterator<RowBatch> openSplit() {
-      return List.of(lookup.get()).iterator();
-    }
-
-    @Override
-    public WorkClass getWorkClass() {
-      return WorkClass.INTERACTIVE;
-    }
-  }
+  private static final int MAX_KEYS_PER_SPLIT = 512;
+  private static final long SPLIT_BYTES = 4 << 20;
 
   @Override
   public List<ColumnDefinition> getColumns() {
@@ -67,15 +53,16 @@ record SnapshotSource(
   @Override
   public List<Split> createSplits(ScanPlan plan) {
     RowBatch keys = findKeys(plan.filters());
+    Snapshot snapshot = catalog.openSnapshot(table, snapshotId).getSnapshot();
     if (keys != null) {
-      return IntStream.range(0, Math.ceilDiv(keys.rowCount(), KEYS_PER_SPLIT))
+      int keysPerSplit = keys.rowCount() == 1 ? 1 : computeKeysPerSplit(snapshot);
+      return IntStream.range(0, Math.ceilDiv(keys.rowCount(), keysPerSplit))
           .mapToObj(index ->
               keys.sliceRows(
-                  index * KEYS_PER_SPLIT, Math.min(keys.rowCount(), (index + 1) * KEYS_PER_SPLIT)))
-          .<Split>map(splitKeys -> new LookupSplit(() -> lookUpRows(splitKeys, plan)))
+                  index * keysPerSplit, Math.min(keys.rowCount(), (index + 1) * keysPerSplit)))
+          .<Split>map(splitKeys -> new LookupSplit(splitKeys, part -> lookUpRows(part, plan)))
           .toList();
     }
-    Snapshot snapshot = catalog.openSnapshot(table, snapshotId).getSnapshot();
     Snapshot head = catalog.getHead(table);
     // The gateway does not know the owners' cores, and assumes its own.
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -85,9 +72,20 @@ record SnapshotSource(
         coreCount, new OwnerSplit(() -> table.startPlan(head, snapshot, plan, streamCount)));
   }
 
+  /** A lookup returns whole rows. */
+  private static int computeKeysPerSplit(Snapshot snapshot) {
+    long rowBytes =
+        snapshot.getBuckets().stream()
+            .flatMap(bucket -> bucket.runs().stream())
+            .flatMap(run -> run.slices().stream())
+            .mapToLong(slice -> slice.decodedBytes() / Math.max(1, slice.rowCount()))
+            .reduce(1, Math::max);
+    return Math.clamp(SPLIT_BYTES / rowBytes, 1, MAX_KEYS_PER_SPLIT);
+  }
+
   private RowBatch lookUpRows(RowBatch keys, ScanPlan plan) {
-    catalog.getCounters().lookedUpKeys.add(keys.rowCount());
     RowBatch rows = Futures.join(table.lookUpRows(snapshotId, keys)).result().rows();
+    catalog.getCounters().lookedUpKeys.add(keys.rowCount());
     int[] matches = IntStream.range(0, rows.rowCount()).toArray();
     int matchCount = matches.length;
     for (ColumnFilter filter : plan.filters()) {

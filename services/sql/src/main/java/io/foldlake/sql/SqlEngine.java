@@ -5,6 +5,8 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.TableCatalog;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,15 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class SqlEngine implements AutoCloseable {
+  /** A query that has waited this long displaces one whose client has not read for as long. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final ChangelogAccess changelogs;
   private final Scheduler scheduler;
   private final SqlLimits limits;
+  private final MemoryRetries retries;
   private final SqlCounters counters = new SqlCounters();
   private final Set<Query> unfinishedQueries = ConcurrentHashMap.newKeySet();
   private final ThreadPoolExecutor threads;
@@ -35,6 +43,7 @@ public final class SqlEngine implements AutoCloseable {
     this.changelogs = changelogs;
     this.scheduler = scheduler;
     this.limits = limits;
+    this.retries = new MemoryRetries(scheduler, this::displaceStalledQuery);
     this.threads =
         new ThreadPoolExecutor(
             limits.maxRunningCount(),
@@ -84,7 +93,13 @@ public final class SqlEngine implements AutoCloseable {
           sql.length(), StatementGuard.MAX_STATEMENT_LENGTH);
     }
     Query query =
-        new Query(scheduler, new QueryCatalog(tables, changelogs, counters), sql, parameters, sink);
+        new Query(
+            scheduler,
+            new QueryCatalog(tables, changelogs, counters),
+            sql,
+            parameters,
+            sink,
+            limits.budget().threadCount());
     CompletableFuture<QueryDescription> outcome = query.getOutcome();
     Runnable task = () -> runQuery(query);
     try {
@@ -105,8 +120,10 @@ public final class SqlEngine implements AutoCloseable {
                     FoldlakeException.limitExceeded(
                         "the query did not finish within timeout_ms=%d",
                         limits.timeout().toMillis())));
+    Runnable cancelStallCheck = scheduler.schedule(STALL_TIMEOUT, () -> checkQueuedTask(task));
     var _ =
         outcome.whenComplete((_, failure) -> {
+          cancelStallCheck.run();
           cancelTimeout.run();
           unfinishedQueries.remove(query);
           if (failure != null) {
@@ -116,17 +133,39 @@ public final class SqlEngine implements AutoCloseable {
     return outcome;
   }
 
+  private void checkQueuedTask(Runnable task) {
+    if (threads.getQueue().contains(task)) {
+      displaceStalledQuery();
+      scheduler.schedule(STALL_CHECK_INTERVAL, () -> checkQueuedTask(task));
+    }
+  }
+
+  /** Ends the query whose client has not read for the longest time, if that is too long. */
+  private void displaceStalledQuery() {
+    unfinishedQueries.stream()
+        .max(Comparator.comparing(Query::getStallDuration))
+        .filter(query -> query.getStallDuration().compareTo(STALL_TIMEOUT) >= 0)
+        .ifPresent(query ->
+            query
+                .getOutcome()
+                .completeExceptionally(
+                    new FoldlakeException(
+                        ErrorCode.TEMPORARILY_REFUSED,
+                        "the client read no result for duration_s=%d while other queries waited; run the query again"
+                            .formatted(query.getStallDuration().toSeconds()))));
+  }
+
   private void runQuery(Query query) {
     counters.startedQueries.increment();
     try {
       QueryDescription description;
       try {
-        description = getProcess().runQuery(query);
+        description = retries.runQuery(query, () -> getProcess().runQuery(query));
       } finally {
         query.releaseTables();
       }
       query.getOutcome().complete(description);
-    } catch (IOException | InterruptedException | RuntimeException | Error e) {
+    } catch (Exception | Error e) {
       query.getOutcome().completeExceptionally(e);
     } finally {
       counters.finishedQueries.increment();

@@ -1,8 +1,11 @@
 package io.foldlake.sql;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.SpannedDisk;
+import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The resources of the queries of one node.
@@ -10,6 +13,7 @@ import java.time.Duration;
  * @param budget what each running query has to itself
  * @param spillDirectory holds only the temporary files of queries
  * @param timeout from the arrival of a query until its last row is sent
+ * @param unreservedDiskBytes the free space of the disk less its reserve, which can be negative
  */
 public record SqlLimits(
     Budget budget,
@@ -17,7 +21,8 @@ public record SqlLimits(
     int maxRunningCount,
     int maxQueuedCount,
     Duration timeout,
-    ProcessMemory processMemory) {
+    ProcessMemory processMemory,
+    LongSupplier unreservedDiskBytes) {
   /** About what one thread needs to spill an aggregate, a sort or a window. */
   private static final long THREAD_BYTES = 40 << 20;
 
@@ -37,15 +42,17 @@ public record SqlLimits(
       long memoryBytes, int coreCount, Path dataDirectory, ProcessMemory processMemory) {
     int maxRunningCount = Math.clamp(memoryBytes / AMPLE_QUERY_BYTES, 4, 16);
     long queryBytes = memoryBytes / maxRunningCount;
+    File disk = dataDirectory.toFile();
     return new SqlLimits(
         new Budget(
             queryBytes,
-            dataDirectory.toFile().getTotalSpace() / 10 / maxRunningCount,
+            disk.getTotalSpace() / 10 / maxRunningCount,
             Math.clamp(queryBytes / THREAD_BYTES, 1, coreCount)),
         dataDirectory.resolve("sql-spill"),
         maxRunningCount,
         512,
         Duration.ofMinutes(10),
-        processMemory);
+        processMemory,
+        () -> disk.getUsableSpace() - SpannedDisk.computeReserveBytes(disk.getTotalSpace()));
   }
 }

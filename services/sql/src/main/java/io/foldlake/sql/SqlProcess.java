@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ final class SqlProcess {
           "-XX:+UseSerialGC",
           "-Xms24m",
           "-Xmx512m",
+          "-XX:-ShrinkHeapInSteps",
           "-XX:MaxDirectMemorySize=4g",
           "-XX:+AlwaysPreTouch",
           "-XX:CICompilerCount=2",
@@ -72,6 +74,9 @@ final class SqlProcess {
   private final Scheduler scheduler;
   private final ProcessMemory nodeMemory;
   private final Path spillDirectory;
+  private final SpillSpace spillSpace;
+  private final Map<ProcessConnection, Path> spillDirectoriesByConnection =
+      new ConcurrentHashMap<>();
   private final Path directory = Files.createTempDirectory("foldlake-sql-");
   private final ServerSocketChannel listener =
       ServerSocketChannel.open(StandardProtocolFamily.UNIX);
@@ -88,6 +93,7 @@ final class SqlProcess {
     this.spillDirectory = limits.spillDirectory();
     try {
       Files.createDirectories(spillDirectory);
+      spillSpace = new SpillSpace(scheduler, limits);
       listener.bind(UnixDomainSocketAddress.of(directory.resolve(SOCKET_NAME)), 1024);
       // A process inherits the priority of the thread that starts it.
       process = Futures.join(scheduler.submit(WorkClass.BULK, () -> startProcess(limits)));
@@ -112,9 +118,7 @@ final class SqlProcess {
             directory,
             spillDirectory.toAbsolutePath(),
             limits.budget().memoryBytes(),
-            Math.min(
-                limits.budget().spillBytes(),
-                spillDirectory.toFile().getUsableSpace() / 2 / limits.maxRunningCount()),
+            limits.budget().spillBytes(),
             limits.budget().threadCount(),
             limits.maxRunningCount())
         .forEach(argument -> command.add(argument.toString()));
@@ -162,8 +166,11 @@ final class SqlProcess {
     queries.put(query.getQueryId(), query);
     var _ = query.getOutcome().whenComplete((_, _) -> interruptQuery(query));
     try {
+      spillSpace.watchQuery(
+          query, Objects.requireNonNull(spillDirectoriesByConnection.get(connection)));
       ProcessMessage outcome =
-          query.exchangeMessages(connection, nodeMemory.getSqlAllowanceBytes());
+          query.exchangeMessages(
+              connection, nodeMemory.getSqlAllowanceBytes(), spillSpace.computeQuotaBytes());
       idleConnections.push(connection);
       connection = null;
       return query.convertOutcome(outcome);
@@ -227,10 +234,13 @@ final class SqlProcess {
 
   private void serveConnection(ProcessConnection connection) {
     try (var body = new NativeBuffer()) {
-      if (!(connection.receiveMessage(body) instanceof ProcessMessage.Region(String file))) {
+      ProcessMessage greeting = connection.receiveMessage(body);
+      if (greeting instanceof ProcessMessage.Ready(String queryDirectory)) {
+        spillDirectoriesByConnection.put(connection, Path.of(queryDirectory));
         idleConnections.add(connection);
         return;
       }
+      String file = ((ProcessMessage.Region) greeting).file();
       connection.mapRegion(Path.of(file));
       Files.delete(Path.of(file));
       while (true) {
@@ -253,6 +263,7 @@ final class SqlProcess {
       return query.answerRequest(request, body);
     }
     return request instanceof ProcessMessage.CloseScan
+            || request instanceof ProcessMessage.CloseCursor
         ? null
         : new ProcessMessage.Failure(null, "query_id=" + request.queryId() + " has ended");
   }

@@ -21,6 +21,9 @@ public final class SqlProcessMain {
   /** DuckDB plans recursively, and a stack overflow in native code would end the process. */
   private static final long THREAD_STACK_BYTES = 64 << 20;
 
+  /** The heap counts against the limit of all queries, and only a full collection shrinks it. */
+  private static final long MAX_IDLE_HEAP_BYTES = 64 << 20;
+
   private final Path directory;
   private final Path socket;
   private final NodeClient node;
@@ -100,7 +103,7 @@ public final class SqlProcessMain {
     Database opened = databases.join().get(threadIndex);
     try (ProcessConnection connection = ProcessConnection.openConnection(socket);
         var body = new NativeBuffer()) {
-      connection.sendMessage(new ProcessMessage.Ready());
+      connection.sendMessage(new ProcessMessage.Ready(opened.getSpillDirectory().toString()));
       while (true) {
         var request = (ProcessMessage.Execute) connection.receiveMessage(body);
         DataLimit limit = dataLimit;
@@ -111,6 +114,9 @@ public final class SqlProcessMain {
         executions.put(request.queryId(), execution);
         ProcessMessage outcome = execution.runStatement(opened, connection);
         executions.remove(request.queryId());
+        if (Runtime.getRuntime().totalMemory() > MAX_IDLE_HEAP_BYTES) {
+          System.gc();
+        }
         connection.sendMessage(outcome);
       }
     } catch (UncheckedIOException _) {

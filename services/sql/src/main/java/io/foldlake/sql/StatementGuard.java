@@ -42,6 +42,8 @@ final class StatementGuard {
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
+  private static final Pattern CONSTANT_TOKEN = Pattern.compile("(?:[0-9]++|'[^']*+')\\s*+");
+  private static final Pattern ALLOCATION_ERROR = Pattern.compile("(?i)out of memory|bad.alloc");
   private static final Pattern INTEGER_TOKEN = Pattern.compile("[0-9]++\\s*+");
 
   /** The check takes as long as planning, and lookups differ only in their constants. */
@@ -108,7 +110,7 @@ final class StatementGuard {
   }
 
   private static void checkStatement(Session session, String sql) {
-    JsonNode tree = parseQueries(session, removeExplain(sql));
+    JsonNode tree = parseQueries(session, shortenLists(session.splitTokens(removeExplain(sql))));
     if (tree.path("error").asBoolean()) {
       throw tree.path("error_type").asText().equals("parser")
           ? FoldlakeException.invalidArgument("%s", tree.path("error_message").asText())
@@ -120,6 +122,34 @@ final class StatementGuard {
           "statement_count=%d; expected 1", tree.path("statements").size());
     }
     checkSources(tree, getCatalogViewNames(session));
+  }
+
+  /**
+   * Keeps one of the constants with which an IN list starts. The tree takes about 1 KB for each.
+   */
+  private static String shortenLists(List<String> tokens) {
+    var text = new StringBuilder();
+    int index = 0;
+    while (index < tokens.size()) {
+      boolean startsList =
+          index > 0 && isToken(tokens, index - 1, "IN") && isToken(tokens, index, "(");
+      text.append(tokens.get(index++));
+      while (startsList
+          && isConstant(tokens, index)
+          && isToken(tokens, index + 1, ",")
+          && isConstant(tokens, index + 2)) {
+        index += 2;
+      }
+    }
+    return text.toString();
+  }
+
+  private static boolean isToken(List<String> tokens, int index, String text) {
+    return index < tokens.size() && tokens.get(index).strip().equalsIgnoreCase(text);
+  }
+
+  private static boolean isConstant(List<String> tokens, int index) {
+    return index < tokens.size() && CONSTANT_TOKEN.matcher(tokens.get(index)).matches();
   }
 
   static String removeExplain(String sql) {
@@ -134,14 +164,22 @@ final class StatementGuard {
   /** A tree that {@code skipsEmpty} fields is smaller, but DuckDB cannot read it back. */
   static JsonNode parseQueries(Session session, String sql, boolean skipsEmpty) {
     try {
-      return MAPPER.readTree(
-          session
-              .readTextRows(
-                  "SELECT json_serialize_sql(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
-                      .formatted(skipsEmpty),
-                  List.of(new QueryParameter("VARCHAR", sql)))
-              .getFirst()
-              .getFirst());
+      JsonNode tree =
+          MAPPER.readTree(
+              session
+                  .readTextRows(
+                      "SELECT json_serialize_sql(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
+                          .formatted(skipsEmpty),
+                      List.of(new QueryParameter("VARCHAR", sql)))
+                  .getFirst()
+                  .getFirst());
+      String errorType = tree.path("error_type").asText();
+      String errorMessage = tree.path("error_message").asText();
+      if (!errorType.equals("parser")
+          && ALLOCATION_ERROR.matcher(errorType + errorMessage).find()) {
+        throw SqlLimits.createMemoryError(errorMessage);
+      }
+      return tree;
     } catch (JsonProcessingException e) {
       throw FoldlakeException.limitExceeded(
           "the statement is too complex: %s", e.getOriginalMessage());

@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.RootAllocator;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The guards and limits, on statements that read no table. */
 @Timeout(120)
@@ -45,6 +48,8 @@ class SqlEngineTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
 
   private final SystemScheduler scheduler = new SystemScheduler();
+
+  private final AtomicLong unreservedDiskBytes = new AtomicLong(1L << 40);
 
   @TempDir private Path spillDirectory;
 
@@ -95,7 +100,8 @@ class SqlEngineTest {
     return new SqlEngine(
         null,
         scheduler,
-        new SqlLimits(budget, spillDirectory, maxRunningCount, 1, timeout, memory));
+        new SqlLimits(
+            budget, spillDirectory, maxRunningCount, 1, timeout, memory, unreservedDiskBytes::get));
   }
 
   private static List<String> runQuery(SqlEngine engine, String sql, QueryParameter... parameters) {
@@ -395,5 +401,93 @@ class SqlEngineTest {
           .containsExactly("false");
     }
     assertions.assertAll();
+  }
+
+  @Test
+  void endsQueryOfIdleClientWhenAnotherWaits() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      var sink = new CollectingSink();
+      sink.readiness = new CompletableFuture<>();
+      var stalled = engine.executeQuery(null, "FROM range(1000000000000)", List.of(), sink);
+      CompletableFuture.anyOf(sink.firstBatch, stalled).join();
+      assertThat(runQuery(engine, "SELECT 1")).containsExactly("1");
+      assertThatThrownBy(() -> Futures.join(stalled)).hasMessageStartingWith("TEMPORARILY_REFUSED");
+    }
+  }
+
+  @Test
+  void keepsSpillFilesOutOfTheDiskReserve() {
+    String sql = "SELECT range FROM range(6000000) ORDER BY hash(range)";
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      var sink = new CollectingSink();
+      sink.readiness = new CompletableFuture<>();
+      var spilled = engine.executeQuery(null, sql, List.of(), sink);
+      CompletableFuture.anyOf(sink.firstBatch, spilled).join();
+      unreservedDiskBytes.set(-1);
+      assertThatThrownBy(() -> Futures.join(spilled)).hasMessageContaining("reserve");
+      assertThat(runQuery(engine, "SELECT count(DISTINCT range % 9) FROM range(30000000)"))
+          .containsExactly("9");
+      for (long freeBytes : List.of(0L, 2L << 20)) {
+        unreservedDiskBytes.set(freeBytes);
+        assertThatThrownBy(() -> runQuery(engine, sql)).hasMessageStartingWith("LIMIT_EXCEEDED");
+      }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void leavesMemoryToTheQueryAfterLongList() {
+    try (SqlEngine engine = createEngine(new ProcessMemory(() -> 0, 600 << 20))) {
+      String keys =
+          IntStream.range(0, 45_000)
+              .mapToObj(key -> Integer.toString(17 * key))
+              .collect(Collectors.joining(","));
+      assertThat(runQuery(engine, "SELECT count(*) FROM range(100) WHERE range IN (" + keys + ")"))
+          .containsExactly("6");
+      assertThat(runQuery(engine, "SELECT count(DISTINCT range) FROM range(2000000)"))
+          .containsExactly("2000000");
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void repeatsQueriesThatFailForTheMemoryOfAnother() {
+    try (SqlEngine engine = createEngine(2, LONG_TIMEOUT, new ProcessMemory(() -> 0, 500 << 20))) {
+      CompletableFuture<?> oversized =
+          engine.executeQuery(
+              null,
+              "SELECT max(hash(repeat('x', 900000) || range)) FROM range(2048)",
+              List.of(),
+              new CollectingSink());
+      do {
+        assertThat(runQuery(engine, "SELECT count(DISTINCT range) FROM range(2000000)"))
+            .containsExactly("2000000");
+      } while (!oversized.isDone());
+      assertThatThrownBy(() -> Futures.join(oversized)).hasMessageStartingWith("LIMIT_EXCEEDED");
+      assertThat(runQuery(engine, "SELECT count(DISTINCT range) FROM range(2000000)"))
+          .containsExactly("2000000");
+    }
+  }
+
+  /** The kill stands for the exit of a process in which an allocation of the JVM has failed. */
+  @Test
+  @ExpectedToFail(
+      value = "K25: a query that has sent rows ends with the process",
+      withExceptions = FoldlakeException.class)
+  void finishesPartlySentResultAfterTheProcessEnds() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      var sink = new CollectingSink();
+      sink.readiness = new CompletableFuture<>();
+      var running = engine.executeQuery(null, "FROM range(5000000)", List.of(), sink);
+      CompletableFuture.anyOf(sink.firstBatch, running).join();
+      listChildProcesses()
+          .forEach(child -> {
+            child.destroy();
+            child.onExit().join();
+          });
+      sink.readiness.complete(null);
+      Futures.join(running);
+      assertThat(sink.values).hasSize(5_000_000);
+    }
   }
 }

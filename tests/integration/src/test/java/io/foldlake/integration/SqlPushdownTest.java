@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares queries on a cluster with the same queries on a plain DuckDB table of the same rows. */
 @Timeout(300)
@@ -604,5 +605,35 @@ class SqlPushdownTest {
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(16);
     compareResults("FROM $T WHERE id = 17 AND region = lpad('orth', 5, 'n')");
     assertThat(getCounter("sql_looked_up_keys") - keyCountBefore).isEqualTo(17);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "OTHER-8: a lookup returns whole rows",
+      withExceptions = AssertionError.class)
+  void looksUpOnlyTheUsedColumns() throws SQLException {
+    // A gateway reads the files itself when an owner is slow, which must not decide the outcome.
+    for (int index = 0; index < 20; index++) {
+      assertThat(measureLookupBytes("id")).isLessThan(measureLookupBytes("*") * 9 / 10);
+    }
+  }
+
+  private long measureLookupBytes(String columns) throws SQLException {
+    String keys =
+        IntStream.range(0, 500).mapToObj(key -> "" + 3 * key).collect(Collectors.joining(","));
+    long bytesBefore = getTransportBytes();
+    digestResult(
+        actual,
+        "SELECT %s FROM %s WHERE region = 'north' AND id IN (%s)".formatted(columns, TABLE, keys));
+
+    return getTransportBytes() - bytesBefore;
+  }
+
+  private long getTransportBytes() {
+    return client.describeNodes().stream()
+        .flatMap(node -> node.counters().entrySet().stream())
+        .filter(counter -> counter.getKey().matches("transport_\\w+_received_bytes"))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 }

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SqlRewriteTest {
-  private static final int QUERY_COUNT = Integer.getInteger("foldlake.queryCount", 80);
+  private static final int QUERY_COUNT = Integer.getInteger("foldlake.queryCount", 120);
   private static final String PLAIN_SOURCE = "(FROM shipments OFFSET 0) s";
 
   /** Expressions of columns, and constants of several types that they can be compared with. */
@@ -145,6 +145,9 @@ class SqlRewriteTest {
 
   private String generatePredicate() {
     Operands operands = pickElement(OPERANDS);
+    // The first two are plain columns, whose filters the owners evaluate.
+    List<String> columns =
+        random.nextBoolean() ? operands.columns().subList(0, 2) : operands.columns();
     return pickElement(
             List.of(
                 "%s BETWEEN (%s) AND (%s)",
@@ -154,7 +157,7 @@ class SqlRewriteTest {
                 "%1$s > %2$s AND %1$s <= %3$s",
                 "%1$s = %2$s OR %3$s < %1$s"))
         .formatted(
-            pickElement(operands.columns()),
+            pickElement(columns),
             pickElement(operands.constants()),
             pickElement(operands.constants()));
   }

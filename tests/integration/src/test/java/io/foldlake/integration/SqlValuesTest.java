@@ -569,4 +569,17 @@ class SqlValuesTest {
     assertThat(runQuery("SUMMARIZE SELECT i8, i16 FROM numbers")).hasSize(2);
     assertThat(runQuery("EXPLAIN FROM numbers WHERE i8 = ?", 1)).isNotEmpty();
   }
+
+  @Test
+  void refusesSnapshotIdThatDroppedTableCanHaveIssued() throws SQLException {
+    List<Field> fields = List.of(Field.nullable("id", new ArrowType.Int(32, true)));
+    createTable("recreated", fields, List.of(1));
+    client.openTable("recreated").dropTable();
+    createTable("recreated", fields, List.of(2));
+    assertThatThrownBy(() -> runQuery("FROM at_snapshot('recreated', 1)"))
+        .hasStackTraceContaining("TABLE_NOT_FOUND");
+    String tableId = client.openTable("recreated").getTableId();
+    assertThat(runQuery("SELECT max(id) FROM at_snapshot('recreated/" + tableId + "', ?)", 1))
+        .containsExactly("2");
+  }
 }

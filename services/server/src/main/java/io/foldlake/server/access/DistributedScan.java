@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -56,7 +57,8 @@ final class DistributedScan implements PlanResults {
       SnapshotResolver resolver,
       Supplier<List<String>> bucketOwners) {}
 
-  private record QueuedResult(RowBatch rows, CompletableFuture<Void> removal) {}
+  /** {@code removal} completes with true if the rows are taken, and with false if discarded. */
+  private record QueuedResult(RowBatch rows, CompletableFuture<Boolean> removal) {}
 
   private final ServerContext context;
   private final Scheduler scheduler;
@@ -66,6 +68,8 @@ final class DistributedScan implements PlanResults {
   private final Queue<QueuedResult> results = new ArrayDeque<>();
   private CompletableFuture<Void> change = new CompletableFuture<>();
   private int runningStreamCount;
+  private final Deque<Stream> pausedStreams = new ArrayDeque<>();
+  private volatile boolean readsAhead = true;
 
   /** Ends all streams. */
   private volatile @Nullable RuntimeException failure;
@@ -104,7 +108,7 @@ final class DistributedScan implements PlanResults {
     synchronized (this) {
       runningStreamCount = streams.size();
     }
-    streams.forEach(stream -> scheduler.execute(WorkClass.BULK, stream::readResults));
+    streams.forEach(stream -> scheduler.execute(WorkClass.BULK, () -> stream.readResults(false)));
   }
 
   private long getRowCount(int bucket) {
@@ -125,11 +129,16 @@ final class DistributedScan implements PlanResults {
         checkNotFailed();
         QueuedResult result = results.poll();
         if (result != null) {
-          result.removal().complete(null);
+          result.removal().complete(true);
           return result.rows();
         }
         if (runningStreamCount == 0) {
-          return null;
+          Stream stream = pausedStreams.poll();
+          if (stream == null) {
+            return null;
+          }
+          runningStreamCount++;
+          scheduler.execute(WorkClass.BULK, () -> stream.readResults(true));
         }
         awaited = change;
       }
@@ -155,9 +164,15 @@ final class DistributedScan implements PlanResults {
     if (failure == null) {
       failure = cause;
     }
-    results.forEach(result -> result.removal().complete(null));
-    results.clear();
+    stopReadAhead();
     signalChange();
+  }
+
+  @Override
+  public synchronized void stopReadAhead() {
+    readsAhead = false;
+    results.forEach(result -> result.removal().complete(false));
+    results.clear();
   }
 
   @Override
@@ -165,15 +180,18 @@ final class DistributedScan implements PlanResults {
     failScan(new CancellationException("the scan is closed"));
   }
 
-  /** Returns when a caller has taken {@code rows}. */
-  private void deliverRows(RowBatch rows) {
+  /** Returns true when a caller has taken {@code rows}, or false when they are discarded. */
+  private boolean deliverRows(RowBatch rows, boolean isAwaited) {
     var result = new QueuedResult(rows, new CompletableFuture<>());
     synchronized (this) {
       checkNotFailed();
+      if (!readsAhead && !isAwaited) {
+        return false;
+      }
       results.add(result);
       signalChange();
     }
-    Futures.join(result.removal());
+    return Futures.join(result.removal());
   }
 
   /** The results of some buckets, which one task requests one after another. */
@@ -184,18 +202,32 @@ final class DistributedScan implements PlanResults {
     private int failureCount;
     private ScanPosition position = ScanPosition.START;
 
+    /** Whether the stream was resumed for one result, which has not been taken. */
+    private boolean isAwaited;
+
     Stream(String nodeId, BitSet bucketSet) {
       this.nodeId = nodeId;
       buckets = BucketVersions.describeBuckets(target.head(), target.snapshot(), bucketSet);
     }
 
-    void readResults() {
+    private boolean hasMoreRows() {
+      return position.bucketIndex() < buckets.buckets().length;
+    }
+
+    void readResults(boolean isResumed) {
       try {
+        isAwaited = isResumed;
         long expectedBytes = 0;
-        while (position.bucketIndex() < buckets.buckets().length) {
+        while (hasMoreRows() && (readsAhead || isAwaited)) {
           expectedBytes = readResult(expectedBytes);
         }
+        if (hasMoreRows()) {
+          closeCursor();
+        }
         synchronized (DistributedScan.this) {
+          if (hasMoreRows()) {
+            pausedStreams.push(this);
+          }
           runningStreamCount--;
           signalChange();
         }
@@ -217,10 +249,14 @@ final class DistributedScan implements PlanResults {
       }
       try {
         ReadResponse response = callNode(Math.max(expectedBytes, SMALL_RESULT_BYTES));
-        position = response.end();
         if (response.rows().rowCount() > 0) {
-          deliverRows(response.rows());
-        } else if (response.withheldBytes() == 0) {
+          if (!deliverRows(response.rows(), isAwaited)) {
+            return expectedBytes;
+          }
+          isAwaited = false;
+        }
+        position = response.end();
+        if (response.rows().rowCount() == 0 && response.withheldBytes() == 0) {
           // A node that has evicted the cursor computes the same result again.
           return expectedBytes;
         }

@@ -11,6 +11,12 @@ public interface PlanResults extends AutoCloseable {
    */
   @Nullable RowBatch takeRows();
 
+  /**
+   * Discards the results that no caller has taken, and from now on requests only those that {@link
+   * #takeRows} waits for. No rows are lost.
+   */
+  void stopReadAhead();
+
   /** Stops the owners' work. */
   @Override
   void close();

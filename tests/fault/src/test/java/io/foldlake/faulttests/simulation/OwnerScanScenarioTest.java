@@ -4,11 +4,13 @@ import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.server.api.PlanResults;
 import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,10 +56,27 @@ class OwnerScanScenarioTest {
                   gateway,
                   table ->
                       scenario.simulatedTable.scanOnOwners(
-                          table, table.readHead().snapshot(), isGrouped, failOwner));
+                          table, table.readHead().snapshot(), isGrouped, _ -> failOwner.run()));
           assertThat(resultCount.get()).isGreaterThan(4);
           scenario.sleepSeconds(30);
           assertThat(rows).hasSize(600).isEqualTo(scenario.scanRows(null));
+        });
+  }
+
+  @Test
+  void readsDiscardedResultsAgain() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.growToTwoOwners();
+
+          Map<Long, String> rows =
+              scenario.callTable(
+                  scenario.findCommitter(),
+                  table ->
+                      scenario.simulatedTable.scanOnOwners(
+                          table, table.readHead().snapshot(), false, PlanResults::stopReadAhead));
+          assertThat(rows).hasSize(150).isEqualTo(scenario.scanRows(null));
         });
   }
 }

@@ -96,7 +96,7 @@ final class SimulatedReaders {
                             table,
                             reader.getSnapshot(),
                             reader.getSnapshot().getSnapshotId() % 2 == 0,
-                            () -> {})
+                            _ -> {})
                         : simulatedTable.scanRows(reader));
               }
             },

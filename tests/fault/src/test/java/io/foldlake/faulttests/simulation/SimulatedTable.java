@@ -38,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The table of a simulation, and the conversions between its batches and the history's records. */
@@ -245,7 +246,7 @@ final class SimulatedTable {
 
   /** Has the owners send all rows. A grouped plan has a group for each. */
   Map<Long, String> scanOnOwners(
-      TableHandle table, Snapshot snapshot, boolean isGrouped, Runnable afterResult) {
+      TableHandle table, Snapshot snapshot, boolean isGrouped, Consumer<PlanResults> afterResult) {
     TableSchema schema = snapshot.getDefinition().schema();
     List<ScanOutput> outputs =
         IntStream.range(0, schema.columns().size())
@@ -257,7 +258,7 @@ final class SimulatedTable {
       for (RowBatch batch; (batch = results.takeRows()) != null; ) {
         if (batch.rowCount() > 0) {
           addRows(rows, schema, batch);
-          afterResult.run();
+          afterResult.accept(results);
         }
       }
     }

@@ -1,0 +1,19 @@
+# OTHER-8: a long `IN` list was refused as a write, and failed later queries
+
+An independent test of SQL got "SQL is read-only" for 60,000 keys. After 70,000, another client's query failed on the idle node.
+
+## Cause
+
+The guard built the list's syntax tree as JSON and again in the Java heap, which counts against the limit of the SQL process and did not shrink. It reported every
+error of DuckDB's serializer, a failed allocation too, as a write.
+
+## Fix
+
+The guard checks a list with one of its constants, and a statement of over 20,000 tokens is not rewritten for the owners. A failed allocation is `LIMIT_EXCEEDED`. The process
+collects its heap after a query that has grown it.
+
+At `--memory 2g`, 80,000 keys now return their rows, with a peak of 612 MiB, and 120,000 are `LIMIT_EXCEEDED`.
+
+## Test
+
+`SqlEngineTest.leavesMemoryToTheQueryAfterLongList`.

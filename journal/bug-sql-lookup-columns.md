@@ -1,0 +1,17 @@
+# OTHER-8: a key lookup failed for columns that the query did not use (partly open)
+
+An independent test of SQL selected two small columns for 500 keys of a table with 300 KB photos, and got `LIMIT_EXCEEDED`. The same rows by a range succeeded.
+
+## Cause
+
+A lookup returns whole rows, and SQL sent 512 keys at a time.
+
+## Fix
+
+A lookup now has as many keys as make 4 MiB at the table's row size, and is divided further if it still exceeds the limit.
+
+The unused columns are still read. Leaving them out needs a projection in the owners' lookup protocol and in row files, which was not attempted.
+
+## Test
+
+`SqlMemoryTest.looksUpKeysWhoseRowsExceedTheLimitOfOneLookup`. `SqlPushdownTest.looksUpOnlyTheUsedColumns` is expected to fail.
