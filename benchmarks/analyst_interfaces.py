@@ -210,7 +210,8 @@ class Phases:
         load_ms = []
         for endpoint in self.endpoints:
             seconds, (snapshot_id, row_count) = time_call(partial(plan_scan, endpoint))
-            sql = f"SELECT count(*) FROM at_snapshot('{self.table.name}', {snapshot_id})"
+            source = f"at_snapshot('{self.table.name}/{self.table.table_id}', {snapshot_id})"
+            sql = f"SELECT count(*) FROM {source}"
             check_answer(sql, [(row_count,)], run_query(self.connection, sql))
             load_ms.append(round(seconds * 1000))
         return f"{load_ms=}"
