@@ -1,5 +1,6 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.RangeReader;
 import io.foldlake.runtime.HeapGuard;
@@ -208,6 +209,8 @@ final class BlockStore {
                 shift + blockOffsets[index],
                 shift + blockOffsets[index + 1]);
       }
+    } catch (FoldlakeException e) {
+      throw e; // A refusal of memory says nothing about the file.
     } catch (RuntimeException e) {
       throw new CorruptFileException(fileName, e);
     }
