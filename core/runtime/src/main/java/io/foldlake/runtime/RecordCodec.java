@@ -14,9 +14,11 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedInputStream;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,15 @@ public final class RecordCodec {
   public static <T> T decodeRecord(byte[] bytes, Class<T> type) {
     try {
       return MAPPER.readValue(bytes, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Consumes {@code bytes} without copying them. */
+  public static <T> T decodeRecord(ByteBuffer bytes, Class<T> type) {
+    try {
+      return MAPPER.readValue(new ByteBufferBackedInputStream(bytes), type);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,6 +10,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Backoff;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ListRequest;
 import io.foldlake.storage.StorageProtocol.ListResponse;
@@ -126,6 +127,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
   @Override
   public ByteBuffer readObject(String name) {
     ObjectRange range = reader.readRange(name, 0, MAX_OBJECT_BYTES, null);
+    HeapGuard.awaitMemory(range.objectSizeBytes());
     return readRemainder(name, 0, range.objectSizeBytes(), range.content());
   }
 

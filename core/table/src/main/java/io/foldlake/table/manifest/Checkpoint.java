@@ -32,7 +32,7 @@ record Checkpoint(
 
     static Content readFrom(MetadataInput input) {
       return new Content(
-          TableDefinition.decodeDefinition(input.readBytes()),
+          TableDefinition.decodeDefinition(input.readSlice()),
           input.readList(BucketCodec::readState));
     }
   }

@@ -65,7 +65,7 @@ record Manifest(
         input.readList(MetadataInput::readObject),
         getOptionalElement(input.readList(Checkpoint::readFrom)),
         getOptionalElement(
-            input.readList(_ -> TableDefinition.decodeDefinition(input.readBytes()))),
+            input.readList(_ -> TableDefinition.decodeDefinition(input.readSlice()))),
         input.readList(BucketCodec::readDelta),
         input.readList(_ ->
             WriterCodec.readDetails(

@@ -128,6 +128,14 @@ final class MetadataInput {
     return bytes;
   }
 
+  /** As {@link #readBytes()}, without a copy. */
+  ByteBuffer readSlice() {
+    int length = readInt();
+    ByteBuffer slice = buffer.slice(buffer.position(), length);
+    buffer.position(buffer.position() + length);
+    return slice;
+  }
+
   String readString() {
     return new String(readBytes(), StandardCharsets.UTF_8);
   }

@@ -64,10 +64,18 @@ final class SnapshotLoader {
     return snapshot;
   }
 
+  /** A decoded manifest, and its object with the size. It does not retain the stored bytes. */
+  private record StoredManifest(ObjectRef file, Manifest manifest) {}
+
+  private StoredManifest readManifest(ObjectRef file) {
+    MetadataInput input = store.readObject(file);
+    return new StoredManifest(file.withSizeBytes(input.getSizeBytes()), Manifest.readFrom(input));
+  }
+
   private LoggedSnapshot rebuildSnapshot(
       LoadingCache<Long, LoggedSnapshot> cache, ObjectRef manifestFile) {
-    MetadataInput input = store.readObject(manifestFile);
-    Manifest manifest = Manifest.readFrom(input);
+    StoredManifest stored = readManifest(manifestFile);
+    Manifest manifest = stored.manifest();
     List<ObjectRef> ancestors = manifest.ancestors();
     LoggedSnapshot cached =
         manifest.parent() == null ? null : cache.findValue(manifest.parent().id());
@@ -84,7 +92,7 @@ final class SnapshotLoader {
             .mapToLong(ObjectRef::sizeBytes)
             .sum();
     LoggedSnapshot base = Objects.requireNonNullElse(cached, initialSnapshot);
-    ObjectRef file = manifestFile.withSizeBytes(input.getSizeBytes());
+    ObjectRef file = stored.file();
     return store
         .cache()
         .loadLimit

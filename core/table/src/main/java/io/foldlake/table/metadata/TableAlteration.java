@@ -95,12 +95,19 @@ public record TableAlteration(List<ColumnChange> changes, SortedMap<String, Stri
                 .filter(column -> column.fieldId() > baseFieldId)
                 .map(ColumnDefinition::name)
                 .collect(Collectors.toSet()));
-    return new TableDefinition(
-        schema,
-        base.bucketCount(),
-        newOptions,
-        new DefinitionHistory(
-            snapshotId, base.getWriterCutoffMillis(baseTimestampMillis), List.copyOf(revisions)));
+    TableDefinition altered =
+        new TableDefinition(
+            schema,
+            base.bucketCount(),
+            newOptions,
+            new DefinitionHistory(
+                snapshotId,
+                base.getWriterCutoffMillis(baseTimestampMillis),
+                List.copyOf(revisions)));
+    if (!changes.isEmpty()) {
+      DefinitionCodec.checkSize(altered);
+    }
+    return altered;
   }
 
   private static @Nullable ColumnDefinition changeColumn(

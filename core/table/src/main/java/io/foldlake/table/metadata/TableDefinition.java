@@ -5,14 +5,11 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.TableSchema;
-import io.foldlake.runtime.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /**
@@ -28,15 +25,6 @@ public record TableDefinition(
 
   /** The limit of the strings and binary values of one row. */
   public static final int MAX_ROW_BYTES = 32 << 20;
-
-  private static final byte FORMAT_VERSION = 1;
-
-  /** The stored form, whose options keep their public names so that new ones get their defaults. */
-  private record StoredDefinition(
-      TableSchema schema,
-      int bucketCount,
-      SortedMap<String, String> options,
-      DefinitionHistory history) {}
 
   public TableDefinition {
     if (bucketCount < 1 || bucketCount > MAX_BUCKET_COUNT) {
@@ -160,25 +148,15 @@ public record TableDefinition(
 
   /** Returns the versioned encoding that the coordinator stores. */
   public byte[] encodeDefinition() {
-    byte[] body =
-        RecordCodec.encodeRecord(
-            new StoredDefinition(schema, bucketCount, options.formatOptions(), history));
-    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
+    return DefinitionCodec.encodeDefinition(this);
   }
 
   public static TableDefinition decodeDefinition(byte[] bytes) {
-    if (bytes[0] != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "table definition has format version=%d; supported version=%d"
-              .formatted(bytes[0], FORMAT_VERSION));
-    }
-    var stored =
-        RecordCodec.decodeRecord(
-            Arrays.copyOfRange(bytes, 1, bytes.length), StoredDefinition.class);
-    return new TableDefinition(
-        stored.schema(),
-        stored.bucketCount(),
-        TableOptions.parseOptions(stored.options()),
-        stored.history());
+    return decodeDefinition(ByteBuffer.wrap(bytes));
+  }
+
+  /** Consumes {@code bytes} without copying them. */
+  public static TableDefinition decodeDefinition(ByteBuffer bytes) {
+    return DefinitionCodec.decodeDefinition(bytes);
   }
 }
