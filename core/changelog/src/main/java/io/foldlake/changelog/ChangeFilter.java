@@ -61,7 +61,11 @@ public record ChangeFilter(
      * update stay together.
      */
     public RowBatch decodeNextRows(List<ColumnDefinition> columns) {
-      long absentCount = columns.stream().filter(column -> !batch.hasColumn(column)).count();
+      long absentCount =
+          columns.stream()
+              .filter(column -> !batch.hasColumn(column))
+              .mapToLong(column -> column.type().countRowSlots())
+              .sum();
       int from = decodedRowCount;
       int to =
           absentCount == 0
@@ -73,9 +77,11 @@ public record ChangeFilter(
         to++;
       }
       decodedRowCount = to;
-      return new RowBatch(
-          to - from,
-          columns.stream().map(column -> selectRows(column, from, decodedRowCount)).toList());
+      List<Column> selected =
+          columns.stream().map(column -> selectRows(column, from, decodedRowCount)).toList();
+      // A stream can wait for its client between two calls, and then holds no decoded batch.
+      decodedColumns.clear();
+      return new RowBatch(to - from, selected);
     }
 
     private Column selectRows(ColumnDefinition column, int from, int to) {

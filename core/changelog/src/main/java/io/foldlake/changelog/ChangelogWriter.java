@@ -51,6 +51,9 @@ public final class ChangelogWriter {
   private final Schema arrowSchema;
   private final long snapshotId;
 
+  /** A null struct has a slot in each field of a batch, although it has no bytes in its row. */
+  private final long minRowBytes;
+
   private final List<ByteBuffer> content = new ArrayList<>();
   private final List<ArrowBlock> blocks = new ArrayList<>();
   private final List<RowBatch> pendingParts = new ArrayList<>();
@@ -65,6 +68,8 @@ public final class ChangelogWriter {
     this.columns = ChangeColumns.appendChangeColumns(schema.columns());
     this.arrowSchema = ArrowTypes.toArrowSchema(columns, true, Map.of());
     this.snapshotId = snapshotId;
+    this.minRowBytes =
+        Long.BYTES * columns.stream().mapToLong(column -> column.type().countRowSlots() - 1L).sum();
     appendBytes(ByteBuffer.wrap(Arrays.copyOf(MAGIC, Long.BYTES)));
     appendHeader(MessageSerializer.serializeMetadata(arrowSchema, IpcOption.DEFAULT));
   }
@@ -94,14 +99,14 @@ public final class ChangelogWriter {
     changeColumns.add(new LongColumn(changeCount, snapshotIds, null));
     changeColumns.add(widenValues(commitIndexes, changeCount));
     RowBatch changes = new RowBatch(changeCount, changeColumns);
-    long totalBytes = pendingBytes + changes.getSizeBytes();
+    long totalBytes = pendingBytes + measureRows(changes, 0, changeCount);
     long batchBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_BATCH_BYTES));
     for (int from = 0, to; from < changeCount; from = to) {
       to = findBatchEnd(changes, from, batchBytes - pendingBytes);
       to += to < changeCount && kinds[to] == UPDATE_AFTER ? 1 : 0;
       countBuckets(buckets, from, to);
       pendingParts.add(changes.sliceRows(from, to));
-      pendingBytes += pendingParts.getLast().getSizeBytes();
+      pendingBytes += measureRows(changes, from, to);
       if (pendingBytes >= MIN_BATCH_BYTES && kinds[to - 1] != UPDATE_BEFORE) {
         finishBatch();
       }
@@ -160,17 +165,21 @@ public final class ChangelogWriter {
   /**
    * Returns the first row after {@code from} at which the rows reach {@code sizeBytes}, or the end.
    */
-  private static int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
+  private int findBatchEnd(RowBatch rows, int from, long sizeBytes) {
     int low = from + 1;
     for (int high = rows.rowCount(); low < high; ) {
       int middle = (low + high) >>> 1;
-      if (rows.getSizeBytes(from, middle) < sizeBytes) {
+      if (measureRows(rows, from, middle) < sizeBytes) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  private long measureRows(RowBatch rows, int from, int to) {
+    return Math.max(rows.getSizeBytes(from, to), minRowBytes * (to - from));
   }
 
   private void countBuckets(int[] buckets, int from, int to) {

@@ -86,6 +86,13 @@ public record ColumnType(
     return 1 + children.stream().mapToInt(child -> child.type().countNodes()).sum();
   }
 
+  /** Returns the number of values that even a null has in a columnar layout: one for each field. */
+  public int countRowSlots() {
+    return kind == Kind.STRUCT
+        ? 1 + children.stream().mapToInt(child -> child.type().countRowSlots()).sum()
+        : 1;
+  }
+
   /**
    * Returns the field id that other systems know a part of a nested column by.
    *

@@ -138,14 +138,19 @@ public final class NestedCodec {
       children = type.children().stream().map(child -> new TreeBuilder(child.type())).toList();
     }
 
-    /** Appends a row that is zero or has no bytes and entries, and returns its index. */
-    private int appendRow(boolean isPresent) {
-      if (rowCount == capacity) {
-        capacity = Math.multiplyExact(capacity, 2);
+    /** Makes room for {@code addedCount} rows in one step, so that a long list is not copied. */
+    private void reserveRows(int addedCount) {
+      if (addedCount > capacity - rowCount) {
+        capacity = Math.max(Math.addExact(rowCount, addedCount), capacity + capacity / 2);
         validity = Arrays.copyOf(validity, Bitmaps.getWordCount(capacity));
         longs = isLong ? Arrays.copyOf(longs, capacity) : longs;
         offsets = isLong ? offsets : Arrays.copyOf(offsets, capacity + 1);
       }
+    }
+
+    /** Appends a row that is zero or has no bytes and entries, and returns its index. */
+    private int appendRow(boolean isPresent) {
+      reserveRows(1);
       validity[rowCount >>> 6] |= (isPresent ? 1L : 0L) << rowCount;
       if (!isLong) {
         offsets[rowCount + 1] = offsets[rowCount];
@@ -171,7 +176,9 @@ public final class NestedCodec {
         }
       } else if (type.isNested()) {
         TreeBuilder entries = children.getFirst();
-        for (int count = input.getInt(); count > 0; count--) {
+        int count = input.getInt();
+        entries.reserveRows(Math.min(count, input.remaining()));
+        for (; count > 0; count--) {
           entries.readValue(input);
         }
         offsets[row + 1] = entries.rowCount;

@@ -2,6 +2,7 @@ package io.foldlake.changelog.arrow;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
 import io.foldlake.changelog.zstd.NumberCompressor;
 import io.foldlake.format.BytesColumn;
 import io.foldlake.format.Column;
@@ -33,6 +34,10 @@ public final class BatchCompressor {
   private static final int SHORT_VALUE_HASH_LOG = 10;
 
   private static final int MAX_RETAINED_COLUMN_BYTES = 1 << 20;
+
+  /** A buffer whose frame would be larger stays plain, so that it is not in memory twice. */
+  private static final int MAX_FRAME_BYTES = 8 << 20;
+
   private static final BlockingDeque<BatchCompressor> IDLE_COMPRESSORS =
       new LinkedBlockingDeque<>(8);
 
@@ -60,15 +65,16 @@ public final class BatchCompressor {
   }
 
   private EncodedColumn compressColumn(ColumnType type, Column column) {
-    int capacity = ColumnEncoder.getEncodedBytes(type, column);
+    // The result overwrites the plain buffers, which start behind the room for all prefixes.
+    int prefixBytes = 3 * Long.BYTES * type.countNodes();
+    int capacity = prefixBytes + ColumnEncoder.getEncodedBytes(type, column);
     if (plain.length < capacity) {
       plain = new byte[capacity];
-      compressed =
-          new byte
-              [Math.toIntExact(Zstd.compressBound(capacity) + NumberCompressor.MAX_OVERHEAD_BYTES)];
+      compressed = new byte[(int) Math.min(computeFrameBound(capacity), MAX_FRAME_BYTES)];
     }
-    EncodedColumn encoded = ColumnEncoder.encodeColumn(type, column, ByteBuffer.wrap(plain));
-    ByteBuffer output = ByteBuffer.wrap(compressed).order(ByteOrder.LITTLE_ENDIAN);
+    EncodedColumn encoded =
+        ColumnEncoder.encodeColumn(type, column, ByteBuffer.wrap(plain).position(prefixBytes));
+    ByteBuffer output = ByteBuffer.wrap(plain).order(ByteOrder.LITTLE_ENDIAN);
     int[] lengths = new int[encoded.bufferLengths().length];
     for (int index = 0; index < lengths.length; index++) {
       ByteBuffer input = encoded.getBuffer(index);
@@ -77,53 +83,70 @@ public final class BatchCompressor {
         continue;
       }
       int start = output.position();
-      int frameStart = start + Long.BYTES;
-      int frameEnd =
+      int frameBytes =
           length < MIN_COMPRESSED_BYTES
-              ? frameStart + length
-              : compressBuffer(type, column, index, input.arrayOffset(), length, frameStart);
-      if (frameEnd - frameStart < length) {
-        output.putLong(length).position(frameEnd);
+              ? length
+              : compressBuffer(type, column, index, input.arrayOffset(), length);
+      if (frameBytes < length) {
+        output.putLong(length).put(compressed, 0, frameBytes);
       } else {
-        output.putLong(BufferCompression.NOT_COMPRESSED).put(input);
+        output.putLong(BufferCompression.NOT_COMPRESSED).put(plain, input.arrayOffset(), length);
       }
       lengths[index] = EncodedColumn.finishBuffer(output, start);
     }
-    return new EncodedColumn(
-        encoded.nullCount(),
-        ByteBuffer.wrap(Arrays.copyOf(compressed, output.position())),
-        lengths,
-        encoded.childNodes());
+    ByteBuffer bytes;
+    if (output.position() > Math.max(MAX_FRAME_BYTES, plain.length / 4)) {
+      bytes = output.slice(0, output.position());
+      plain = new byte[0];
+      compressed = new byte[0];
+    } else {
+      bytes = ByteBuffer.wrap(Arrays.copyOf(plain, output.position()));
+    }
+    return new EncodedColumn(encoded.nullCount(), bytes, lengths, encoded.childNodes());
+  }
+
+  private static long computeFrameBound(int length) {
+    return Zstd.compressBound(length) + NumberCompressor.MAX_OVERHEAD_BYTES;
   }
 
   /**
-   * Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the frame's end.
+   * Buffer 0 is the validity, 1 holds numbers or offsets, and 2 strings. Returns the size of the
+   * frame in {@link #compressed}, or at least {@code length} if the buffer stays plain.
    */
   private int compressBuffer(
-      ColumnType type, Column column, int bufferIndex, int from, int length, int frameStart) {
+      ColumnType type, Column column, int bufferIndex, int from, int length) {
     int rowCount = column.rowCount();
     int valueBytes = length / rowCount;
-    int frameEnd = NumberCompressor.UNSUITABLE;
-    if (bufferIndex == 1 && valueBytes >= Integer.BYTES) {
+    int frameBytes = NumberCompressor.UNSUITABLE;
+    if (bufferIndex == 1
+        && valueBytes >= Integer.BYTES
+        && computeFrameBound(length) <= compressed.length) {
       if (column instanceof LongColumn longs) {
-        frameEnd =
-            numberCompressor.compressValues(
-                longs.values(), rowCount, valueBytes, compressed, frameStart);
+        frameBytes =
+            numberCompressor.compressValues(longs.values(), rowCount, valueBytes, compressed, 0);
       } else if (!type.hasFixedLength() && !type.isNested()) {
-        frameEnd =
+        frameBytes =
             numberCompressor.compressOffsets(
-                ((BytesColumn) column).offsets(), rowCount + 1, compressed, frameStart);
+                ((BytesColumn) column).offsets(), rowCount + 1, compressed, 0);
       }
     }
-    if (frameEnd != NumberCompressor.UNSUITABLE) {
-      return frameEnd == NumberCompressor.INCOMPRESSIBLE ? frameStart + length : frameEnd;
+    if (frameBytes != NumberCompressor.UNSUITABLE) {
+      return frameBytes == NumberCompressor.INCOMPRESSIBLE ? length : frameBytes;
     }
     boolean hasShortValues = valueBytes <= MAX_SHORT_VALUE_BYTES;
-    return frameStart
-        + generalCompressor
-            .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
-            .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0)
-            .compressByteArray(
-                compressed, frameStart, compressed.length - frameStart, plain, from, length);
+    try {
+      return generalCompressor
+          .setMinMatch(hasShortValues ? SHORT_VALUE_MIN_MATCH : 0)
+          .setHashLog(hasShortValues ? SHORT_VALUE_HASH_LOG : 0)
+          .compressByteArray(compressed, 0, compressed.length, plain, from, length);
+    } catch (ZstdException e) {
+      if (e.getErrorCode() != Zstd.errDstSizeTooSmall()) {
+        throw e;
+      }
+      // A context refuses new parameters in an unfinished frame.
+      generalCompressor.reset();
+      generalCompressor.setLevel(ZSTD_LEVEL);
+      return length;
+    }
   }
 }

@@ -43,15 +43,24 @@ public final class ColumnEncoder {
     long valueBytes =
         switch (type.kind()) {
           case BOOLEAN -> bitmapBytes;
-          case INT8 -> rowCount;
-          case INT16 -> rowCount * Short.BYTES;
-          case INT32, FLOAT, DATE -> rowCount * Integer.BYTES;
-          case INT64, DOUBLE, TIMESTAMP, TIME -> rowCount * Long.BYTES;
-          case DECIMAL, UUID -> rowCount * DECIMAL_BYTES;
-          case LIST, STRUCT, MAP -> NestedEncoder.computeMaxBytes(type, (BytesColumn) column);
+          case LIST, STRUCT, MAP -> NestedEncoder.computeEncodedBytes(type, (BytesColumn) column);
           case STRING, BINARY -> column.getSizeBytes() + Long.BYTES;
+          default -> rowCount * getValueBytes(type);
         };
     return Math.toIntExact((column.validity() == null ? 0 : bitmapBytes) + valueBytes + Long.BYTES);
+  }
+
+  /** Returns the size of a value of a type that takes a fixed number of bytes. */
+  static int getValueBytes(ColumnType type) {
+    return switch (type.kind()) {
+      case INT8 -> 1;
+      case INT16 -> Short.BYTES;
+      case INT32, FLOAT, DATE -> Integer.BYTES;
+      case INT64, DOUBLE, TIMESTAMP, TIME -> Long.BYTES;
+      case DECIMAL, UUID -> DECIMAL_BYTES;
+      case BOOLEAN, STRING, BINARY, LIST, STRUCT, MAP ->
+          throw new IllegalArgumentException("kind=" + type.kind() + " has no fixed byte width");
+    };
   }
 
   /** Appends the columns of {@code rows} to {@code output} and returns a view of them. */

@@ -26,6 +26,14 @@ final class ByteWriter {
     length = 0;
   }
 
+  /** Returns the array, and continues without content in a new one. */
+  byte[] detachData() {
+    byte[] detached = data;
+    data = Bytes.allocatePadded(0);
+    length = 0;
+    return detached;
+  }
+
   /** Appends {@code count} bytes of arbitrary content and returns their offset. */
   int reserveBytes(int count) {
     int offset = length;

@@ -64,9 +64,15 @@ final class FileOutput {
 
   private void endSegment() {
     int length = bytes.getLength();
-    segments.add(
-        ByteBuffer.wrap(Arrays.copyOf(bytes.getData(), length + Bytes.PADDING_BYTES), 0, length));
     segmentOffset = getOffset();
+    // The array of a large value has grown to fit it, and a copy would double its memory.
+    boolean isExactFit =
+        length > SEGMENT_BYTES && bytes.getData().length == length + Bytes.PADDING_BYTES;
+    byte[] data =
+        isExactFit
+            ? bytes.detachData()
+            : Arrays.copyOf(bytes.getData(), length + Bytes.PADDING_BYTES);
+    segments.add(ByteBuffer.wrap(data, 0, length));
     bytes.clearContent();
   }
 }

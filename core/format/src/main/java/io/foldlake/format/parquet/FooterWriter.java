@@ -109,7 +109,7 @@ final class FooterWriter {
   void writeNestedColumn(ColumnDefinition column, BytesColumn rows) {
     nestedColumnCount++;
     for (NestedColumnWriter.Element element :
-        new NestedColumnWriter(output).writeColumn(column, rows)) {
+        new NestedColumnWriter(output, column, rows).writeColumn()) {
       nestedElements.add(element);
       if (element.chunk() != null) {
         nestedChunks.add(element.chunk());

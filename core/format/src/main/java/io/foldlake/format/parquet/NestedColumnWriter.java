@@ -27,6 +27,9 @@ final class NestedColumnWriter {
 
   private static final int PAGE_BYTES = 256 << 10;
 
+  /** A page ends with a row, unless a long list takes it to this size. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
   /**
    * An element of the Parquet schema.
    *
@@ -57,22 +60,44 @@ final class NestedColumnWriter {
   private final PageWriter pages;
   private final List<Element> elements = new ArrayList<>();
   private final ByteWriter values = new ByteWriter(0);
+  private final ColumnDefinition column;
+  private final BytesColumn rows;
   private long[] repetitionLevels = new long[64];
   private long[] definitionLevels = new long[64];
   private int levelCount;
+  private long leafLevelCount;
+  private long leafSavedBytes;
 
-  NestedColumnWriter(FileOutput output) {
+  NestedColumnWriter(FileOutput output, ColumnDefinition column, BytesColumn rows) {
+    this.column = column;
+    this.rows = rows;
     this.output = output;
     pages = new PageWriter(output, 0);
   }
 
-  /** Writes the leaves of a column, and returns its elements in depth-first order. */
-  List<Element> writeColumn(ColumnDefinition column, BytesColumn rows) {
-    elements.clear();
-    ColumnTree tree = NestedCodec.decodeValues(column.type(), rows, 0, rows.rowCount());
+  /** Writes the leaves of the column, and returns its elements in depth-first order. */
+  List<Element> writeColumn() {
+    ColumnTree tree = decodeNonEmptyRows();
     writeNode(
         List.of(column.name()), column.type(), tree, OPTIONAL, List.of(), column.fieldId(), 0);
     return List.copyOf(elements);
+  }
+
+  /** Omits the rows without bytes, each of which would have a slot in every field of a struct. */
+  private ColumnTree decodeNonEmptyRows() {
+    int[] offsets = new int[rows.rowCount() + 1];
+    int count = 0;
+    for (int row = 0; row < rows.rowCount(); row++) {
+      if (hasBytes(row)) {
+        offsets[++count] = rows.offsets()[row + 1];
+      }
+    }
+    return NestedCodec.decodeValues(
+        column.type(), new BytesColumn(count, offsets, rows.data(), null), 0, count);
+  }
+
+  private boolean hasBytes(int row) {
+    return rows.offsets()[row] < rows.offsets()[row + 1];
   }
 
   private void writeNode(
@@ -157,19 +182,25 @@ final class NestedColumnWriter {
 
   private LeafChunk writeLeaf(List<String> path, ColumnLayout layout, List<Step> steps) {
     int start = output.getOffset();
-    int rowCount = steps.getFirst().tree().rowCount();
-    long totalLevelCount = 0;
-    long savedBytes = 0;
-    for (int row = 0; row < rowCount; row++) {
-      appendLevels(layout, steps, 0, row, 0);
-      if (row == rowCount - 1
-          || values.getLength() + (long) levelCount * Long.BYTES >= PAGE_BYTES) {
-        totalLevelCount += levelCount;
-        savedBytes += writePage(layout, steps.getLast());
+    leafLevelCount = 0;
+    leafSavedBytes = 0;
+    for (int row = 0, treeRow = 0; row < rows.rowCount(); row++) {
+      if (hasBytes(row)) {
+        appendLevels(layout, steps, 0, treeRow++, 0);
+      } else {
+        // The row of a delete is present, and has nothing below it.
+        appendLevel(0, rows.isNull(row) ? 0 : 1);
+      }
+      if (row == rows.rowCount() - 1 || getPageBytes() >= PAGE_BYTES) {
+        writePage(layout, steps.getLast());
       }
     }
     return new LeafChunk(
-        path, layout, totalLevelCount, start, output.getOffset() - start, savedBytes);
+        path, layout, leafLevelCount, start, output.getOffset() - start, leafSavedBytes);
+  }
+
+  private long getPageBytes() {
+    return values.getLength() + (long) levelCount * Long.BYTES;
   }
 
   private void appendLevels(
@@ -180,9 +211,9 @@ final class NestedColumnWriter {
       return;
     }
     switch (step.tree()) {
-      case ColumnTree.Leaf(Column column) -> {
+      case ColumnTree.Leaf(Column leaf) -> {
         appendLevel(repetitionLevel, step.definitionLevel());
-        appendValue(layout, column, row);
+        appendValue(layout, leaf, row);
       }
       case ColumnTree.Branch list when step.isList() -> {
         int from = list.offsets()[row];
@@ -190,6 +221,9 @@ final class NestedColumnWriter {
           appendLevel(repetitionLevel, step.definitionLevel());
         }
         for (int entry = from; entry < list.offsets()[row + 1]; entry++) {
+          if (getPageBytes() >= MAX_PAGE_BYTES) {
+            writePage(layout, steps.getLast());
+          }
           int level = entry == from ? repetitionLevel : step.repetitionLevel() + 1;
           appendLevels(layout, steps, stepIndex + 1, entry, level);
         }
@@ -207,8 +241,8 @@ final class NestedColumnWriter {
     definitionLevels[levelCount++] = definitionLevel;
   }
 
-  private void appendValue(ColumnLayout layout, Column column, int row) {
-    switch (column) {
+  private void appendValue(ColumnLayout layout, Column leaf, int row) {
+    switch (leaf) {
       case LongColumn longs ->
           values.writeFixed(
               longs.values()[row] * layout.multiplier(), layout.physicalType().sizeBytes);
@@ -222,7 +256,7 @@ final class NestedColumnWriter {
     }
   }
 
-  private int writePage(ColumnLayout layout, Step leaf) {
+  private void writePage(ColumnLayout layout, Step leaf) {
     writeLevels(repetitionLevels, leaf.repetitionLevel());
     writeLevels(definitionLevels, leaf.definitionLevel());
     if (layout.physicalType() == PhysicalType.BOOLEAN) {
@@ -232,10 +266,10 @@ final class NestedColumnWriter {
     } else {
       pages.body.writeBytes(values.getData(), 0, values.getLength());
     }
-    int savedBytes = pages.writePlainPage(levelCount);
+    leafLevelCount += levelCount;
+    leafSavedBytes += pages.writePlainPage(levelCount);
     values.clearContent();
     levelCount = 0;
-    return savedBytes;
   }
 
   /** Writes the length of the levels, and then one bit-packed run of them. */
