@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One batch of a changelog file. Columns are found by field id. Thread-safe. */
 public final class ChangelogBatch {
+  /** Above any batch of ordinary rows. Packing reserves no memory. */
+  private static final int MAX_PACKED_COLUMN_BYTES = 8 << 20;
+
   private final EncodedBatch stored;
   private final List<ArrowField> fields;
   private final Map<Integer, Integer> columnIndexesByFieldId;
@@ -98,12 +101,21 @@ public final class ChangelogBatch {
     return new EncodedBatch(stored.rowCount(), selected, stored.isCompressed());
   }
 
-  /** Returns whether the batch has the column, compressed and large enough to be packed. */
+  /** Returns whether the batch has the column, compressed and of a size that is packed. */
   public boolean isPackable(int fieldId) {
     Integer index = columnIndexesByFieldId.get(fieldId);
     return index != null
         && stored.isCompressed()
-        && stored.columns().get(index).bytes().remaining() >= ColumnPacker.MIN_STORED_BYTES;
+        && stored.columns().get(index).bytes().remaining() >= ColumnPacker.MIN_STORED_BYTES
+        && stored.estimateDecodedBytes(index) <= MAX_PACKED_COLUMN_BYTES;
+  }
+
+  /**
+   * Returns about the size of {@link #decodeColumn}'s result, or 0 if the file lacks the column.
+   */
+  public long estimateDecodedBytes(ColumnDefinition column) {
+    Integer index = columnIndexesByFieldId.get(column.fieldId());
+    return index == null ? 0 : stored.estimateDecodedBytes(index);
   }
 
   /** Packs packable columns, and returns those that shrink, by field id and in the given order. */

@@ -6,6 +6,7 @@ import io.foldlake.changelog.arrow.EncodedBatch;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RangeReader;
+import io.foldlake.runtime.HeapGuard;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -111,6 +112,7 @@ public final class ChangelogReader {
   public ChangelogBatch readBatch(int batchIndex) {
     ArrowBlock block = blocks.get(batchIndex);
     int headerBytes = block.getMetadataLength();
+    HeapGuard.awaitMemory(block.getBodyLength());
     ByteBuffer bytes =
         readBytes(block.getOffset(), Math.toIntExact(headerBytes + block.getBodyLength()));
     try {

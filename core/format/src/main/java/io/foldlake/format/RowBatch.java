@@ -68,6 +68,10 @@ public record RowBatch(int rowCount, List<Column> columns) {
     if (sources.size() == 1) {
       return sources.getFirst().selectRows(rowIndexes, 0, rowCount);
     }
+    if (rowCount == 1) {
+      // A large row is often a batch of its own, and is then not copied.
+      return sources.get(sourceIndexes[0]).selectRows(rowIndexes, 0, 1);
+    }
     Column[][] sourceColumns = transposeBatches(sources);
     GatherPlan plan = GatherPlan.planGather(sources.size(), sourceIndexes, rowIndexes, rowCount);
     Column[] gathered = new Column[sourceColumns.length];

@@ -1,5 +1,8 @@
 package io.foldlake.runtime;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Admits large allocations by the real state of the heap. Budgets bound the memory of ordinary
  * rows, but any read can meet a row of many megabytes. The heap belongs to the process, so this
@@ -13,6 +16,14 @@ public final class HeapGuard {
   public interface Admission {
     /** Waits for room, and returns the action that ends a stream's claim. Throws BACKPRESSURE. */
     Runnable awaitMemory(long sizeBytes, boolean isStream);
+
+    /**
+     * Reserves memory for the calling thread, which runs the result to end that. Throws
+     * BACKPRESSURE.
+     */
+    default Runnable reserveMemory(long peakBytes) {
+      return () -> {};
+    }
   }
 
   private static volatile Admission admission = (_, _) -> () -> {};
@@ -40,5 +51,34 @@ public final class HeapGuard {
    */
   public static Runnable awaitStreamMemory(long sizeBytes) {
     return admission.awaitMemory(sizeBytes, true);
+  }
+
+  /**
+   * Runs {@code work}, which allocates up to {@code peakBytes} that no other budget covers. It can
+   * wait for other such work and for memory, and then throw BACKPRESSURE. So {@code work} must not
+   * wait for a task that reserves memory; a nested call on its own thread is part of it.
+   */
+  public static <T extends @Nullable Object> T callWithMemory(long peakBytes, Supplier<T> work) {
+    if (peakBytes < MIN_GUARDED_BYTES) {
+      return work.get();
+    }
+    NonBlocking.checkBlockingAllowed();
+    Runnable release = admission.reserveMemory(peakBytes);
+    try {
+      return work.get();
+    } finally {
+      release.run();
+    }
+  }
+
+  /** As {@link #callWithMemory}, without a result. */
+  public static void runWithMemory(long peakBytes, Runnable work) {
+    var _ =
+        callWithMemory(
+            peakBytes,
+            () -> {
+              work.run();
+              return true;
+            });
   }
 }

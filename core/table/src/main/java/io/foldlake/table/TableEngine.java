@@ -4,6 +4,7 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.parquet.DataFile;
+import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.compaction.CompactionBatch;
@@ -62,6 +63,7 @@ public final class TableEngine {
   private final SliceStore sliceStore;
   private final PositionStore positionStore;
   private final CompactionManager compactionManager;
+  private final ByteSemaphore lookupBudget;
   private volatile @Nullable TableDefinition canonicalDefinition;
 
   public TableEngine(String tableId, ObjectStore store, TableMemory memory, Scheduler scheduler) {
@@ -78,6 +80,7 @@ public final class TableEngine {
     objects = new TableObjects(tableId, store, scheduler);
     sliceStore = new SliceStore(objects, limits, memory.getSliceCaches());
     positionStore = new PositionStore(objects, memory.getPositionCache());
+    lookupBudget = memory.getLookupBudget();
     compactionManager = new CompactionManager(sliceStore, positionStore);
   }
 
@@ -107,9 +110,17 @@ public final class TableEngine {
   }
 
   /** The data, changes and deleted positions of one chunk. */
-  public interface PreparedChunk {}
+  public interface PreparedChunk {
+    /** Waits until the chunk's files are durable, and so no longer in memory. */
+    void awaitFiles();
+  }
 
-  private record Chunk(ChunkOutput output) implements PreparedChunk {}
+  private record Chunk(ChunkOutput output) implements PreparedChunk {
+    @Override
+    public void awaitFiles() {
+      output.uploads().awaitUploads();
+    }
+  }
 
   /**
    * The changed buckets and the changelog of one owner's part; every object that they name is
@@ -266,6 +277,11 @@ public final class TableEngine {
     PointLookup lookup =
         PointLookup.lookUpRows(sliceStore, internDefinition(definition), buckets, keyRows);
     return new LookupResult(lookup.rows(), lookup.requestIndexes());
+  }
+
+  /** Returns the node's budget for the rows of the lookups that its gateway has started. */
+  public ByteSemaphore getLookupBudget() {
+    return lookupBudget;
   }
 
   /** See {@link Tombstones#lookUpVersions}. */

@@ -2,6 +2,7 @@ package io.foldlake.table;
 
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.format.parquet.PageCache;
+import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.files.BoundedCache;
@@ -20,6 +21,7 @@ public final class TableMemory {
   private static final int POSITION_PERCENT = 6;
 
   private final long percentBytes;
+  private final ByteSemaphore lookupBudget;
   private final SliceStore.Caches sliceCaches;
   private final BoundedCache<PositionList, DeletedPositions> positions;
 
@@ -35,6 +37,7 @@ public final class TableMemory {
 
   private TableMemory(long capacityBytes, LongFunction<PageCache> pageCacheFactory) {
     percentBytes = capacityBytes / 100;
+    lookupBudget = new ByteSemaphore(capacityBytes / 8);
     sliceCaches =
         new SliceStore.Caches(
             new BoundedCache<>(RESIDENT_FILE_PERCENT * percentBytes, BoundedCache.Eviction.OLDEST),
@@ -77,5 +80,9 @@ public final class TableMemory {
 
   BoundedCache<PositionList, DeletedPositions> getPositionCache() {
     return positions;
+  }
+
+  ByteSemaphore getLookupBudget() {
+    return lookupBudget;
   }
 }

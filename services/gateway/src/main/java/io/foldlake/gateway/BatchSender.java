@@ -153,8 +153,10 @@ final class BatchSender {
     for (EncodedColumn column : batch.columns()) {
       message.put(column.bytes().duplicate());
     }
-    pool.checkCapacity(message.position());
-    call.sendMessage(new CopiedMessage(message.array(), message.position()), message.position());
+    int sizeBytes = message.position();
+    pool.runAllocation(
+        sizeBytes,
+        () -> call.sendMessage(new CopiedMessage(message.array(), sizeBytes), sizeBytes));
   }
 
   /** Returns a message up to its body, in a heap buffer with {@code extraBytes} remaining. */

@@ -10,11 +10,13 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.ChangelogCache.Entry;
 import io.foldlake.gateway.ChangelogCache.Loader;
 import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.TableHandle;
@@ -47,6 +49,9 @@ final class ChangeSource implements MessageSource {
 
   /** What a listing and a parsed segment are assumed to hold on the heap. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;
+
+  /** A converted batch is decoded, selected, encoded and copied into its message. */
+  private static final int COPY_COUNT = 4;
 
   private record ListingKey(
       String tableId, long recoveryCount, long snapshotId, FileSelection files) {}
@@ -389,7 +394,7 @@ final class ChangeSource implements MessageSource {
       boolean endsSnapshot) {
     if (unsentChanges != null) {
       NonBlocking.checkBlockingAllowed();
-      sendNextRows(unsentChanges, delivery, endsSnapshot);
+      sendNextRows(batch, unsentChanges, delivery, endsSnapshot);
       return true;
     }
     int rowCount = batch.countChanges(files.buckets());
@@ -420,13 +425,31 @@ final class ChangeSource implements MessageSource {
           encodeMetadata(delivery, endsSnapshot, batch.getRowMask()));
     } else {
       NonBlocking.checkBlockingAllowed();
-      sendNextRows(selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
+      sendNextRows(
+          batch, selection == null ? selectChanges(batch) : selection, delivery, endsSnapshot);
     }
     context.counters().sentChanges.add(rowCount);
     return true;
   }
 
   private void sendNextRows(
+      ChangelogBatch batch,
+      ChangeFilter.Selection selection,
+      Delivery delivery,
+      boolean endsSnapshot) {
+    if (commitTime != null) {
+      commitTime.loadTime(delivery.snapshotId());
+    }
+    HeapGuard.runWithMemory(
+        estimatePeakBytes(batch, columns),
+        () -> decodeAndSendRows(selection, delivery, endsSnapshot));
+  }
+
+  private static long estimatePeakBytes(ChangelogBatch batch, List<ColumnDefinition> columns) {
+    return COPY_COUNT * columns.stream().distinct().mapToLong(batch::estimateDecodedBytes).sum();
+  }
+
+  private void decodeAndSendRows(
       ChangeFilter.Selection selection, Delivery delivery, boolean endsSnapshot) {
     RowBatch rows = selection.decodeNextRows(columns);
     if (commitTime != null) {
@@ -460,10 +483,17 @@ final class ChangeSource implements MessageSource {
       isDecoding = true;
       decodedColumns.addReaders(1);
     }
-    return filter.selectChanges(
-        batch,
-        column -> decodedColumns.decodeColumn(batch, column),
-        batch.selectChanges(files.buckets()));
+    List<ColumnDefinition> examinedColumns =
+        skipsUnchangedUpdates
+            ? filter.listUsedColumns()
+            : filter.filters().stream().map(ColumnFilter::column).toList();
+    return HeapGuard.callWithMemory(
+        estimatePeakBytes(batch, examinedColumns),
+        () ->
+            filter.selectChanges(
+                batch,
+                column -> decodedColumns.decodeColumn(batch, column),
+                batch.selectChanges(files.buckets())));
   }
 
   private void releaseDelivery(Delivery delivery) {

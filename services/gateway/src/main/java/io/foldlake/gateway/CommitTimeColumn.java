@@ -21,12 +21,18 @@ final class CommitTimeColumn {
     this.table = table;
   }
 
-  RowBatch appendColumn(RowBatch rows, long snapshotId) {
-    NonBlocking.checkBlockingAllowed();
+  /** Reads the time of a snapshot, after which appending it waits for nothing. */
+  void loadTime(long snapshotId) {
     if (snapshotId != lastSnapshotId) {
+      NonBlocking.checkBlockingAllowed();
       lastTimeMillis = CommitTimes.getCommitMillis(table, snapshotId);
       lastSnapshotId = snapshotId;
     }
+  }
+
+  RowBatch appendColumn(RowBatch rows, long snapshotId) {
+    NonBlocking.checkBlockingAllowed();
+    loadTime(snapshotId);
     return ChangeColumns.insertCommitTime(rows, rows.columns().size(), lastTimeMillis);
   }
 

@@ -40,7 +40,7 @@ final class DecodedColumnCache {
   /** Blocks while another reader decodes the column. */
   Column decodeColumn(ChangelogBatch batch, ColumnDefinition column) {
     LoadingCache<Key, Column> shared = columns;
-    return shared == null
+    return shared == null || batch.estimateDecodedBytes(column) > maxBytes
         ? batch.decodeColumn(column)
         : shared.getValue(new Key(batch, column), () -> batch.decodeColumn(column));
   }

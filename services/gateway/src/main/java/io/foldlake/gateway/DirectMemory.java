@@ -53,6 +53,9 @@ final class DirectMemory {
   /** What can be allocated before the next measurement, which visits each chunk. */
   private final AtomicLong unmeasuredBytes = new AtomicLong();
 
+  /** The allocations that were admitted and may not have happened yet. */
+  private final AtomicLong reservedBytes = new AtomicLong();
+
   DirectMemory(long limitBytes, int maxArenaCount) {
     this.limitBytes = limitBytes;
     long spareBytes =
@@ -137,14 +140,36 @@ final class DirectMemory {
 
   /** Returns an empty buffer of fixed capacity. Throws BACKPRESSURE. */
   ByteBuf allocateBuffer(int sizeBytes) {
-    checkCapacity(sizeBytes);
-    return allocator.directBuffer(sizeBytes, sizeBytes);
+    reserveCapacity(sizeBytes);
+    try {
+      return allocator.directBuffer(sizeBytes, sizeBytes);
+    } finally {
+      reservedBytes.addAndGet(-sizeBytes);
+    }
   }
 
-  /** Throws BACKPRESSURE if there is no memory for a message of {@code sizeBytes}. */
-  void checkCapacity(int sizeBytes) {
-    checkOverflow(
-        sizeBytes, sizeBytes > InboundMemory.GUARANTEED_BYTES ? 0 : SMALL_MESSAGE_RESERVE_BYTES);
+  /** Runs {@code allocation}, which takes {@code sizeBytes} from the pool. Throws BACKPRESSURE. */
+  void runAllocation(int sizeBytes, Runnable allocation) {
+    reserveCapacity(sizeBytes);
+    try {
+      allocation.run();
+    } finally {
+      reservedBytes.addAndGet(-sizeBytes);
+    }
+  }
+
+  private void reserveCapacity(int sizeBytes) {
+    long totalBytes = reservedBytes.addAndGet(sizeBytes);
+    try {
+      if (sizeBytes > InboundMemory.GUARANTEED_BYTES) {
+        checkOverflow(totalBytes, 0);
+      } else {
+        checkOverflow(sizeBytes, SMALL_MESSAGE_RESERVE_BYTES);
+      }
+    } catch (FoldlakeException e) {
+      reservedBytes.addAndGet(-sizeBytes);
+      throw e;
+    }
   }
 
   /** Throws BACKPRESSURE if {@link #getOverflowBytes} is above {@code maxOverflowBytes}. */

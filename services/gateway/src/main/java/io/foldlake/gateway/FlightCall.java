@@ -54,6 +54,10 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   private volatile boolean isProcessing;
   private final AtomicLong sentBytes = new AtomicLong();
   private boolean hasSentHeaders;
+
+  /** Whether the listener found the call not ready, and so depends on the next {@link #onReady}. */
+  private boolean awaitsReadiness;
+
   private int requestedCount;
   private int prefetchCount = 1;
 
@@ -122,12 +126,33 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
   }
 
   StallMonitor.CallActivity getActivity() {
+    int unsentBytes = measureUnsentBytes();
     return new StallMonitor.CallActivity(
-        memory.getArrivedBytes() + sentBytes.get(),
-        isProcessing || (call.isReady() && getListener().hasUnansweredRequests()),
-        !call.isReady(),
+        memory.getArrivedBytes() + sentBytes.get() - unsentBytes,
+        isProcessing || (unsentBytes < SEND_BUFFER_BYTES && getListener().hasUnansweredRequests()),
+        unsentBytes > 0,
         listener == null || memory.hasPartialMessage() || getListener().hasUncommittedRows(),
         memory.getHeldBytes() > InboundMemory.GUARANTEED_BYTES);
+  }
+
+  /**
+   * Returns the queued output, rounded down to small messages, up to the send buffer. gRPC only
+   * compares it with a threshold, so this searches by lowering that. A lowered threshold can
+   * suppress {@link #onReady}, and is therefore not used while that is awaited.
+   */
+  private synchronized int measureUnsentBytes() {
+    if (!call.isReady()) {
+      return SEND_BUFFER_BYTES;
+    }
+    int unsentBytes = 0;
+    if (!awaitsReadiness) {
+      for (int step = SEND_BUFFER_BYTES / 2; step >= SMALL_MESSAGE_BYTES; step /= 2) {
+        call.setOnReadyThreshold(unsentBytes + step);
+        unsentBytes += call.isReady() ? 0 : step;
+      }
+      call.setOnReadyThreshold(SEND_BUFFER_BYTES);
+    }
+    return unsentBytes;
   }
 
   /** Sets the class in which the following messages are counted. */
@@ -144,8 +169,10 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
     return listener == null ? null : table;
   }
 
-  boolean isReady() {
-    return call.isReady();
+  synchronized boolean isReady() {
+    boolean isReady = call.isReady();
+    awaitsReadiness |= !isReady;
+    return isReady;
   }
 
   boolean isClosed() {
@@ -317,6 +344,9 @@ final class FlightCall extends ServerCall.Listener<InputStream> {
 
   @Override
   public void onReady() {
+    synchronized (this) {
+      awaitsReadiness = false;
+    }
     notifyListener(CallListener::onReady);
     requestMessages();
   }

@@ -10,6 +10,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.owner.TaskQueue;
 import io.foldlake.table.metadata.TableDefinition;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -41,7 +42,20 @@ final class FlightRouter {
         }
       };
 
+  /**
+   * One snapshot wakes every change stream, and each that converts a batch takes a thread and
+   * memory.
+   */
+  private static final int STREAM_TASK_COUNT =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().maxMemory() >> 26,
+              2L * Runtime.getRuntime().availableProcessors()),
+          4,
+          256);
+
   private final GatewayContext context;
+  private final TaskQueue streamTasks;
   private final FlightSqlService sql;
   private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
   private final ServerServiceDefinition.Builder service =
@@ -50,6 +64,7 @@ final class FlightRouter {
   FlightRouter(GatewayContext context, FlightSqlService sql) {
     this.context = context;
     this.sql = sql;
+    streamTasks = new TaskQueue(context.scheduler()::execute, STREAM_TASK_COUNT, Long.MAX_VALUE);
     addMethod(
         FlightServiceGrpc.getGetFlightInfoMethod(),
         ErrorCode.TEMPORARILY_REFUSED,
@@ -131,7 +146,9 @@ final class FlightRouter {
         OperationRights.authorizeChoice(request, "scan", "changes").equals("scan")
             ? new StreamPump(call, new ScanSource(context, call, request))
             : new StreamPump(
-                call, new ChangeSource(context, call, request), context.scheduler()::execute);
+                call,
+                new ChangeSource(context, call, request),
+                task -> streamTasks.addTask(task, 0));
     pump.wakeUp();
     return pump;
   }

@@ -3,6 +3,7 @@ package io.foldlake.gateway;
 import io.foldlake.changelog.arrow.ArrowArray;
 import io.foldlake.changelog.arrow.ArrowField;
 import io.foldlake.changelog.arrow.ColumnDecoder;
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Bitmaps;
 import io.foldlake.format.BytesColumn;
@@ -23,6 +24,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -44,6 +48,16 @@ final class RowDecoder {
 
   /** What dictionaries and views can add to a message in one batch of several rows. */
   private static final int MAX_EXPANDED_BYTES = 4 << 20;
+
+  /**
+   * Bounds the rows of the process that are much larger than their messages, which no call accounts
+   * for, from their decoding until they are staged.
+   */
+  private static final Semaphore EXPANDED_ROW_PERMITS =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / 16 / MAX_ROW_BYTES, 1, 1024), true);
+
+  private static final int EXPANDED_ROW_TIMEOUT_SECONDS = 5;
 
   private static final ColumnDefinition OPERATION =
       new ColumnDefinition(0, "_op", ColumnType.of(ColumnType.Kind.STRING), false);
@@ -251,26 +265,70 @@ final class RowDecoder {
     for (int from = 0; from < rows.rowCount(); ) {
       rowCount = Math.min(rowCount, rows.rowCount() - from);
       HeapGuard.awaitMemory(rowBytes * rowCount);
-      ChangeBatch changes = decodeRange(rows.arrays(), from, rowCount);
-      if (changes != null) {
-        if (changes.rows().rowCount() > 0) {
-          consumer.accept(changes);
-        }
-        from += rowCount;
-        rowCount = Math.min(maxRowCount, 2 * rowCount);
-      } else if (rowCount > 1) {
+      int maxBytes =
+          hasIndirectValues
+              ? Math.clamp(messageBytes + MAX_EXPANDED_BYTES, 0, MAX_ROW_BYTES)
+              : MAX_ROW_BYTES;
+      ChangeBatch changes = decodeRange(rows.arrays(), from, rowCount, maxBytes);
+      if (changes == null && rowCount > 1) {
         rowCount /= 2;
-      } else {
-        throw FoldlakeException.limitExceeded(
-            "row=%d of a record batch exceeds max_row_bytes=%d", from, MAX_ROW_BYTES);
+        continue;
       }
+      if (changes == null && maxBytes < MAX_ROW_BYTES) {
+        decodeExpandedRow(rows.arrays(), from, consumer);
+      } else {
+        emitChanges(changes, from, consumer);
+      }
+      from += rowCount;
+      rowCount = Math.min(maxRowCount, 2 * rowCount);
+    }
+  }
+
+  /** Decodes one row that is much larger than its message, as a list of small numbers is. */
+  private void decodeExpandedRow(List<ArrowArray> arrays, int row, Consumer<ChangeBatch> consumer) {
+    acquireExpandedRowPermit();
+    try {
+      // The Arrow values, their tree and the encoded row.
+      ChangeBatch changes =
+          HeapGuard.<@Nullable ChangeBatch>callWithMemory(
+              3L * MAX_ROW_BYTES, () -> decodeRange(arrays, row, 1, MAX_ROW_BYTES));
+      emitChanges(changes, row, consumer);
+    } finally {
+      EXPANDED_ROW_PERMITS.release();
+    }
+  }
+
+  private static void acquireExpandedRowPermit() {
+    try {
+      if (!EXPANDED_ROW_PERMITS.tryAcquire(EXPANDED_ROW_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new FoldlakeException(
+            ErrorCode.BACKPRESSURE,
+            "the gateway's memory for decoding large rows stayed full for timeout=%d s"
+                .formatted(EXPANDED_ROW_TIMEOUT_SECONDS));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("the gateway is stopping");
+    }
+  }
+
+  /** {@code changes} is null if the row {@code from} is too large. */
+  private static void emitChanges(
+      @Nullable ChangeBatch changes, int from, Consumer<ChangeBatch> consumer) {
+    if (changes == null) {
+      throw FoldlakeException.limitExceeded(
+          "row=%d of a record batch exceeds max_row_bytes=%d", from, MAX_ROW_BYTES);
+    }
+    if (changes.rows().rowCount() > 0) {
+      consumer.accept(changes);
     }
   }
 
   /**
    * Returns the changes in a range of rows, or null if their values are too large for one batch.
    */
-  private @Nullable ChangeBatch decodeRange(List<ArrowArray> arrays, int from, int rowCount) {
+  private @Nullable ChangeBatch decodeRange(
+      List<ArrowArray> arrays, int from, int rowCount, int maxBytes) {
     RowOperations operations = RowOperations.createUpserts(rowCount);
     Binding operationBinding = bindings[bindings.length - 1];
     if (operationBinding != null) {
@@ -288,10 +346,7 @@ final class RowDecoder {
     long[] keyRows = operations.getAppliedRows();
     long[] valueRows = operations.getUpsertRows();
     List<Column> columns = new ArrayList<>(schema.columns().size());
-    int remainingBytes =
-        hasIndirectValues && rowCount > 1
-            ? Math.clamp(messageBytes + MAX_EXPANDED_BYTES, 0, MAX_ROW_BYTES)
-            : MAX_ROW_BYTES;
+    int remainingBytes = maxBytes;
     for (ColumnDefinition definition : schema.columns()) {
       Binding binding = bindings[columns.size()];
       long[] usedRows = requiredColumns.get(columns.size()) ? keyRows : valueRows;

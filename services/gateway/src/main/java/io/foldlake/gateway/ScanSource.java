@@ -16,6 +16,7 @@ import io.foldlake.table.metadata.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +36,11 @@ final class ScanSource implements MessageSource {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final int READ_AHEAD_BYTES = 2 << 20;
 
+  /**
+   * Three copies of this fill the share of all scans. Large rows make a scan read fewer buckets.
+   */
+  private static final long MAX_SCAN_BYTES = Runtime.getRuntime().maxMemory() / 9;
+
   /** Batches below this size are concatenated, since each message has a fixed cost. */
   private static final int SMALL_BATCH_BYTES = 128 << 10;
 
@@ -50,6 +56,7 @@ final class ScanSource implements MessageSource {
   private final List<ColumnFilter> filters;
   private final Iterator<Integer> unstartedBuckets;
   private final BitSet matchingBuckets;
+  private final int parallelBucketCount;
   private final boolean isOrdered;
   private final boolean scansDeletedKeys;
   private final SnapshotReader snapshot;
@@ -97,13 +104,18 @@ final class ScanSource implements MessageSource {
       var buckets = request.getBuckets(definition.bucketCount());
       this.unstartedBuckets = buckets.iterator();
       this.matchingBuckets = KeyFilters.findBuckets(definition, filters);
+      List<Long> readAheadBytes =
+          buckets.stream()
+              .filter(matchingBuckets::get)
+              .map(this::estimateReadAheadBytes)
+              .sorted(Comparator.reverseOrder())
+              .toList();
+      long maxBucketBytes = readAheadBytes.isEmpty() ? 0 : readAheadBytes.getFirst();
+      this.parallelBucketCount =
+          Math.clamp(MAX_SCAN_BYTES / Math.max(1, maxBucketBytes), 1, PARALLEL_BUCKET_COUNT);
       memoryRelease =
           HeapGuard.awaitStreamMemory(
-              buckets.stream()
-                  .filter(matchingBuckets::get)
-                  .limit(PARALLEL_BUCKET_COUNT)
-                  .mapToLong(this::estimateReadAheadBytes)
-                  .sum());
+              readAheadBytes.stream().limit(parallelBucketCount).mapToLong(Long::longValue).sum());
       Map<String, String> metadata =
           Map.of(
               "snapshot_id",
@@ -153,7 +165,7 @@ final class ScanSource implements MessageSource {
 
   @Override
   public @Nullable CompletableFuture<?> sendNext() {
-    while (pending.size() < PARALLEL_BUCKET_COUNT && unstartedBuckets.hasNext()) {
+    while (pending.size() < parallelBucketCount && unstartedBuckets.hasNext()) {
       int bucket = unstartedBuckets.next();
       pending.addLast(
           matchingBuckets.get(bucket)

@@ -32,7 +32,7 @@ final class StallMonitor {
    *
    * @param transferredBytes received and sent since the call began
    * @param isProcessing whether the gateway, and not the client, is the one that is waited for
-   * @param isOutputBlocked whether the client has not read a full send buffer
+   * @param isOutputBlocked whether the client has not read all but a small part of the output
    * @param hasPartialInput whether a request, a message or a commit is incomplete
    */
   record CallActivity(

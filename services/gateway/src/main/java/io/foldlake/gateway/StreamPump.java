@@ -34,8 +34,8 @@ final class StreamPump implements CallListener {
   }
 
   /**
-   * The source moves to {@code blockingExecutor} when it reaches {@link
-   * NonBlocking#checkBlockingAllowed}, and that step is repeated.
+   * A step that reaches {@link NonBlocking#checkBlockingAllowed} is repeated on {@code
+   * blockingExecutor}. Each such step is a task of its own, so that streams take turns there.
    */
   StreamPump(FlightCall call, MessageSource source, @Nullable Executor blockingExecutor) {
     this.call = call;
@@ -45,7 +45,7 @@ final class StreamPump implements CallListener {
 
   void wakeUp() {
     if (wakeUpCount.getAndIncrement() == 0) {
-      handleWakeUps(blockingExecutor);
+      handleWakeUps(blockingExecutor == null);
     }
   }
 
@@ -59,14 +59,15 @@ final class StreamPump implements CallListener {
     wakeUp();
   }
 
-  /** {@code executor} is null if the current thread can run every step. */
-  private void handleWakeUps(@Nullable Executor executor) {
+  /** {@code canBlock} says whether the current thread can run the next step in any case. */
+  private void handleWakeUps(boolean canBlock) {
     int handledCount = 1;
     do {
-      if (!sendMessages(executor == null)) {
-        requireNonNull(executor).execute(() -> handleWakeUps(null));
+      if (!sendMessages(canBlock)) {
+        requireNonNull(blockingExecutor).execute(() -> handleWakeUps(true));
         return;
       }
+      canBlock = blockingExecutor == null;
       if (call.isClosed() && !isSourceClosed) {
         isSourceClosed = true;
         source.close();
@@ -83,6 +84,7 @@ final class StreamPump implements CallListener {
         if (step == null) {
           return false;
         }
+        canBlock = blockingExecutor == null;
         CompletableFuture<?> next = step.next();
         if (next == null) {
           call.finishCall();

@@ -2,6 +2,7 @@ package io.foldlake.node;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.Scheduler;
 import java.time.Duration;
@@ -9,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -41,6 +44,12 @@ final class HeapGovernor implements HeapGuard.Admission {
    */
   private static final int UNCONDITIONAL_HEAP_DIVISOR = 24;
 
+  /** Reservations share this part of the heap. A larger one is the only one while it lasts. */
+  private static final int RESERVATION_HEAP_DIVISOR = 6;
+
+  /** A request that competes with no other can use the reserve, except this share of the heap. */
+  private static final int MIN_FREE_HEAP_DIVISOR = 8;
+
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
@@ -62,6 +71,8 @@ final class HeapGovernor implements HeapGuard.Admission {
   private final DoubleConsumer cacheResizer;
   private final ArrayDeque<Grant> grants = new ArrayDeque<>();
   private final List<Grant> openStreams = new ArrayList<>();
+  private final ByteSemaphore reservationBudget;
+  private final Map<Thread, Long> reservedBytesByThread = new ConcurrentHashMap<>();
   private double cacheFraction = 1;
   private long lastResizeNanos;
   private long lastCollectionNanos;
@@ -71,6 +82,7 @@ final class HeapGovernor implements HeapGuard.Admission {
     this.heap = heap;
     this.scheduler = scheduler;
     this.cacheResizer = cacheResizer;
+    reservationBudget = new ByteSemaphore(heap.getCapacityBytes() / RESERVATION_HEAP_DIVISOR);
     lastCollectionNanos = scheduler.getNanoTime() - COLLECTION_INTERVAL_NANOS;
   }
 
@@ -92,9 +104,55 @@ final class HeapGovernor implements HeapGuard.Admission {
 
   @Override
   public Runnable awaitMemory(long sizeBytes, boolean isStream) {
-    long startNanos = scheduler.getNanoTime();
+    if (COPY_COUNT * sizeBytes <= reservedBytesByThread.getOrDefault(Thread.currentThread(), -1L)) {
+      return () -> {};
+    }
     // The largest request must be able to pass on an otherwise empty heap.
-    long neededBytes = Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3);
+    long neededBytes =
+        Math.max(sizeBytes, Math.min(COPY_COUNT * sizeBytes, heap.getCapacityBytes() / 3));
+    return awaitGrant(
+        isStream ? Math.min(neededBytes, heap.getCapacityBytes() / 3) : neededBytes, isStream);
+  }
+
+  @Override
+  public Runnable reserveMemory(long peakBytes) {
+    Thread thread = Thread.currentThread();
+    if (reservedBytesByThread.containsKey(thread)) {
+      return () -> {};
+    }
+    if (peakBytes > heap.getCapacityBytes() - getMinFreeBytes()) {
+      throw createRefusal(peakBytes);
+    }
+    Runnable budgetRelease = reservationBudget.acquireBytes(peakBytes);
+    try {
+      Runnable grantRelease =
+          isLargeReservation(peakBytes) ? awaitGrant(peakBytes, false) : () -> {};
+      reservedBytesByThread.put(thread, peakBytes);
+      grantRelease.run();
+    } catch (RuntimeException e) {
+      budgetRelease.run();
+      throw e;
+    }
+    return () -> {
+      reservedBytesByThread.remove(thread);
+      budgetRelease.run();
+    };
+  }
+
+  /** Smaller reservations come from the reserve, so that they force no collection. */
+  private boolean isLargeReservation(long peakBytes) {
+    return peakBytes > heap.getCapacityBytes() / RESERVATION_HEAP_DIVISOR / 2;
+  }
+
+  private FoldlakeException createRefusal(long neededBytes) {
+    return new FoldlakeException(
+        ErrorCode.BACKPRESSURE,
+        "the node's heap of capacity_bytes=%d has no room for size_bytes=%d; retry with fewer concurrent scans or requests for large rows, or raise --memory"
+            .formatted(heap.getCapacityBytes(), neededBytes));
+  }
+
+  private Runnable awaitGrant(long neededBytes, boolean isStream) {
+    long startNanos = scheduler.getNanoTime();
     while (true) {
       Grant grant =
           new Grant(
@@ -105,13 +163,13 @@ final class HeapGovernor implements HeapGuard.Admission {
         return () -> removeGrant(grant);
       }
       if (scheduler.getNanoTime() - startNanos > ADMISSION_TIMEOUT.toNanos()) {
-        throw new FoldlakeException(
-            ErrorCode.BACKPRESSURE,
-            "the node's heap of capacity_bytes=%d had no room for size_bytes=%d within timeout=%d ms; retry with fewer concurrent scans or requests for large rows"
-                .formatted(heap.getCapacityBytes(), sizeBytes, ADMISSION_TIMEOUT.toMillis()));
+        throw createRefusal(neededBytes);
       }
-      if (shouldCollect(neededBytes)) {
+      if (shouldCollect(grant)) {
         heap.collectGarbage();
+        if (shrinkCachesFor(grant)) {
+          heap.collectGarbage();
+        }
       } else {
         scheduler.sleep(RETRY_INTERVAL);
       }
@@ -122,7 +180,7 @@ final class HeapGovernor implements HeapGuard.Admission {
     long nowNanos = scheduler.getNanoTime();
     grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
     // A stream's memory rises and falls, so streams also have a fixed share of the heap.
-    if (requested.sizeBytes + sumBytes(grants) > getSpareBytes()
+    if (!hasRoom(requested, sumBytes(grants))
         || (requested.isStream
             && requested.sizeBytes + sumBytes(openStreams) > heap.getCapacityBytes() / 3)) {
       return false;
@@ -144,22 +202,49 @@ final class HeapGovernor implements HeapGuard.Admission {
   }
 
   /** Garbage stays while every task waits, since only allocation starts a collection. */
-  private synchronized boolean shouldCollect(long neededBytes) {
+  private synchronized boolean shouldCollect(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
-    if (neededBytes <= getSpareBytes()
-        || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
+    if (hasRoom(requested, 0) || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
       return false;
     }
     lastCollectionNanos = nowNanos;
     return true;
   }
 
-  private long getSpareBytes() {
+  /** Follows a collection. Returns whether the caches gave up memory that the request lacks. */
+  private synchronized boolean shrinkCachesFor(Grant requested) {
+    if (hasRoom(requested, 0) || cacheFraction <= MIN_CACHE_FRACTION) {
+      return false;
+    }
+    setCacheFraction(cacheFraction / 2);
+    return true;
+  }
+
+  private boolean hasRoom(Grant requested, long grantedBytes) {
     long capacityBytes = heap.getCapacityBytes();
-    return Math.max(
-        capacityBytes / UNCONDITIONAL_HEAP_DIVISOR,
-        capacityBytes
-            - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES)
-            - heap.getTenuredBytes());
+    long freeBytes = capacityBytes - heap.getTenuredBytes();
+    long reservedBytes =
+        reservedBytesByThread.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(Thread.currentThread()))
+            .mapToLong(Map.Entry::getValue)
+            .filter(this::isLargeReservation)
+            .sum();
+    long spareBytes =
+        Math.max(
+            capacityBytes / UNCONDITIONAL_HEAP_DIVISOR,
+            freeBytes
+                - reservedBytes
+                - Math.clamp(capacityBytes / 4, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES));
+    // A scan's grant is for its reads, so it does not compete with one.
+    boolean isAlone =
+        reservedBytes == 0
+            && grants.stream().allMatch(grant -> grant.isStream && !requested.isStream);
+    return requested.sizeBytes + grantedBytes <= spareBytes
+        || (isAlone
+            && freeBytes >= Math.max(capacityBytes / 2, requested.sizeBytes + getMinFreeBytes()));
+  }
+
+  private long getMinFreeBytes() {
+    return heap.getCapacityBytes() / MIN_FREE_HEAP_DIVISOR;
   }
 }

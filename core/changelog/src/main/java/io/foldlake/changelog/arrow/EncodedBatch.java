@@ -2,6 +2,7 @@ package io.foldlake.changelog.arrow;
 
 import com.google.flatbuffers.FlatBufferBuilder;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -61,6 +62,23 @@ public record EncodedBatch(int rowCount, List<EncodedColumn> columns, boolean is
       bodyBytes = Math.addExact(bodyBytes, column.bytes().remaining());
     }
     return bodyBytes;
+  }
+
+  /** Returns about the heap that one column takes once it is decoded, without decoding it. */
+  public long estimateDecodedBytes(int columnIndex) {
+    EncodedColumn column = columns.get(columnIndex);
+    ByteBuffer bytes = column.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    long plainBytes = 0;
+    int offset = 0;
+    for (int length : column.bufferLengths()) {
+      plainBytes += isCompressed && length > 0 ? Math.max(length, bytes.getLong(offset)) : length;
+      offset += EncodedColumn.padLength(length);
+    }
+    long valueCount = rowCount;
+    for (int index = 0; index < column.childNodes().length; index += 2) {
+      valueCount += column.childNodes()[index];
+    }
+    return Math.max(plainBytes, Long.BYTES * valueCount);
   }
 
   /** Returns the decompressed buffers of one column, which is of the given field. */

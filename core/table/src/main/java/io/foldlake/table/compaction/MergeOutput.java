@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.SliceWriter;
@@ -96,7 +97,7 @@ final class MergeOutput {
   /** Writes the pending rows and forgets all sources. */
   void flushRows() {
     List<SortedRun> currentOlderRuns = olderRuns.get();
-    List<RowBatch> batches = sources.stream().map(source -> source.batch().rows()).toList();
+    List<RowBatch> batches = loadUsedSources();
     BitSet tombstones = dropUnneededTombstones(batches, currentOlderRuns);
     if (rowCount > 0) {
       recordPositions(tombstones);
@@ -114,6 +115,18 @@ final class MergeOutput {
     rowCount = 0;
     pendingBytes = 0;
     retiredBytes = 0;
+  }
+
+  /** Returns the rows of each source, or none of them for a source without a pending row. */
+  private List<RowBatch> loadUsedSources() {
+    boolean[] isUsed = new boolean[sources.size()];
+    for (int index = 0; index < rowCount; index++) {
+      isUsed[sourceIndexes[index]] = true;
+    }
+    RowBatch empty = new RowBatchBuilder(schema.columns()).buildBatch();
+    return IntStream.range(0, isUsed.length)
+        .mapToObj(index -> isUsed[index] ? sources.get(index).batch().loadRows() : empty)
+        .toList();
   }
 
   /** Returns the positions of the copied tombstones among all rows written. */

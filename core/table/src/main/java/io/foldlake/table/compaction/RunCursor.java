@@ -77,6 +77,6 @@ final class RunCursor {
         requireNonNull(input).mapping(),
         rows,
         rowCount,
-        (int) (batch.rows().getSizeBytes(batch.from(), batch.to()) / batchRowCount));
+        (int) (batch.sizeBytes() / batchRowCount));
   }
 }

@@ -4,8 +4,10 @@ import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.RowReader;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.metadata.Slice;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +18,22 @@ public final class SliceReader {
   /**
    * Rows of the slice with their keys, of which {@code [from, to)} belong to the batch. Row {@code
    * i} is row {@code firstRow + i} of the slice.
+   *
+   * @param rowLoader returns the rows; for large ones, each call reads them
+   * @param sizeBytes about the size of the rows {@code [from, to)}
    */
   public record Batch(
-      int firstRow, RowBatch rows, KeyColumn keys, BitSet tombstones, int from, int to) {}
+      int firstRow,
+      Supplier<RowBatch> rowLoader,
+      long sizeBytes,
+      KeyColumn keys,
+      BitSet tombstones,
+      int from,
+      int to) {
+    public RowBatch loadRows() {
+      return rowLoader.get();
+    }
+  }
 
   private final SliceStore store;
   private final TableSchema schema;
@@ -37,13 +52,17 @@ public final class SliceReader {
     if (nextRow == slice.rowCount()) {
       return null;
     }
+    // A merge has a reader for each run, and cannot hold a large row of each.
+    long meanRowBytes = slice.decodedBytes() / slice.rowCount();
+    boolean hasLargeRows = meanRowBytes > store.getLimits().getBatchBytes();
     if (reader == null) {
       ResidentFile resident = store.findResidentFile(schema, slice);
       if (resident != null) {
         nextRow = slice.rowCount();
         return new Batch(
             -slice.firstRow(),
-            resident.getRows(),
+            resident::getRows,
+            resident.getRows().getSizeBytes(slice.firstRow(), slice.firstRow() + slice.rowCount()),
             resident.getKeys(),
             resident.getTombstones(),
             slice.firstRow(),
@@ -52,7 +71,10 @@ public final class SliceReader {
       reader =
           store
               .openFile(slice.file())
-              .createReader(schema.columns(), slice.firstRow() + slice.rowCount(), false);
+              .createReader(
+                  hasLargeRows ? schema.getKeyColumns() : schema.columns(),
+                  slice.firstRow() + slice.rowCount(),
+                  false);
     }
     int firstRow = nextRow;
     nextRow = Math.min(slice.rowCount(), firstRow + store.getBatchRowCount(schema, slice));
@@ -61,10 +83,22 @@ public final class SliceReader {
     RowBatch rows = reader.readRows(fromRow, toRow);
     return new Batch(
         firstRow,
-        rows,
-        KeyColumn.encodeKeys(schema, rows.selectColumns(schema.keyIndexes())),
+        hasLargeRows ? () -> readLargeRows(fromRow, toRow, meanRowBytes) : () -> rows,
+        hasLargeRows ? meanRowBytes : rows.getSizeBytes(),
+        KeyColumn.encodeKeys(schema, hasLargeRows ? rows : rows.selectColumns(schema.keyIndexes())),
         reader.readTombstones(fromRow, toRow),
         0,
         rows.rowCount());
+  }
+
+  private RowBatch readLargeRows(int fromRow, int toRow, long sizeBytes) {
+    // The stored page, the decompressed one and the row.
+    return HeapGuard.callWithMemory(
+        3 * sizeBytes,
+        () ->
+            store
+                .openFile(slice.file())
+                .createReader(schema.columns(), toRow, false)
+                .readRows(fromRow, toRow));
   }
 }

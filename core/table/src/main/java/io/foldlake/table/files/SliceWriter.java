@@ -6,6 +6,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFileWriter;
 import io.foldlake.format.parquet.EncodedFile;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.TableDefinition;
@@ -50,11 +51,15 @@ public final class SliceWriter {
 
     /** Appends the rows {@code [from, to)}. Consecutive ranges of one batch are not copied. */
     public void appendRows(ChangeBatch rows, int from, int to) {
+      long sizeBytes = rows.rows().getSizeBytes(from, to);
+      if (isOversized(pendingBytes + sizeBytes)) {
+        flushFile();
+      }
       if (openSlice == null) {
         openSlice = new PendingSlice(this);
         pendingSlices.add(openSlice);
       }
-      long sizeBytes = rows.rows().getSizeBytes(from, to);
+
       openSlice.rowCount += to - from;
       openSlice.decodedBytes += sizeBytes;
       pendingBytes += sizeBytes;
@@ -118,10 +123,20 @@ public final class SliceWriter {
       return;
     }
     List<ChangeBatch> batches = pendingRanges.stream().map(RowRange::sliceChanges).toList();
+    // A page or the decoded nested values, their compressed form, and the file.
+    HeapGuard.runWithMemory(
+        isOversized(pendingBytes) ? 3 * pendingBytes : 0, () -> writeFile(batches));
+  }
+
+  /** Returns whether a file exceeds what the budgets of merges and chunks assume. */
+  private boolean isOversized(long fileBytes) {
+    return fileBytes > store.getLimits().sliceBytes() * 3 / 2;
+  }
+
+  private void writeFile(List<ChangeBatch> pendingBatches) {
     boolean isResident = pendingSlices.stream().allMatch(slice -> slice.segment.isResident);
-    if (isResident) {
-      batches = List.of(concatenateBatches(batches));
-    }
+    List<ChangeBatch> batches =
+        isResident ? List.of(concatenateBatches(pendingBatches)) : pendingBatches;
     EncodedFile encoded = DataFileWriter.writeFile(schema, batches, versionIndex);
     TableObjects.Upload upload =
         store

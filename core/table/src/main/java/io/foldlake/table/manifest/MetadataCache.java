@@ -1,5 +1,6 @@
 package io.foldlake.table.manifest;
 
+import io.foldlake.runtime.ByteSemaphore;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -2,11 +2,13 @@ package io.foldlake.table.prepare;
 
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.format.TableSchema;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
+import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.FetchedRows;
 import io.foldlake.table.read.SliceMatches;
 import io.foldlake.table.read.SortedKeys;
@@ -32,7 +34,12 @@ final class ChangelogPart {
   private final TableSchema schema;
   private final long snapshotId;
   private final long epoch;
+  private final SortedChanges incoming;
   private final SortedKeys keys;
+
+  /** Whether a new row can take values from the old one, and so be as large. */
+  private final boolean copiesOldValues;
+
   private final List<ChangelogFile> files = new ArrayList<>();
   private final UploadQueue uploads = new UploadQueue();
   private ChangelogWriter writer;
@@ -40,55 +47,110 @@ final class ChangelogPart {
   private int nextKey;
   private int changeCount;
   private long oldRowBytes;
+  private int maxStepKeyCount;
+  private int stepKeyCount;
+
+  /** A size that the old rows of a step were found to reach, in spite of their estimate. */
+  private long measuredBytes;
 
   ChangelogPart(
       SliceStore store,
-      TableSchema schema,
+      TableDefinition definition,
       long snapshotId,
       long epoch,
-      SortedKeys keys,
+      SortedChanges incoming,
       int fromKey) {
     this.store = store;
-    this.schema = schema;
+    schema = definition.schema();
+    copiesOldValues = definition.options().merge().allowsOmittedColumns();
     this.snapshotId = snapshotId;
     this.epoch = epoch;
-    this.keys = keys;
+    this.incoming = incoming;
+    keys = incoming.keys();
     writer = new ChangelogWriter(schema, snapshotId);
     fileFromKey = fromKey;
     nextKey = fromKey;
   }
 
-  /** Resolves the keys up to {@code toKey}. The last file stays open until {@link #flushFile}. */
+  /**
+   * Resolves the keys up to {@code toKey}. The chunk's budget covers old rows of about the size of
+   * the incoming ones, and their last file stays open until {@link #flushFile}. Larger ones reserve
+   * memory for each file, until it is durable.
+   */
   void resolveKeys(int toKey, List<SliceMatches> matches, StepResolver resolver) {
     SizeLimits limits = store.getLimits();
     // Steps of equal size give batches of equal size, and no short one at the end.
     int keyCount = toKey - nextKey;
-    int maxStepKeyCount =
+    maxStepKeyCount =
         Math.ceilDiv(
             keyCount, Math.max(1, Math.ceilDiv(keyCount, limits.getChangelogBatchKeyCount())));
-    int stepKeyCount = maxStepKeyCount;
-    while (nextKey < toKey) {
-      int endKey = Math.min(toKey, nextKey + stepKeyCount);
-      FetchedRows oldRows =
-          FetchedRows.fetchRows(
-              store, schema, matches, nextKey, endKey, limits.getChangelogBytes());
-      int stepChangeCount =
-          oldRows == null ? STEP_TOO_LARGE : resolver.resolveKeys(oldRows, writer);
-      if (oldRows == null || stepChangeCount == STEP_TOO_LARGE) {
-        stepKeyCount = Math.max(1, (endKey - nextKey) / 4);
-        continue;
-      }
-      if (oldRows.sizeBytes() < limits.getChangelogBytes() / 4) {
-        stepKeyCount = Math.min(maxStepKeyCount, 2 * stepKeyCount);
-      }
-      changeCount += stepChangeCount;
-      oldRowBytes += oldRows.sizeBytes();
-      nextKey = endKey;
-      if (oldRowBytes >= limits.getChangelogBytes()) {
-        flushFile();
-        writer = new ChangelogWriter(schema, snapshotId);
-      }
+    stepKeyCount = maxStepKeyCount;
+    int fromRow = keys.groupStarts()[nextKey];
+    int toRow = keys.groupStarts()[toKey];
+    long incomingBytes = incoming.rows().rows().getSizeBytes(fromRow, toRow);
+    // A row that a later one replaces can also be a before-image.
+    long newImageBytes =
+        incomingBytes + incomingBytes / Math.max(1, toRow - fromRow) * (toRow - fromRow - keyCount);
+    long coveredBytes =
+        Math.min(2 * incomingBytes + limits.getBatchBytes(), limits.getChangelogBytes());
+    if (incomingBytes <= limits.getChangelogBytes() / 2
+        && FetchedRows.estimateRows(schema, matches, nextKey, toKey).totalBytes() <= coveredBytes) {
+      resolveSteps(toKey, matches, resolver, coveredBytes);
     }
+    while (nextKey < toKey) {
+      FetchedRows.Estimate estimate = FetchedRows.estimateRows(schema, matches, nextKey, toKey);
+      long allowedBytes =
+          Math.max(
+              Math.max(estimate.maxRowBytes(), measuredBytes),
+              Math.min(estimate.totalBytes() + limits.getBatchBytes(), limits.getChangelogBytes()));
+      long copiedBytes = copiesOldValues ? allowedBytes : 0;
+      // The old and merged rows, and both images gathered, encoded and in the file.
+      HeapGuard.runWithMemory(
+          allowedBytes + copiedBytes + 3 * (allowedBytes + Math.max(newImageBytes, copiedBytes)),
+          () -> {
+            resolveSteps(toKey, matches, resolver, allowedBytes);
+            flushFile();
+            uploads.awaitUploads();
+          });
+    }
+  }
+
+  /** Stops early once the file exceeds {@code allowedBytes} of old rows, or a step needs more. */
+  private void resolveSteps(
+      int toKey, List<SliceMatches> matches, StepResolver resolver, long allowedBytes) {
+    boolean isWithinMemory = true;
+    while (isWithinMemory && nextKey < toKey && oldRowBytes <= allowedBytes) {
+      isWithinMemory =
+          resolveStep(Math.min(toKey, nextKey + stepKeyCount), matches, resolver, allowedBytes);
+    }
+  }
+
+  /**
+   * Resolves the keys up to {@code endKey}, or shortens the step. Returns false if it needs more
+   * memory.
+   */
+  private boolean resolveStep(
+      int endKey, List<SliceMatches> matches, StepResolver resolver, long allowedBytes) {
+    long maxBytes = store.getLimits().getChangelogBytes();
+    FetchedRows oldRows =
+        FetchedRows.fetchRows(
+            store, schema, matches, nextKey, endKey, Math.min(allowedBytes, maxBytes));
+    if (oldRows == null ? allowedBytes < maxBytes : oldRows.sizeBytes() > allowedBytes) {
+      measuredBytes = oldRows == null ? maxBytes : oldRows.sizeBytes();
+      return false;
+    }
+    int stepChangeCount = oldRows == null ? STEP_TOO_LARGE : resolver.resolveKeys(oldRows, writer);
+    if (oldRows == null || stepChangeCount == STEP_TOO_LARGE) {
+      stepKeyCount = Math.max(1, (endKey - nextKey) / 4);
+      return true;
+    }
+    if (oldRows.sizeBytes() < maxBytes / 4) {
+      stepKeyCount = Math.min(maxStepKeyCount, 2 * stepKeyCount);
+    }
+    changeCount += stepChangeCount;
+    oldRowBytes += oldRows.sizeBytes();
+    nextKey = endKey;
+    return true;
   }
 
   void flushFile() {
@@ -106,6 +168,7 @@ final class ChangelogPart {
                       epoch,
                       writer.finishFile()));
       files.add(ChangelogFile.of(file, writer.getBuckets(), changeCount));
+      writer = new ChangelogWriter(schema, snapshotId);
     }
     fileFromKey = nextKey;
     changeCount = 0;

@@ -25,6 +25,7 @@ public final class ChunkPreparer {
   private final SliceStore store;
   private final TableDefinition definition;
   private final TableSchema schema;
+  private final SortedChanges incoming;
   private final ChangeBatch source;
   private final long epoch;
   private final SortedMap<Integer, BucketState> buckets;
@@ -47,6 +48,7 @@ public final class ChunkPreparer {
     this.buckets = buckets;
     this.definition = definition;
     schema = definition.schema();
+    this.incoming = incoming;
     source = incoming.rows();
     keys = incoming.keys();
     resolver = new ChangeResolver(incoming, false);
@@ -66,7 +68,7 @@ public final class ChunkPreparer {
         index -> {
           parts[index] =
               new ChangelogPart(
-                  store, schema, snapshotId, epoch, keys, getPartStart(index, partCount));
+                  store, definition, snapshotId, epoch, incoming, getPartStart(index, partCount));
           parts[index].resolveKeys(
               getPartStart(index + 1, partCount), allMatches, resolver::resolveKeys);
         });

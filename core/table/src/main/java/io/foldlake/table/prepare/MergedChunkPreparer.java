@@ -90,8 +90,7 @@ public final class MergedChunkPreparer {
     boolean isResident =
         estimateNewRowBytes(allMatches)
             <= keys.getBucketCount() * store.getMaxResidentRunBytes(buckets.size());
-    ChangelogPart changelog =
-        new ChangelogPart(store, definition.schema(), snapshotId, epoch, keys, 0);
+    ChangelogPart changelog = new ChangelogPart(store, definition, snapshotId, epoch, incoming, 0);
     changelog.resolveKeys(
         keys.getKeyCount(),
         allMatches,

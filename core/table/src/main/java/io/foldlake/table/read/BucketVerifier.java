@@ -143,7 +143,7 @@ public final class BucketVerifier {
     }
 
     boolean readRow() {
-      while (batch == null || nextRow == batch.rows().rowCount()) {
+      while (batch == null || nextRow == batch.to()) {
         batch = reader == null ? null : reader.readBatch();
         nextRow = 0;
         if (batch != null) {
@@ -196,6 +196,7 @@ public final class BucketVerifier {
      * each key.
      */
     private void verifyBatch(Slice source, SliceReader.Batch rows) {
+      var _ = rows.loadRows(); // Reading the values verifies them.
       KeyColumn keys = rows.keys();
       long[] hashes = keys.computeHashes();
       tombstoneCount += rows.tombstones().cardinality();

@@ -7,11 +7,13 @@ import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.files.ResidentFile;
 import io.foldlake.table.files.SliceStore;
+import io.foldlake.table.metadata.Slice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,34 @@ public record FetchedRows(
 
   private record Read(SliceMatches matches, int from, int to, int sourceIndex) {}
 
+  /** The size of rows and of the largest of them, if each has the mean size of its slice. */
+  public record Estimate(long totalBytes, long maxRowBytes) {}
+
+  /** Estimates the current rows of the keys {@code [fromKey, toKey)} without reading them. */
+  public static Estimate estimateRows(
+      TableSchema schema, List<SliceMatches> allMatches, int fromKey, int toKey) {
+    long totalBytes = 0;
+    long maxRowBytes = 0;
+    for (SliceMatches matches : allMatches) {
+      int rowCount =
+          findFirstIndex(matches.keyIndexes(), toKey)
+              - findFirstIndex(matches.keyIndexes(), fromKey);
+      if (rowCount > 0) {
+        long rowBytes = estimateRowBytes(schema, matches.slice());
+        totalBytes += rowBytes * rowCount;
+        maxRowBytes = Math.max(maxRowBytes, rowBytes);
+      }
+    }
+    return new Estimate(totalBytes, maxRowBytes);
+  }
+
+  /** Columns that were added after the slice was written take memory too. */
+  private static long estimateRowBytes(TableSchema schema, Slice slice) {
+    return Math.max(
+        (long) Integer.BYTES * schema.columns().size(),
+        Math.ceilDiv(slice.decodedBytes(), slice.rowCount()));
+  }
+
   /** Returns the rows, or null if there are several keys and their rows exceed {@code maxBytes}. */
   public static @Nullable FetchedRows fetchRows(
       SliceStore store,
@@ -53,6 +83,7 @@ public record FetchedRows(
     RowBatch[] sources = new RowBatch[allMatches.size()];
     int sourceCount = 0;
     List<Read> reads = new ArrayList<>();
+    List<Read> largeReads = new ArrayList<>();
     IdentityHashMap<ResidentFile, Integer> sharedIndexes = new IdentityHashMap<>();
     long estimatedBytes = 0;
     for (SliceMatches matches : allMatches) {
@@ -71,7 +102,10 @@ public record FetchedRows(
         sources[sourceIndex] = requireNonNull(resident).getRows();
         estimatedBytes += matches.slice().decodedBytes() * (to - from) / matches.slice().rowCount();
       } else {
-        reads.add(new Read(matches, from, to, sourceCount++));
+        boolean isLarge =
+            estimateRowBytes(schema, matches.slice()) * (to - from)
+                > store.getLimits().getBatchBytes();
+        (isLarge ? largeReads : reads).add(new Read(matches, from, to, sourceCount++));
       }
       int firstRow = matches.slice().firstRow();
       for (int index = from; index < to; index++) {
@@ -81,16 +115,18 @@ public record FetchedRows(
       }
     }
     AtomicLong sizeBytes = new AtomicLong(estimatedBytes);
-    ParallelLoop.runIterations(
-        store.getScheduler(),
-        reads.size(),
-        index -> {
+    Consumer<Read> reader =
+        read -> {
           if (sizeBytes.get() <= byteLimit) {
-            RowBatch rows = readRows(store, schema, reads.get(index));
-            sources[reads.get(index).sourceIndex()] = rows;
+            RowBatch rows = readRows(store, schema, read);
+            sources[read.sourceIndex()] = rows;
             sizeBytes.addAndGet(rows.getSizeBytes());
           }
-        });
+        };
+    // One at a time, so that they pass the limit by at most one read, within the caller's memory.
+    largeReads.forEach(reader);
+    ParallelLoop.runIterations(
+        store.getScheduler(), reads.size(), index -> reader.accept(reads.get(index)));
     return sizeBytes.get() > byteLimit
         ? null
         : new FetchedRows(

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a lookup found, in request order, and for each the index of its key in the request.
@@ -22,6 +23,11 @@ import java.util.function.IntFunction;
 public record PointLookup(RowBatch rows, int[] requestIndexes) {
   /** The most that one result holds, in multiples of the slice size: 128 MiB by default. */
   private static final int MAX_RESULT_SLICE_COUNT = 4;
+
+  /** The pages, the fetched rows and the result. */
+  private static final int COPY_COUNT = 3;
+
+  private static final long MIN_EXPECTED_BYTES = 1 << 20;
 
   /** Looks up {@code keyRows}, the key columns in key order, in which a key can repeat. */
   public static PointLookup lookUpRows(
@@ -37,12 +43,38 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
       return new PointLookup(new RowBatchBuilder(schema.columns()).buildBatch(), new int[0]);
     }
     long maxBytes = MAX_RESULT_SLICE_COUNT * store.getLimits().sliceBytes();
+    long estimatedBytes =
+        FetchedRows.estimateRows(schema, matches, 0, keys.getKeyCount()).totalBytes();
+    // Rows that exceed the estimate are dropped, and read again with more memory.
+    for (long expectedBytes = estimatedBytes + estimatedBytes / 8 + MIN_EXPECTED_BYTES;
+        ;
+        expectedBytes *= 4) {
+      long limitBytes = Math.min(expectedBytes, maxBytes);
+      PointLookup lookup =
+          HeapGuard.<@Nullable PointLookup>callWithMemory(
+              COPY_COUNT * limitBytes, () -> readRows(store, schema, keys, matches, limitBytes));
+      if (lookup != null) {
+        return lookup;
+      }
+      if (limitBytes == maxBytes) {
+        throw createLimitError(keyRows.rowCount(), maxBytes);
+      }
+    }
+  }
+
+  /** Returns null if there are several rows and they exceed {@code maxBytes}. */
+  private static @Nullable PointLookup readRows(
+      SliceStore store,
+      TableSchema schema,
+      SortedKeys keys,
+      List<SliceMatches> matches,
+      long maxBytes) {
     FetchedRows fetched =
         FetchedRows.fetchRows(store, schema, matches, 0, keys.getKeyCount(), maxBytes);
     if (fetched == null) {
-      throw createLimitError(keyRows.rowCount(), maxBytes);
+      return null;
     }
-    int[] keyIndexes = new int[keyRows.rowCount()];
+    int[] keyIndexes = new int[keys.groupStarts()[keys.getKeyCount()]];
     long sizeBytes = fetched.sizeBytes();
     for (int key = 0; key < keys.getKeyCount(); key++) {
       int from = keys.groupStarts()[key];
@@ -56,7 +88,7 @@ public record PointLookup(RowBatch rows, int[] requestIndexes) {
                 * computeRowBytes(
                     fetched.sources().get(fetched.sourceIndexes()[key]), fetched.rowIndexes()[key]);
         if (sizeBytes > maxBytes) {
-          throw createLimitError(keyRows.rowCount(), maxBytes);
+          return null;
         }
       }
     }

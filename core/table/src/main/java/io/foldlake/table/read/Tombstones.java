@@ -145,7 +145,7 @@ public final class Tombstones {
           batch.tombstones().get(from, batch.to()).stream().map(row -> from + row).toArray();
       if (rows.length > 0) {
         visitor.accept(
-            batch.rows().selectColumns(schema.keyIndexes()).selectRows(rows, 0, rows.length));
+            batch.loadRows().selectColumns(schema.keyIndexes()).selectRows(rows, 0, rows.length));
       }
     }
   }

@@ -252,14 +252,30 @@ final class LookupBatcher {
             ? resolver.findLoadedHead()
             : null;
     LookupRouter.StartedLookup speculative =
-        guess == null ? null : router.startLookup(guess, guess, keyRows);
+        guess == null || router.needsReservation(guess, keyRows.rowCount())
+            ? null
+            : router.startLookup(guess, guess, keyRows);
     TableHandle.TableHead head = resolver.readHead();
     Snapshot snapshot = resolver.resolveSnapshot(head, snapshotId);
-    LookupRouter.StartedLookup lookup =
-        speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
-            ? speculative
-            : router.startLookup(head.snapshot(), snapshot, keyRows);
-    return lateLookups.collectReplies(
-        lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
+    Runnable release = router.reserveRows(snapshot, keyRows.rowCount());
+    LateLookups.Replies replies;
+    try {
+      LookupRouter.StartedLookup lookup =
+          speculative != null && speculative.snapshot().getSnapshotId() == snapshot.getSnapshotId()
+              ? speculative
+              : router.startLookup(head.snapshot(), snapshot, keyRows);
+      replies =
+          lateLookups.collectReplies(
+              lookup, batch, batch.size() > 1 || keyRows.rowCount() < SMALL_BATCH_KEY_COUNT);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      release.run();
+      throw e;
+    }
+    // The callers account for the rows once they have them.
+    var _ =
+        CompletableFuture.allOf(
+                batch.stream().map(Request::response).toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> release.run());
+    return replies;
   }
 }

@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.common.KeyHash;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.NonBlocking;
 import io.foldlake.server.LocalTable;
@@ -12,7 +13,10 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.protocol.BucketVersions;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.TableEngine;
+import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.SortedRun;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,12 +53,19 @@ final class LookupRouter {
   private static final String NO_OWNER = "";
   private static final int MAX_DIRECT_OWNER_COUNT = 64;
 
+  /** Keys are hashed, so buckets with this many rows show the mean row size of their table. */
+  private static final int SAMPLED_ROW_COUNT = 100_000;
+
   /** Reads of large buckets without an owner would otherwise starve the node's other roles. */
   private final Semaphore coldReadPermits = new Semaphore(2, true);
 
   private final ServerContext context;
   private final LocalTable table;
   private final CommitterChannel channel;
+  private volatile RowSize lastRowSize = new RowSize(-1, 0);
+
+  /** The mean size of the stored rows of a snapshot. */
+  private record RowSize(long snapshotId, long meanBytes) {}
 
   /** For each key, the index of its source batch, or -1 if it has no row, and its row there. */
   record FoundRows(
@@ -139,6 +150,38 @@ final class LookupRouter {
   /** Returns the number of owners that clients reach directly. */
   int getOwnerCount() {
     return Math.min(channel.getOwnerCount(), MAX_DIRECT_OWNER_COUNT);
+  }
+
+  /** Returns whether the rows of {@code keyCount} keys need {@link #reserveRows}. */
+  boolean needsReservation(Snapshot snapshot, int keyCount) {
+    return !ByteSemaphore.isFree(estimateRowBytes(snapshot) * keyCount);
+  }
+
+  /** Waits for memory for the owners' answers, and returns the action that releases it. */
+  Runnable reserveRows(Snapshot snapshot, int keyCount) {
+    return table.engine().getLookupBudget().acquireBytes(estimateRowBytes(snapshot) * keyCount);
+  }
+
+  private long estimateRowBytes(Snapshot snapshot) {
+    RowSize size = lastRowSize;
+    if (size.snapshotId() != snapshot.getSnapshotId()) {
+      long sizeBytes = 0;
+      long rowCount = 0;
+      for (BucketState bucket : snapshot.getBuckets()) {
+        for (SortedRun run : bucket.runs()) {
+          for (Slice slice : run.slices()) {
+            sizeBytes += slice.decodedBytes();
+            rowCount += slice.rowCount();
+          }
+        }
+        if (rowCount >= SAMPLED_ROW_COUNT) {
+          break;
+        }
+      }
+      size = new RowSize(snapshot.getSnapshotId(), sizeBytes / Math.max(1, rowCount));
+      lastRowSize = size;
+    }
+    return size.meanBytes();
   }
 
   /** Does not block. */

@@ -150,18 +150,28 @@ final class Preparer {
       TableEngine.PrepareBase base,
       PrepareTimer timer) {
     BitSet buckets = collectBuckets(request);
+    List<Chunk> plannedChunks = planChunks(request, buckets, settings.maxChunkBytes());
+    // Files that wait for slow storage must stay within the budget, if together they can exceed it.
+    boolean awaitsFiles =
+        plannedChunks.stream().mapToLong(Chunk::sizeBytes).sum() > settings.prepareBytes() / 2;
     List<TableEngine.PreparedChunk> chunks =
         runTasks(
-            planChunks(request, buckets, settings.maxChunkBytes()),
+            plannedChunks,
             settings.coreCount() + 1,
             chunk ->
                 runWithMemory(
                     memory,
                     countPermits(chunk.sizeBytes(), memoryKibibytes),
-                    () ->
-                        table
-                            .engine()
-                            .prepareChunk(base, fetchRows(request, base, buckets, chunk, timer))));
+                    () -> {
+                      TableEngine.PreparedChunk prepared =
+                          table
+                              .engine()
+                              .prepareChunk(base, fetchRows(request, base, buckets, chunk, timer));
+                      if (awaitsFiles) {
+                        prepared.awaitFiles();
+                      }
+                      return prepared;
+                    }));
     timer.startStoring();
     return table.engine().finishPrepare(base, chunks);
   }
@@ -283,7 +293,51 @@ final class Preparer {
       sizeBytes += sample.sizeBytes();
     }
     chunks.add(new Chunk(from, KeyPosition.atBucketStart(buckets.length()), sizeBytes));
-    return chunks;
+    return chunks.stream()
+        .flatMap(chunk -> splitChunk(request, buckets, chunk, maxChunkBytes).stream())
+        .toList();
+  }
+
+  /** Lets the gateways divide an oversized chunk whose keys share a prefix as long as a sample. */
+  private List<Chunk> splitChunk(
+      OwnerProtocol.PrepareRequest request, BitSet buckets, Chunk chunk, long maxChunkBytes) {
+    if (chunk.sizeBytes() <= maxChunkBytes || !SizeSample.isTruncated(chunk.from())) {
+      return List.of(chunk);
+    }
+    List<Chunk> parts = new ArrayList<>();
+    for (KeyPosition from = chunk.from();
+        KeyPosition.ORDER.compare(from, chunk.to()) < 0;
+        from = parts.getLast().to()) {
+      KeyPosition to = chunk.to();
+      for (OwnerProtocol.StageGroup group : request.stageGroups()) {
+        var range =
+            new StagingProtocol.FetchRequest(
+                group.stageIds(), buckets.toLongArray(), from, to, null);
+        to =
+            awaitResponse(
+                group,
+                context.callNode(
+                    group.gatewayNodeId(),
+                    StagingProtocol.SPLIT,
+                    new StagingProtocol.SplitRequest(range, maxChunkBytes),
+                    computeFetchTimeout(request, chunk)),
+                new GracePeriod(request.computeSizeBytes(), getMinGrace(request)));
+      }
+      parts.add(new Chunk(from, to, maxChunkBytes));
+    }
+    return parts;
+  }
+
+  private static Duration getMinGrace(OwnerProtocol.PrepareRequest request) {
+    OwnerProtocol.LargeCommitRound round = request.largeCommit();
+    return round == null || round.isLast() ? Duration.ZERO : GracePeriod.LARGE_COMMIT_GRACE;
+  }
+
+  private Duration computeFetchTimeout(OwnerProtocol.PrepareRequest request, Chunk chunk) {
+    long sizeBytes =
+        Math.max(
+            chunk.sizeBytes(), Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()));
+    return FETCH_TIMEOUT.plus(getMinGrace(request)).plusNanos(sizeBytes * FETCH_NANOS_PER_BYTE);
   }
 
   /** Large commits leave a third of the memory to the groups that are published meanwhile. */
@@ -316,17 +370,7 @@ final class Preparer {
       Chunk chunk,
       PrepareTimer timer) {
     long startNanos = context.scheduler().getNanoTime();
-    OwnerProtocol.LargeCommitRound round = request.largeCommit();
-    Duration minGrace =
-        round == null || round.isLast() ? Duration.ZERO : GracePeriod.LARGE_COMMIT_GRACE;
-    Duration timeout =
-        FETCH_TIMEOUT
-            .plus(minGrace)
-            .plusNanos(
-                Math.max(
-                        chunk.sizeBytes(),
-                        Math.min(request.computeSizeBytes(), 2 * settings.maxChunkBytes()))
-                    * FETCH_NANOS_PER_BYTE);
+    Duration timeout = computeFetchTimeout(request, chunk);
     List<CompletableFuture<StagingProtocol.FetchResponse>> responses =
         request.stageGroups().stream()
             .map(group ->
@@ -350,7 +394,12 @@ final class Preparer {
       OwnerProtocol.StageGroup group = request.stageGroups().get(index);
       StagingProtocol.FetchResponse response =
           awaitResponse(
-              group, responses.get(index), new GracePeriod(request.computeSizeBytes(), minGrace));
+              group,
+              responses.get(index),
+              new GracePeriod(request.computeSizeBytes(), getMinGrace(request)));
+      if (!response.lostStageIds().isEmpty()) {
+        throw new StageLostException(response.lostStageIds(), false);
+      }
       if (response.rows() != null) {
         int[] commitIndexes = new int[response.rows().rowCount()];
         for (int commit = 0, row = 0;
@@ -379,10 +428,8 @@ final class Preparer {
     return rows;
   }
 
-  private StagingProtocol.FetchResponse awaitResponse(
-      OwnerProtocol.StageGroup group,
-      CompletableFuture<StagingProtocol.FetchResponse> future,
-      GracePeriod gracePeriod) {
+  private <R> R awaitResponse(
+      OwnerProtocol.StageGroup group, CompletableFuture<R> future, GracePeriod gracePeriod) {
     CompletableFuture<Empty> ping = null;
     boolean isLinkBroken = false;
     boolean isReachable = false;
@@ -410,10 +457,6 @@ final class Preparer {
           Arrays.stream(group.stageIds()).boxed().toList(),
           !isReachable && !context.isSuspected(group.gatewayNodeId()));
     }
-    StagingProtocol.FetchResponse response = Futures.join(future);
-    if (!response.lostStageIds().isEmpty()) {
-      throw new StageLostException(response.lostStageIds(), false);
-    }
-    return response;
+    return Futures.join(future);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Runs tasks, which must not throw, in order and at most {@code concurrency} at a time. The waiting
  * tasks have a bounded size.
  */
-final class TaskQueue {
+public final class TaskQueue {
   private static final int TASK_OVERHEAD_BYTES = 1024;
 
   private final Executor executor;
@@ -23,7 +23,7 @@ final class TaskQueue {
 
   private record Task(Runnable action, long sizeBytes) {}
 
-  TaskQueue(Executor executor, int concurrency, long capacityBytes) {
+  public TaskQueue(Executor executor, int concurrency, long capacityBytes) {
     this.executor = executor;
     this.concurrency = concurrency;
     this.capacityBytes = capacityBytes;
@@ -33,7 +33,7 @@ final class TaskQueue {
    * Adds a task that retains {@code sizeBytes}. Throws BACKPRESSURE if the queue is full; an empty
    * one takes any size.
    */
-  void addTask(Runnable action, long sizeBytes) {
+  public void addTask(Runnable action, long sizeBytes) {
     synchronized (this) {
       Task task = new Task(action, TASK_OVERHEAD_BYTES + sizeBytes);
       if (!tasks.isEmpty() && queuedBytes + task.sizeBytes > capacityBytes) {

@@ -20,4 +20,9 @@ public record SizeSample(KeyPosition position, long sizeBytes) {
   public static KeyPosition truncatePosition(int bucket, byte[] key) {
     return new KeyPosition(bucket, Arrays.copyOf(key, Math.min(key.length, MAX_KEY_BYTES)));
   }
+
+  /** Returns whether {@code position} can be a truncated one, which many keys can share. */
+  public static boolean isTruncated(KeyPosition position) {
+    return position.key().length >= MAX_KEY_BYTES;
+  }
 }

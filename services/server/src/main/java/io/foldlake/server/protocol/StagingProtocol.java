@@ -15,6 +15,12 @@ public final class StagingProtocol {
   public static final RpcMethod<FetchRequest, FetchResponse> FETCH =
       new RpcMethod<>("staging.fetch", FetchRequest.class, FetchResponse.class);
 
+  /**
+   * Returns the end of the first part of a range whose keys the size samples do not distinguish.
+   */
+  public static final RpcMethod<SplitRequest, KeyPosition> SPLIT =
+      new RpcMethod<>("staging.split", SplitRequest.class, KeyPosition.class);
+
   /** Tells a slow fetch from a broken link. */
   public static final RpcMethod<Empty, Empty> PING =
       new RpcMethod<>("staging.ping", Empty.class, Empty.class, WorkClass.CONTROL);
@@ -47,4 +53,9 @@ public final class StagingProtocol {
       int[] rowCounts,
       Map<Integer, WriteMode> writeModes,
       List<Long> lostStageIds) {}
+
+  /**
+   * Asks for a position after the start of {@code range}, with about {@code maxBytes} before it.
+   */
+  public record SplitRequest(FetchRequest range, long maxBytes) {}
 }

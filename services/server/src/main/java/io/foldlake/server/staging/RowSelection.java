@@ -42,6 +42,19 @@ final class RowSelection {
     buckets.stream().forEach(bucket -> bucketFlags[bucket] = 1);
   }
 
+  /** Returns a selection of the same range, without rows and without a conversion. */
+  RowSelection createEmptySelection() {
+    return new RowSelection(buckets, from, to, null);
+  }
+
+  KeyPosition getFrom() {
+    return from;
+  }
+
+  KeyPosition getTo() {
+    return to;
+  }
+
   /** Returns whether rows from {@code first} up to, and excluding, {@code end} can be selected. */
   boolean overlapsRange(KeyPosition first, KeyPosition end) {
     int bucket = buckets.nextSetBit(first.bucket());

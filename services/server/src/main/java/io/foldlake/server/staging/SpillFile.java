@@ -4,6 +4,7 @@ import io.foldlake.format.ChangeBatch;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.SizeSample;
@@ -13,11 +14,13 @@ import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.prepare.RowMerger;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -41,7 +44,13 @@ final class SpillFile {
 
   /** Rows from {@code first} up to, and excluding, {@code end}. */
   private record Block(
-      KeyPosition first, KeyPosition end, long offset, int length, int checksum, BitSet deletes) {}
+      KeyPosition first,
+      KeyPosition end,
+      long offset,
+      int length,
+      long decodedBytes,
+      int checksum,
+      BitSet deletes) {}
 
   SpillFile(Disk disk, String path, TableDefinition definition) {
     this.disk = disk;
@@ -56,8 +65,7 @@ final class SpillFile {
   void writeBlocks(
       Scheduler scheduler, List<StagedBlock> received, WriteMode mode, long maxChunkBytes)
       throws IOException {
-    boolean isLastWrite =
-        mode.isVerbatim() || definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE;
+    boolean isLastWrite = isLastWrite(definition, mode);
     List<StagedBlock> staged =
         isLastWrite
             ? received
@@ -92,19 +100,23 @@ final class SpillFile {
     try (Disk.OutputFile output = disk.createFile(path)) {
       long offset = 0;
       ByteBuffer[] encodedBlocks = new ByteBuffer[PARALLEL_BLOCK_COUNT];
+      long[] decodedBytes = new long[PARALLEL_BLOCK_COUNT];
       for (int block = 0; block < starts.length - 1; block++) {
         if (block % PARALLEL_BLOCK_COUNT == 0) {
           int firstBlock = block;
           ParallelLoop.runIterations(
               scheduler,
               Math.min(PARALLEL_BLOCK_COUNT, starts.length - 1 - firstBlock),
-              index ->
-                  encodedBlocks[index] =
-                      changes
-                          .rows()
-                          .selectRows(
-                              order, starts[firstBlock + index], starts[firstBlock + index + 1])
-                          .encodeBatch());
+              index -> {
+                RowBatch rows =
+                    changes
+                        .rows()
+                        .selectRows(
+                            order, starts[firstBlock + index], starts[firstBlock + index + 1]);
+                decodedBytes[index] = rows.getSizeBytes();
+                encodedBlocks[index] =
+                    HeapGuard.callWithMemory(decodedBytes[index], rows::encodeBatch);
+              });
         }
         int from = starts[block];
         int to = starts[block + 1];
@@ -124,12 +136,17 @@ final class SpillFile {
                     : KeyPosition.atBucketStart(lastBucket + 1),
                 offset,
                 bytes.remaining(),
+                decodedBytes[block % PARALLEL_BLOCK_COUNT],
                 computeChecksum(bytes),
                 deletes));
         offset += bytes.remaining();
         output.write(bytes);
       }
     }
+  }
+
+  static boolean isLastWrite(TableDefinition definition, WriteMode mode) {
+    return mode.isVerbatim() || definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE;
   }
 
   /** Returns the index in {@code order} at which each block starts, and then {@code rowCount}. */
@@ -156,24 +173,76 @@ final class SpillFile {
   }
 
   Stream<SizeSample> streamSamples() {
-    return blocks.stream().map(block -> new SizeSample(block.first(), block.length()));
+    return blocks.stream().map(block -> new SizeSample(block.first(), block.decodedBytes()));
   }
 
-  void selectRows(RowSelection selection) throws IOException {
-    try (Disk.InputFile input = disk.openFile(path)) {
-      for (Block block : blocks) {
-        if (selection.overlapsRange(block.first(), block.end())) {
-          ByteBuffer bytes = ByteBuffer.allocate(block.length());
-          if (input.read(bytes, block.offset()) != block.length()
-              || computeChecksum(bytes.flip()) != block.checksum()) {
-            throw new IOException(
-                "spill file=%s is corrupt at offset=%d".formatted(path, block.offset()));
-          }
-          selection.addBlock(
-              StagedBlock.createBlock(
-                  definition, new ChangeBatch(RowBatch.decodeBatch(bytes), block.deletes())));
-        }
+  /** Passes the blocks that can have rows of {@code selection}. Throws UncheckedIOException. */
+  void readBlocks(RowSelection selection, Consumer<StagedBlock> consumer) {
+    for (int index : findBlocks(selection)) {
+      consumer.accept(readBlock(index));
+    }
+  }
+
+  /** Returns the blocks that can have rows of {@code selection}. Throws UncheckedIOException. */
+  int[] findBlocks(RowSelection selection) {
+    return IntStream.range(
+            Math.max(0, countBlocksBefore(selection.getFrom()) - 1),
+            countBlocksBefore(selection.getTo()))
+        .filter(
+            index -> selection.overlapsRange(blocks.get(index).first(), blocks.get(index).end()))
+        .toArray();
+  }
+
+  /** Returns the number of blocks whose first row precedes {@code position}. */
+  private int countBlocksBefore(KeyPosition position) {
+    KeyPosition prefix = SizeSample.truncatePosition(position.bucket(), position.key());
+    int low = 0;
+    for (int high = blocks.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = KeyPosition.ORDER.compare(blocks.get(middle).first(), prefix);
+      if (order < 0
+          || (order == 0 && KeyPosition.ORDER.compare(readFirstPosition(middle), position) < 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
+    }
+    return low;
+  }
+
+  /** Returns the whole first key of a block, which it reads if the index has only a prefix. */
+  KeyPosition readFirstPosition(int blockIndex) {
+    KeyPosition first = blocks.get(blockIndex).first();
+    return SizeSample.isTruncated(first)
+        ? new KeyPosition(
+            first.bucket(),
+            StagedBlock.encodeKeys(definition.schema(), readBlock(blockIndex).changes()).getKey(0))
+        : first;
+  }
+
+  long getDecodedBytes(int blockIndex) {
+    return blocks.get(blockIndex).decodedBytes();
+  }
+
+  private StagedBlock readBlock(int blockIndex) {
+    Block block = blocks.get(blockIndex);
+    RowBatch rows =
+        HeapGuard.callWithMemory(
+            block.length() + block.decodedBytes(), () -> RowBatch.decodeBatch(readBytes(block)));
+    return StagedBlock.createBlock(definition, new ChangeBatch(rows, block.deletes()));
+  }
+
+  private ByteBuffer readBytes(Block block) {
+    try (Disk.InputFile input = disk.openFile(path)) {
+      ByteBuffer bytes = ByteBuffer.allocate(block.length());
+      if (input.read(bytes, block.offset()) != block.length()
+          || computeChecksum(bytes.flip()) != block.checksum()) {
+        throw new IOException(
+            "spill file=%s is corrupt at offset=%d".formatted(path, block.offset()));
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

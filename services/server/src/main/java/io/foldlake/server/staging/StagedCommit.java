@@ -14,6 +14,7 @@ import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -330,12 +331,30 @@ public final class StagedCommit {
       }
       offset -= blockBytes;
     }
+    // A spilled block this large has a large row. Its samples have no size, which mergeSamples
+    // counts, and keep a group from taking more versions of that row than fit into a chunk.
+    spillFiles.stream()
+        .flatMap(SpillFile::streamSamples)
+        .flatMap(block ->
+            Collections.nCopies(
+                (int) (block.sizeBytes() / intervalBytes), new SizeSample(block.position(), 0))
+                .stream())
+        .limit(4L * SizeSample.KEY_SAMPLES_PER_CHUNK)
+        .forEach(samples::add);
     return samples;
   }
 
-  void selectRows(RowSelection selection) throws IOException {
-    for (SpillFile file : spillFiles) {
-      file.selectRows(selection);
+  List<SpillFile> getSpillFiles() {
+    return spillFiles;
+  }
+
+  /** Throws UncheckedIOException. */
+  void selectRows(RowSelection selection) {
+    if (!spillFiles.isEmpty()) {
+      SpillMerger merger =
+          new SpillMerger(definition, writeMode, selection, 2 * area.getSettings().maxChunkBytes());
+      spillFiles.forEach(file -> file.readBlocks(selection, merger::addBlock));
+      merger.getBlocks().forEach(selection::addBlock);
     }
     blocks.forEach(selection::addBlock);
   }

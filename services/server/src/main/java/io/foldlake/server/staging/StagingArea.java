@@ -7,16 +7,20 @@ import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
+import io.foldlake.server.protocol.KeyPosition;
 import io.foldlake.server.protocol.StagingProtocol;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +75,7 @@ public final class StagingArea {
     }
     context.transport().registerAsync(StagingProtocol.PING, CompletableFuture::completedFuture);
     context.transport().registerAsync(StagingProtocol.FETCH, this::startFetch);
+    context.transport().register(StagingProtocol.SPLIT, this::findSplitPosition);
   }
 
   /**
@@ -94,10 +99,25 @@ public final class StagingArea {
     return CompletableFuture.completedFuture(fetchRows(request));
   }
 
+  private static RowSelection createSelection(StagingProtocol.FetchRequest request) {
+    return new RowSelection(
+        BitSet.valueOf(request.buckets()), request.from(), request.to(), request.schema());
+  }
+
+  /** Ignores a lost commit, which the next fetch reports. */
+  private KeyPosition findSplitPosition(StagingProtocol.SplitRequest request) {
+    List<SpillFile> files =
+        Arrays.stream(request.range().stageIds())
+            .mapToObj(commits::get)
+            .filter(Objects::nonNull)
+            .flatMap(commit -> commit.getSpillFiles().stream())
+            .toList();
+    return RangeSplitter.findSplitPosition(
+        files, createSelection(request.range()), request.maxBytes());
+  }
+
   private StagingProtocol.FetchResponse fetchRows(StagingProtocol.FetchRequest request) {
-    RowSelection selection =
-        new RowSelection(
-            BitSet.valueOf(request.buckets()), request.from(), request.to(), request.schema());
+    RowSelection selection = createSelection(request);
     int[] rowCounts = new int[request.stageIds().length];
     List<Long> lostStageIds = new ArrayList<>();
     Map<Integer, WriteMode> writeModes = new TreeMap<>();
@@ -125,7 +145,7 @@ public final class StagingArea {
     try {
       commit.selectRows(selection);
       return true;
-    } catch (IOException e) {
+    } catch (UncheckedIOException e) {
       LOG.warn("cannot read the spilled rows of stageId={}: {}", stageId, e.toString());
       return false;
     }

@@ -1,0 +1,42 @@
+package io.foldlake.runtime;
+
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Bounds the total size of concurrent work, first come, first served. Work under 1 MiB is free. */
+public final class ByteSemaphore {
+  private static final int PERMIT_BYTES = 1 << 20;
+
+  private final int permitCount;
+  private final Semaphore permits;
+
+  public ByteSemaphore(long capacityBytes) {
+    permitCount = Math.clamp(capacityBytes / PERMIT_BYTES, 1, Integer.MAX_VALUE);
+    permits = new Semaphore(permitCount, true);
+  }
+
+  /** Work that exceeds the capacity runs alone. Calls must not nest. */
+  public <T> T runWork(long sizeBytes, Supplier<T> work) {
+    Runnable release = acquireBytes(sizeBytes);
+    try {
+      return work.get();
+    } finally {
+      release.run();
+    }
+  }
+
+  /** As {@link #runWork}, for work that ends on another task. Run the result once, at that end. */
+  public Runnable acquireBytes(long sizeBytes) {
+    int count = (int) Math.min(sizeBytes / PERMIT_BYTES, permitCount);
+    if (count == 0) {
+      return () -> {};
+    }
+    permits.acquireUninterruptibly(count);
+    return () -> permits.release(count);
+  }
+
+  /** Returns whether work of {@code sizeBytes} runs without a permit. */
+  public static boolean isFree(long sizeBytes) {
+    return sizeBytes < PERMIT_BYTES;
+  }
+}
