@@ -164,10 +164,12 @@ def test_serves_large_lookups_concurrently(create_table):
 def test_serves_many_filtered_streams_at_one_commit(create_table, endpoint):
     table = create_table(BINARY_SCHEMA, bucket_count=1)
     with flight.connect(endpoint) as connection:
-        fields = {"op": "changes", "after_snapshot_id": 0, "end_snapshot_id": 1, "filter": [["id", ">", 0]]}
+        fields = {"op": "changes", "after_snapshot_id": 0, "filter": [["id", ">", 0]]}
         streams = [open_stream(connection, table, **fields) for _ in range(300)]
         table.upsert_rows({"id": list(range(3500)), "value": [os.urandom(20) * 50 for _ in range(3500)]})
-        assert [sum(chunk.data.num_rows for chunk in stream) for stream in streams] == [3499] * 300
+        assert [stream.read_chunk().data.num_rows for stream in streams] == [3499] * 300
+        for stream in streams:
+            stream.cancel()
 
 
 def test_scans_compacts_and_verifies_rows_near_the_size_limit(create_table, endpoint):
