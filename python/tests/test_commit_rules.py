@@ -30,15 +30,15 @@ def test_repeats_partial_deletes_with_other_columns(client, table):
         partial.open_writer("job", 1).delete_rows([2])
 
 
-@pytest.mark.xfail(
-    reason="WRONG-6: a repetition cannot name a dropped column whose name is used again",
-    raises=foldlake.SequenceError,
-    strict=True,
-)
-def test_repeats_a_commit_after_the_name_of_its_column_is_reused(table):
-    table.open_writer("job").upsert_rows([{"id": 1, "value": "a"}])
-    table.alter_table(foldlake.drop_column("value"), foldlake.add_column("value", "string"))
-    assert table.open_writer("job", 1).upsert_rows([{"id": 1, "value": "a"}]).is_duplicate
+@pytest.mark.parametrize("new_type", ["string", "int64"])
+@pytest.mark.parametrize("removal", [foldlake.drop_column("value"), foldlake.rename_column("value", "old")])
+def test_repeats_a_commit_after_the_name_of_its_column_is_reused(table, removal, new_type):
+    rows = pa.table({"id": [1], "value": pa.array(["a"]).dictionary_encode()})
+    table.open_writer("job").upsert_rows(rows)
+    table.alter_table(removal, foldlake.add_column("value", new_type))
+    assert table.open_writer("job", 1).upsert_rows(rows).is_duplicate
+    with pytest.raises(foldlake.SequenceError, match="SEQUENCE_REUSED"):
+        table.open_writer("job", 1).upsert_rows(pa.table({"id": [1], "value": ["b"]}))
 
 
 def test_fences_a_single_commit_without_an_epoch(cluster, table):

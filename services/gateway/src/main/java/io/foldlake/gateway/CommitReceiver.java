@@ -12,7 +12,9 @@ import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -34,6 +36,7 @@ final class CommitReceiver implements CallListener {
   private static final int MAX_INLINE_BYTES = 256 << 10;
 
   private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
+  private static final int COPY_OVERHEAD_BYTES = 256;
 
   /**
    * A call with columns that the table no longer has can repeat the commits up to {@code
@@ -55,6 +58,13 @@ final class CommitReceiver implements CallListener {
   private long sequence;
 
   private @Nullable FormerSchema formerSchema;
+
+  /**
+   * Copies of the schema and dictionaries that precede the first rows, if a column has the former
+   * name of another. Only those rows can then show that the call has the former columns.
+   */
+  private @Nullable List<ByteRange> initialMessages;
+
   private boolean isSubmitted;
   private volatile boolean hasRecordBatch;
   private byte[] lastCommitMetadata = new byte[0];
@@ -86,6 +96,9 @@ final class CommitReceiver implements CallListener {
         TableHandle.readCommitDefinition(
             () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
     this.decoder = createDecoder(definition);
+    if (writerId != null && !definition.collectColumnsWithReusedNames().isEmpty()) {
+      initialMessages = new ArrayList<>();
+    }
     this.builder = beginCommit(definition);
     if (isStream) {
       call.allowInlineEvents(MAX_INLINE_BYTES);
@@ -114,7 +127,9 @@ final class CommitReceiver implements CallListener {
 
   @Override
   public boolean canHandleInline(ByteRange message) {
-    if (message.getLength() > MAX_INLINE_BYTES || findBlockingCommit() != null) {
+    if (message.getLength() > MAX_INLINE_BYTES
+        || initialMessages != null
+        || findBlockingCommit() != null) {
       return false;
     }
     try {
@@ -136,6 +151,7 @@ final class CommitReceiver implements CallListener {
       if (decodeMessage(data)) {
         hasRecordBatch = true;
       }
+      updateInitialMessages(message);
       call.reserveBytes(JsonRequest.estimateParsedBytes(data.metadata().getLength()));
       if (data.metadata().getLength() > 0
           && requestsCommit(FlightData.copyControlBytes(data.metadata()))) {
@@ -194,14 +210,34 @@ final class CommitReceiver implements CallListener {
       return decoder.decodeMessage(data, this::appendChanges);
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT
-          || decoder.hasFields()
+          || (decoder.hasFields() && initialMessages == null)
           || isSubmitted
           || formerSchema != null) {
         throw e;
       }
       adoptSchemaOfOriginal(e);
+      if (initialMessages != null) {
+        initialMessages.forEach(message -> decodeMessage(FlightData.parseMessage(message)));
+      }
       return decodeMessage(data);
     }
+  }
+
+  private void updateInitialMessages(ByteRange message) {
+    if (initialMessages == null) {
+      return;
+    }
+    if (hasRecordBatch || isSubmitted) {
+      call.retainBytes(-initialMessages.stream().mapToLong(CommitReceiver::getCopyBytes).sum());
+      initialMessages = null;
+    } else {
+      call.retainBytes(getCopyBytes(message));
+      initialMessages.add(ByteRange.wrapBuffer(ByteBuffer.wrap(message.copyToArray())));
+    }
+  }
+
+  private static long getCopyBytes(ByteRange message) {
+    return message.getLength() + COPY_OVERHEAD_BYTES;
   }
 
   /**

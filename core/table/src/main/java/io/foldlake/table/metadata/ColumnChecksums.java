@@ -22,7 +22,16 @@ public record ColumnChecksums(long schemaSnapshotId, int[] powerSums) {
   /** A field with the hash 0 equals an absent one. */
   public static ColumnChecksums computeChecksums(
       long schemaSnapshotId, Map<Integer, Long> hashesByFieldId) {
-    int[] sums = new int[SUM_COUNT];
+    return new ColumnChecksums(schemaSnapshotId, new int[SUM_COUNT]).addHashes(hashesByFieldId);
+  }
+
+  /** Returns the checksums of the same commit with the values of one field in another. */
+  public ColumnChecksums moveHash(long hash, int fromFieldId, int toFieldId) {
+    return addHashes(Map.of(fromFieldId, -Math.floorMod(hash, MODULUS), toFieldId, hash));
+  }
+
+  private ColumnChecksums addHashes(Map<Integer, Long> hashesByFieldId) {
+    int[] sums = powerSums.clone();
     hashesByFieldId.forEach((fieldId, hash) -> {
       long term = Math.floorMod(hash, MODULUS);
       for (int index = 0; index < SUM_COUNT; index++) {

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,6 +65,27 @@ public record TableDefinition(
         .mapToInt(ColumnDefinition::fieldId)
         .max()
         .orElseThrow();
+  }
+
+  /** Returns the columns whose name another column has had before. */
+  public Set<ColumnDefinition> collectColumnsWithReusedNames() {
+    if (history.revisions().isEmpty()) {
+      return Set.of();
+    }
+    Map<String, ColumnDefinition> columnsByName =
+        schema.columns().stream()
+            .collect(Collectors.toMap(ColumnDefinition::name, column -> column));
+    Set<ColumnDefinition> columns = new HashSet<>();
+    for (DefinitionHistory.Revision revision : history.revisions()) {
+      ColumnDefinition former = revision.before();
+      if (former != null) {
+        ColumnDefinition current = columnsByName.get(former.name());
+        if (current != null && current.fieldId() != former.fieldId()) {
+          columns.add(current);
+        }
+      }
+    }
+    return columns;
   }
 
   /** Returns this definition with the columns that the table had at {@code snapshotId}. */

@@ -9,6 +9,7 @@ import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriterCommit;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Answers a commit whose sequence is already published. */
@@ -32,7 +33,8 @@ final class Repetitions {
           ErrorCode.SEQUENCE_TOO_OLD,
           "the earliest sequence that can be repeated is " + original.sequence());
     } else if (original.contentHash() == descriptor.contentHash()
-        || matchesInCommonColumns(definition, original, descriptor)) {
+        || matchesInCommonColumns(definition, original, descriptor)
+        || matchesByFormerNames(definition, original, descriptor)) {
       commit.acknowledgeCommit(
           new CommitResult(original.snapshotId(), original.commitIndex(), true));
     } else {
@@ -53,6 +55,35 @@ final class Repetitions {
         && second != null
         && (isPartial || first.schemaSnapshotId() != second.schemaSnapshotId())
         && first.matchesExcept(second, listDroppedFieldIds(definition, original, second));
+  }
+
+  /** The gateway has bound each name to its current column, which can be another one. */
+  private static boolean matchesByFormerNames(
+      TableDefinition definition,
+      WriterCommit original,
+      CommitterProtocol.CommitDescriptor repetition) {
+    ColumnChecksums first = original.columnChecksums();
+    ColumnChecksums second = repetition.columnChecksums();
+    if (first == null || second == null || first.schemaSnapshotId() >= second.schemaSnapshotId()) {
+      return false;
+    }
+    List<Integer> ignoredFieldIds =
+        new ArrayList<>(listDroppedFieldIds(definition, original, second));
+    TableSchema former = definition.revertColumnsTo(first.schemaSnapshotId()).schema();
+    for (ColumnDefinition column :
+        definition.revertColumnsTo(second.schemaSnapshotId()).schema().columns()) {
+      Long hash = repetition.reusedNameHashes().get(column.fieldId());
+      if (hash == null) {
+        continue;
+      }
+      for (ColumnDefinition namesake : former.columns()) {
+        if (namesake.name().equals(column.name()) && namesake.fieldId() != column.fieldId()) {
+          second = second.moveHash(hash, column.fieldId(), namesake.fieldId());
+          ignoredFieldIds.removeIf(fieldId -> fieldId == namesake.fieldId());
+        }
+      }
+    }
+    return first.matchesExcept(second, ignoredFieldIds);
   }
 
   private static String describeMismatch(

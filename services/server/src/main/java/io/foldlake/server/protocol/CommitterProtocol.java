@@ -10,6 +10,7 @@ import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,7 @@ public final class CommitterProtocol {
    * @param samples for a spilled commit, the distribution of its rows; else none
    * @param keySamples random rows of those in memory, each for an equal size; mostly none
    * @param schemaSnapshotId identifies the schema of the staged rows
+   * @param reusedNameHashes by field id, the hashes of the columns whose name another has had
    * @param writerEpoch if set, the epoch that the writer must have
    */
   public record CommitDescriptor(
@@ -75,6 +77,7 @@ public final class CommitterProtocol {
       long schemaSnapshotId,
       @Nullable TableAlteration alteration,
       @Nullable ColumnChecksums columnChecksums,
+      Map<Integer, Long> reusedNameHashes,
       @Nullable Long writerEpoch,
       boolean isTakeover,
       @Nullable RestoreCondition restore) {
@@ -133,6 +136,7 @@ public final class CommitterProtocol {
           schemaSnapshotId,
           carried,
           null,
+          Map.of(),
           writerEpoch,
           carriesTakeover,
           condition);

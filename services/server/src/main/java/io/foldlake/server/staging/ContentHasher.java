@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class ContentHasher {
   private final List<ColumnDefinition> definitions;
   private final Set<Integer> addedFieldIds;
   private final ColumnHasher columnHasher;
+  private final Set<ColumnDefinition> columnsWithReusedNames;
   private final long schemaSnapshotId;
   private List<Integer> partialFieldIds = List.of();
   private boolean isRetracting;
@@ -58,6 +60,7 @@ final class ContentHasher {
     addedFieldIds = definition.history().collectAddedFieldIds();
     columnHasher = new ColumnHasher(definition.schema());
     schemaSnapshotId = definition.getSchemaSnapshotId();
+    columnsWithReusedNames = definition.collectColumnsWithReusedNames();
   }
 
   /** A partial update that sets a column to null differs from one that omits it. */
@@ -152,6 +155,15 @@ final class ContentHasher {
 
   /** Returns the same content by column. Field 0 stands for what belongs to no column. */
   ColumnChecksums getColumnChecksums(@Nullable String sourcePosition) {
+    Map<Integer, Long> hashes = getColumnHashes();
+    hashes.put(
+        0,
+        addSourcePosition(isRetracting ? DELETE_MARKER : 0, sourcePosition)
+            + columnHasher.getZeroKeyDeleteHash());
+    return ColumnChecksums.computeChecksums(schemaSnapshotId, hashes);
+  }
+
+  private Map<Integer, Long> getColumnHashes() {
     Map<Integer, Long> hashes = columnHasher.getHashesByFieldId();
     checksumsByColumn.forEach((fieldId, checksums) ->
         hashes.merge(fieldId, checksums.getValue(), ContentHasher::mixValue));
@@ -159,11 +171,22 @@ final class ContentHasher {
       partialFieldIds.forEach(
           fieldId -> hashes.merge(fieldId, NULL_MARKER, ContentHasher::mixValue));
     }
-    hashes.put(
-        0,
-        addSourcePosition(isRetracting ? DELETE_MARKER : 0, sourcePosition)
-            + columnHasher.getZeroKeyDeleteHash());
-    return ColumnChecksums.computeChecksums(schemaSnapshotId, hashes);
+    return hashes;
+  }
+
+  /** Returns, by field id, the hashes of the columns whose name another column has had. */
+  Map<Integer, Long> getReusedNameHashes() {
+    if (columnsWithReusedNames.isEmpty()) {
+      return Map.of();
+    }
+    Map<Integer, Long> hashes = getColumnHashes();
+    hashes
+        .keySet()
+        .retainAll(
+            columnsWithReusedNames.stream()
+                .map(ColumnDefinition::fieldId)
+                .collect(Collectors.toSet()));
+    return hashes;
   }
 
   /** Returns the hash of a commit with the rows of {@code contentHash} and a source position. */

@@ -287,6 +287,7 @@ public final class StagedCommit {
         definition.getSchemaSnapshotId(),
         null,
         writerId == null ? null : hasher.getColumnChecksums(sourcePosition),
+        hasher.getReusedNameHashes(),
         writerEpoch,
         false,
         null);

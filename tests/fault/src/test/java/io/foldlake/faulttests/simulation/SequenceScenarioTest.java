@@ -59,6 +59,7 @@ class SequenceScenarioTest {
                   0,
                   null,
                   null,
+                  Map.of(),
                   null,
                   false,
                   null);
