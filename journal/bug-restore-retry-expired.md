@@ -7,4 +7,5 @@
 **Fix.** If the writer's history has that restore, the reply has its snapshot ids, and the counts -1. With `base_snapshot_id` the rows cannot be
 compared, so it is `COMMIT_UNKNOWN`. Storing the counts would need a new manifest format.
 
-**Test.** `RestoreScenarioTest.answersARepetitionAfterItsSnapshotsHaveExpired`.
+**Test.** `RestoreScenarioTest.answersARepetitionAfterItsSnapshotsHaveExpired`. The counts are open, and
+`repeatsTheRowCountsAfterItsSnapshotsHaveExpired` is expected to fail.

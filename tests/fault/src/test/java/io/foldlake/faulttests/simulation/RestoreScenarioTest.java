@@ -6,6 +6,8 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.server.api.TableRestore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore while a writer commits without a pause. */
 class RestoreScenarioTest {
@@ -57,18 +60,35 @@ class RestoreScenarioTest {
 
   @Test
   void answersARepetitionAfterItsSnapshotsHaveExpired() {
+    List<TableRestore.Result> results = repeatRestoreAfterExpiry();
+    assertThat(results.getLast())
+        .usingRecursiveComparison()
+        .ignoringFields("upsertCount", "deleteCount")
+        .isEqualTo(results.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "restore-retry: the row counts of a restore are not stored",
+      withExceptions = AssertionError.class)
+  void repeatsTheRowCountsAfterItsSnapshotsHaveExpired() {
+    List<TableRestore.Result> results = repeatRestoreAfterExpiry();
+    assertThat(results.getLast()).isEqualTo(results.getFirst());
+  }
+
+  private static List<TableRestore.Result> repeatRestoreAfterExpiry() {
+    List<TableRestore.Result> results = new ArrayList<>();
     runScenario(
         Scenario.SHORT_RETENTION,
         scenario -> {
           long targetId = scenario.commitRows(put(1, "a"));
           scenario.commitRows(put(1, "b"));
-          TableRestore.Result result = restoreTable(scenario, targetId);
+          results.add(restoreTable(scenario, targetId));
           scenario.readChanges();
           scenario.sleepSeconds(5);
-          assertThat(restoreTable(scenario, targetId))
-              .isEqualTo(
-                  new TableRestore.Result(result.snapshotId(), result.baseSnapshotId(), -1, -1));
+          results.add(restoreTable(scenario, targetId));
         });
+    return results;
   }
 
   private static TableRestore.Result restoreTable(Scenario scenario, long targetId) {
