@@ -11,6 +11,7 @@ import pytest
 from pyarrow import flight
 
 import foldlake
+from foldlake import connections
 from foldlake.credentials import Credentials
 from foldlake.gateways import GatewayPool, RetryPolicy
 from foldlake.streams import read_sections
@@ -41,7 +42,9 @@ class ScriptedGateway(flight.FlightServerBase):
 
 
 @pytest.fixture
-def start_gateway():
+def start_gateway(monkeypatch):
+    # pyarrow's server closes a connection that sends a ping every second.
+    monkeypatch.setattr(connections, "_CHANNEL_OPTIONS", [])
     with ExitStack() as stack:
         yield lambda generate_batches, is_connected=True: stack.enter_context(
             ScriptedGateway(generate_batches, is_connected)

@@ -73,7 +73,7 @@ final class BackupLoader {
     for (PartKind kind : PartKind.values()) {
       if (!manifest.getParts(kind).isEmpty()) {
         RowDigest digest = createDigest(kind);
-        processParts(kind, partIndex -> loadPart(table, kind, partIndex, digest));
+        processParts(kind, partIndex -> digest.addDigest(loadPart(table, kind, partIndex)));
         digests.put(kind, digest);
       }
     }
@@ -133,7 +133,7 @@ final class BackupLoader {
   }
 
   private void processParts(PartKind kind, PartTask task) {
-    ConcurrentTasks.runTasks(
+    ConcurrentTasks.runRepeatableTasks(
         BackupWriter.THREAD_COUNT,
         IntStream.range(0, manifest.getParts(kind).size())
             .<Callable<Boolean>>mapToObj(partIndex ->
@@ -158,8 +158,9 @@ final class BackupLoader {
         client.getAllocator());
   }
 
-  private void loadPart(Table table, PartKind kind, int partIndex, RowDigest digest)
-      throws IOException {
+  /** Commits the batches that the table lacks, and returns the digest of the whole part. */
+  private RowDigest loadPart(Table table, PartKind kind, int partIndex) throws IOException {
+    RowDigest digest = createDigest(kind);
     String writerId = manifest.getWriterId(kind, partIndex);
     long committedSequence = table.describeWriter(writerId).sequence();
     try (ArrowStreamReader reader = openPart(kind, partIndex);
@@ -175,6 +176,7 @@ final class BackupLoader {
         rowCountListener.accept(kind == PartKind.ROWS ? rows.getRowCount() : 0);
       }
     }
+    return digest;
   }
 
   private void commitDeletes(TableWriter writer, VectorSchemaRoot keys) {

@@ -110,7 +110,7 @@ final class BackupWriter {
                                     .boxed()
                                     .toList())))
             .toList();
-    return ConcurrentTasks.runTasks(THREAD_COUNT, tasks);
+    return ConcurrentTasks.runRepeatableTasks(THREAD_COUNT, tasks);
   }
 
   /** Writes each page of writers as one line. */

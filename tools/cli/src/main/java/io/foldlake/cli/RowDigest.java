@@ -45,6 +45,11 @@ final class RowDigest {
     hashSum.addAndGet(sum);
   }
 
+  void addDigest(RowDigest other) {
+    rowCount.addAndGet(other.getRowCount());
+    hashSum.addAndGet(other.hashSum.get());
+  }
+
   long getRowCount() {
     return rowCount.get();
   }
