@@ -35,7 +35,6 @@ import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.RemoteObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
-import io.foldlake.storage.ServedClusters;
 import io.foldlake.storage.StorageNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -147,9 +146,7 @@ public final class Node implements AutoCloseable {
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
       List<Disk> roots = openRoots("storage", statistics);
-      ServedClusters.startRecording(scheduler, transport, roots, coordinator::getClusterId);
-      PlacementHistory.startRecording(
-          scheduler, transport, startedMembership, coordinator, roots.getFirst());
+      PlacementHistory.startRecording(scheduler, transport, startedMembership, coordinator, roots);
       storageNode =
           addComponent(
               new StorageNode(

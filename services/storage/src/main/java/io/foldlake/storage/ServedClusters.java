@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +51,7 @@ public final class ServedClusters {
 
   /**
    * Must precede the {@link StorageNode} of {@code roots}, the first of which has the record.
-   * {@code getClusterId} can block.
+   * {@code getClusterId} can block, and throws while the cluster's catalog is unconfirmed.
    */
   public static void startRecording(
       Scheduler scheduler, Transport transport, List<Disk> roots, Supplier<String> getClusterId) {
@@ -72,11 +74,17 @@ public final class ServedClusters {
         }
         markSegmentDirectory(root);
       }
-      // The current cluster is never the subject of a recovery, so the report need not have it.
-      List<String> clusterIds = disk.list("").contains(DIRECTORY) ? disk.list(DIRECTORY) : null;
-      transport.register(GET_REPORT, _ -> new Report(clusterIds, listTornNames(roots)));
+      Set<String> clusterIds =
+          disk.list("").contains(DIRECTORY)
+              ? new ConcurrentSkipListSet<>(disk.list(DIRECTORY))
+              : null;
+      transport.register(
+          GET_REPORT,
+          _ ->
+              new Report(
+                  clusterIds == null ? null : List.copyOf(clusterIds), listTornNames(roots)));
       if (clusterIds != null) {
-        scheduler.execute(() -> recordCluster(scheduler, disk, getClusterId));
+        scheduler.execute(() -> recordCluster(scheduler, disk, getClusterId, clusterIds));
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open storage/" + DIRECTORY + ": " + e, e);
@@ -138,13 +146,17 @@ public final class ServedClusters {
     return index == 0 || firstRoot.list(ROOT_DIRECTORY).contains("" + index);
   }
 
-  private static void recordCluster(Scheduler scheduler, Disk disk, Supplier<String> getClusterId) {
+  private static void recordCluster(
+      Scheduler scheduler, Disk disk, Supplier<String> getClusterId, Set<String> clusterIds) {
     try {
-      disk.createFile(DIRECTORY + "/" + getClusterId.get()).close();
+      String clusterId = getClusterId.get();
+      clusterIds.add(clusterId);
+      disk.createFile(DIRECTORY + "/" + clusterId).close();
       disk.syncDirectory(DIRECTORY);
     } catch (IOException | FoldlakeException e) {
       LOG.debug("Cannot record the cluster id", e);
-      scheduler.schedule(RETRY_INTERVAL, () -> recordCluster(scheduler, disk, getClusterId));
+      scheduler.schedule(
+          RETRY_INTERVAL, () -> recordCluster(scheduler, disk, getClusterId, clusterIds));
     }
   }
 }

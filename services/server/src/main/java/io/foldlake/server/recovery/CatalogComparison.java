@@ -1,5 +1,6 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -79,7 +80,12 @@ final class CatalogComparison {
 
   /** Returns whether the storage nodes that have answered suffice for commits. */
   boolean canServeTables() {
-    return quorum.canServeWith(survey.getListing());
+    Set<String> memberIds = check.placement().listNodeIds();
+    long joiningNodeCount =
+        context.membership().getView().listLiveNodes(NodeRole.STORAGE).stream()
+            .filter(node -> !node.isDraining() && !memberIds.contains(node.nodeId()))
+            .count();
+    return quorum.canServeWith(survey.getListing(), (int) joiningNodeCount);
   }
 
   /**

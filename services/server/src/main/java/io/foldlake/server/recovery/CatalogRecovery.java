@@ -65,9 +65,7 @@ public final class CatalogRecovery {
   }
 
   /** Continues the time of a lost cluster. All tables of a cluster share one time. */
-  void inheritClusterTime() {
-    var survey = new StorageSurvey(context);
-    List<LostCluster> clusters = new LostClusters(context, survey).readClusters(true);
+  void inheritClusterTime(StorageSurvey survey, List<LostCluster> clusters) {
     importClock(computeStates(survey, clusters, new HashSet<>(), true));
   }
 
@@ -90,6 +88,9 @@ public final class CatalogRecovery {
       checkRepairIsDone(status, e.getCode() == ErrorCode.DATA_UNAVAILABLE);
       throw e;
     }
+    if (clusters.stream().allMatch(cluster -> cluster.catalog().tables().isEmpty())) {
+      lostClusters.checkAllWereRead();
+    }
     if (clusters.isEmpty() && servedTableIds.isEmpty() && survey.getMarkers().isEmpty()) {
       throw FoldlakeException.invalidArgument(
           "the object store has no catalog of an earlier cluster; start all its storage nodes, of which storageNodeCount=%d are running",
@@ -106,7 +107,7 @@ public final class CatalogRecovery {
               ? tables.getFirst().cluster().newestCopy().getClockSteps()
               : status.view().clockSteps());
     }
-    return new Plan(survey, lostClusters.listClusterIds(), clusters, tables);
+    return new Plan(survey, lostClusters.listReadClusterIds(), clusters, tables);
   }
 
   private List<RecoveryReport> applyPlan(Plan plan, boolean acceptsLoss) {

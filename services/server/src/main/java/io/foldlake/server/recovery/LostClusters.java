@@ -6,6 +6,8 @@ import io.foldlake.server.ServerContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Reads the catalogs of the other clusters that have used the object store and await recovery. */
 final class LostClusters {
@@ -21,14 +23,31 @@ final class LostClusters {
   private final StorageSurvey survey;
   private final String localClusterId;
 
+  /** Why the catalog of a cluster that can have had tables was not read, by cluster id. */
+  private final NavigableMap<String, String> unreadCauses = new TreeMap<>();
+
   LostClusters(ServerContext context, StorageSurvey survey) {
     this.context = context;
     this.survey = survey;
     localClusterId = context.coordinator().getClusterId();
   }
 
-  /** Includes the clusters that have stored no catalog copy. */
-  List<String> listClusterIds() {
+  /** Returns the clusters that {@link #readClusters} has read, or has found without a catalog. */
+  List<String> listReadClusterIds() {
+    return listClusterIds().stream().filter(id -> !unreadCauses.containsKey(id)).toList();
+  }
+
+  /** Throws INVALID_ARGUMENT if {@link #readClusters} has left out a catalog. */
+  void checkAllWereRead() {
+    var unread = unreadCauses.firstEntry();
+    if (unread != null) {
+      throw FoldlakeException.invalidArgument(
+          "no catalog of cluster_id=%s can be read: %s. To start anew without its tables, empty the data directories of all nodes",
+          unread.getKey(), unread.getValue());
+    }
+  }
+
+  private List<String> listClusterIds() {
     return survey.listClusterIds().stream()
         .filter(id ->
             !id.equals(localClusterId) && !RecoveryMarker.isRecovered(survey.getMarkers(), id))
@@ -63,6 +82,10 @@ final class LostClusters {
                 merged.newestCopy(),
                 missingNodeIds.isEmpty() ? quorum : StorageQuorum.NONE,
                 missingNodeIds));
+      } else if (!missingNodeIds.isEmpty()) {
+        unreadCauses.put(clusterId, StorageQuorum.describeMissingNodes(missingNodeIds));
+      } else if (!survey.listCopies(clusterId).isEmpty()) {
+        unreadCauses.put(clusterId, "all its catalog copies are damaged");
       }
     }
     clusters.sort(

@@ -2,11 +2,11 @@ package io.foldlake.server.recovery;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Backoff;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,30 +24,32 @@ public final class NewClusterGuard {
     probe = new LostClusterProbe(context);
   }
 
-  /** Refuses the id of a lost table, whose files the new table would delete as orphans. */
+  /**
+   * Refuses the id of a lost table, whose files the new table would delete as orphans. The first
+   * table needs every lost catalog, since it also fixes the cluster's time.
+   */
   public void prepareTableCreation(@Nullable String tableId) {
     if (context.membership().getView().tables().isEmpty()) {
       awaitPlacement();
-    }
-    if (!probe.hasLostCluster()) {
+    } else if (!probe.hasLostCluster()) {
       return;
     }
     var servedTables = context.membership().refreshView().tables();
-    if (tableId != null && !servedTables.containsKey(tableId)) {
-      for (LostCluster cluster :
-          new LostClusters(context, new StorageSurvey(context)).readClusters(true)) {
-        if (cluster.catalog().tables().stream()
-            .map(TableState::tableId)
-            .anyMatch(tableId::equals)) {
-          throw new FoldlakeException(
-              ErrorCode.TABLE_EXISTS,
-              "table_id=%s belongs to a table of lost coordinators; run cluster recover"
-                  .formatted(tableId));
-        }
-      }
+    if (tableId != null && servedTables.containsKey(tableId)) {
+      return;
+    }
+    var survey = new StorageSurvey(context);
+    List<LostCluster> clusters = readLostClusters(survey, !servedTables.isEmpty());
+    if (clusters.stream()
+        .flatMap(cluster -> cluster.catalog().tables().stream())
+        .anyMatch(table -> table.tableId().equals(tableId))) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_EXISTS,
+          "table_id=%s belongs to a table of lost coordinators; run cluster recover"
+              .formatted(tableId));
     }
     if (servedTables.isEmpty()) {
-      new CatalogRecovery(context).inheritClusterTime();
+      new CatalogRecovery(context).inheritClusterTime(survey, clusters);
     }
   }
 
@@ -60,15 +62,9 @@ public final class NewClusterGuard {
     if (context.membership().refreshView().tables().isEmpty()
         && context.coordinator().listTokens().stream()
             .allMatch(token -> token.rights().isEmpty())) {
-      try {
-        awaitPlacement();
-        var survey = new StorageSurvey(context);
-        for (LostCluster cluster :
-            new LostClusters(context, survey).readClusters(allowsMissingNodes)) {
-          new CatalogRecovery(context).importRevocations(cluster.catalog());
-        }
-      } catch (FoldlakeException e) {
-        throw createRefusal(e.getDetail());
+      awaitPlacement();
+      for (LostCluster cluster : readLostClusters(new StorageSurvey(context), allowsMissingNodes)) {
+        new CatalogRecovery(context).importRevocations(cluster.catalog());
       }
     }
   }
@@ -91,10 +87,17 @@ public final class NewClusterGuard {
     }
   }
 
-  private static FoldlakeException createRefusal(String cause) {
-    return new FoldlakeException(
-        ErrorCode.TEMPORARILY_REFUSED,
-        "a new cluster accepts a root token once the stored files show that it is not revoked: "
-            + cause);
+  private List<LostCluster> readLostClusters(StorageSurvey survey, boolean allowsMissingNodes) {
+    try {
+      // In a store without nodes, another cluster can be running and replacing its copies.
+      return new LostClusters(context, survey)
+          .readClusters(allowsMissingNodes || survey.getListing().nodeIds() == null);
+    } catch (FoldlakeException e) {
+      throw new FoldlakeException(
+          ErrorCode.TEMPORARILY_REFUSED,
+          "the tables and revoked tokens of lost coordinators are unknown until cluster recover can read them: "
+              + e.getDetail(),
+          e);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.foldlake.server.recovery;
 
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.state.RecordEnvelope;
@@ -10,6 +11,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.ServedClusters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -63,18 +65,28 @@ public final class PlacementHistory {
     entries = storedEntries;
   }
 
-  /** {@code disk} is the node's first storage directory. */
+  /** Also starts {@link ServedClusters}, and so must precede the storage node of {@code roots}. */
   public static void startRecording(
       Scheduler scheduler,
       Transport transport,
       Membership membership,
       Coordinator coordinator,
-      Disk disk) {
-    var history = new PlacementHistory(scheduler, membership, coordinator, disk);
+      List<Disk> roots) {
+    var history = new PlacementHistory(scheduler, membership, coordinator, roots.getFirst());
+    ServedClusters.startRecording(scheduler, transport, roots, history::getConfirmedClusterId);
     transport.registerAsync(
         GET_ENTRIES, _ -> CompletableFuture.completedFuture(new Entries(history.entries)));
     membership.addViewListener(_ -> history.requestUpdate());
     history.requestUpdate();
+  }
+
+  /** An emptied node must count as such for as long as a catalog check depends on it. */
+  private String getConfirmedClusterId() {
+    membership.refreshView();
+    if (coordinator.isCatalogCheckPending()) {
+      throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, "the catalog is unconfirmed");
+    }
+    return coordinator.getClusterId();
   }
 
   private void requestUpdate() {

@@ -78,11 +78,12 @@ record StorageQuorum(List<MemberSet> memberSets, Set<String> emptyNodeIds) {
             .anyMatch(missing -> missing.canAcknowledgePut(copyCount));
   }
 
-  /** Returns whether the listed members of the current generation can acknowledge a put. */
-  boolean canServeWith(ObjectStore.Listing listing) {
+  /** Returns whether a member is listed, and the listed nodes can form a map that takes puts. */
+  boolean canServeWith(ObjectStore.Listing listing, int joiningNodeCount) {
     return selectMembers(listing, true).stream()
         .limit(1)
-        .allMatch(listed -> listed.canAcknowledgePut(0));
+        .allMatch(
+            listed -> !listed.members().isEmpty() && listed.canAcknowledgePut(joiningNodeCount));
   }
 
   /** Returns the quorum of a cluster that has only the nodes of {@code listing}. */

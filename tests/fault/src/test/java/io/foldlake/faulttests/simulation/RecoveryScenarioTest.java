@@ -446,7 +446,7 @@ class RecoveryScenarioTest {
     return scenario.cluster.getLogGroup().getState().encodeSnapshot();
   }
 
-  private static void emptyDisks(Scenario scenario, int nodeCount) {
+  static void emptyDisks(Scenario scenario, int nodeCount) {
     scenario.cluster.getNodes().stream()
         .limit(nodeCount)
         .forEach(node -> node.replaceDisk(new SimulatedDisk(scenario.cluster.getLoop())));

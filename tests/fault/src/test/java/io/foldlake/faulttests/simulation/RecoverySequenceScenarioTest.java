@@ -491,7 +491,7 @@ class RecoverySequenceScenarioTest {
   }
 
   /** Adds three nodes and drains all others. Returns the added ones. */
-  private static List<SimulatedNode> replaceStorageNodes(Scenario scenario) {
+  static List<SimulatedNode> replaceStorageNodes(Scenario scenario) {
     List<SimulatedNode> formerNodes = List.copyOf(scenario.cluster.getNodes());
     for (int index = 0; index < SimulatedCluster.REPLICA_COUNT; index++) {
       scenario.cluster.addNode();
@@ -510,7 +510,7 @@ class RecoverySequenceScenarioTest {
         .toList();
   }
 
-  private static void assertRefusal(Scenario scenario, String expectedCause) {
+  static void assertRefusal(Scenario scenario, String expectedCause) {
     SimulatedNode gateway = scenario.cluster.getNodes().getFirst();
     assertThatThrownBy(() -> scenario.callTable(gateway, TableHandle::readHead))
         .hasMessageContainingAll("TEMPORARILY_REFUSED", expectedCause);

@@ -20,7 +20,6 @@ import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.storage.CopyRemover;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
-import io.foldlake.storage.ServedClusters;
 import io.foldlake.storage.StorageNode;
 import io.foldlake.storage.StoredCopies;
 import java.io.UncheckedIOException;
@@ -216,8 +215,7 @@ final class SimulatedNode {
             coordinator,
             new NodeInfo(nodeId, getAddress(), "grpc://" + nodeId, roles, failureDomain, false));
     List<Disk> roots = disks.stream().map(disk -> disk.mountDisk(started)).toList();
-    ServedClusters.startRecording(started, transport, roots, coordinator::getClusterId);
-    PlacementHistory.startRecording(started, transport, membership, coordinator, roots.getFirst());
+    PlacementHistory.startRecording(started, transport, membership, coordinator, roots);
     storage =
         new StorageNode(
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());

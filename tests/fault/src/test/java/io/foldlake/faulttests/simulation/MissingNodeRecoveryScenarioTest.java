@@ -1,0 +1,104 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.assertRefusal;
+import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.replaceStorageNodes;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Storage nodes are missing, empty or new while the coordinators are checked or recovered. */
+class MissingNodeRecoveryScenarioTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToGoOnWithoutALostCatalogWhoseHoldersAreDown(boolean createsTable) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          String tableId = scenario.readState().tableId();
+          scenario.cluster.replaceCoordinators();
+          recoverTables(scenario, false);
+          replaceStorageNodes(scenario)
+              .forEach(node -> node.crashNode(true, Duration.ofSeconds(20)));
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+
+          assertThatThrownBy(() ->
+                  scenario.cluster.callGateway(
+                      scenario.cluster.getNodes().getFirst(),
+                      service ->
+                          createsTable
+                              ? service.createTable(
+                                  SimulatedTable.NAME,
+                                  tableId,
+                                  Scenario.TABLE.createDefinition(2, Map.of()),
+                                  false)
+                              : service.recoverTables(false, true)))
+              .hasMessageContaining("[added0, added1, added2]");
+          scenario.sleepSeconds(20);
+          assertThat(recoverTables(scenario, false)).hasSize(1);
+        });
+  }
+
+  @Test
+  void restartDoesNotEndTheRefusalForTwoEmptiedNodes() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          createTable(scenario, "later");
+          scenario.cluster.revertCoordinators(oldState);
+          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          for (int restartCount = 0; restartCount < 2; restartCount++) {
+            scenario.sleepSeconds(10);
+            assertRefusal(scenario, "[n0, n1]");
+            scenario.cluster.cutPower();
+          }
+          recoverTables(scenario, true);
+        });
+  }
+
+  @Test
+  void nodesThatNeverRestartedDoNotCountAsEmptied() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          replaceStorageNodes(scenario);
+          byte[] oldState = copyCoordinatorState(scenario);
+          createTable(scenario, "later");
+          scenario.cluster.getNodes().stream()
+              .limit(3)
+              .forEach(node -> node.crashNode(false, Duration.ofSeconds(1)));
+          scenario.cluster.getLogGroup().getState().restoreSnapshot(oldState);
+          scenario.sleepSeconds(10);
+
+          assertThat(RecoveryScenarioTest.scanTable(scenario, "later")).hasSize(1);
+        });
+  }
+
+  @Test
+  void newNodesInPlaceOfLostOnesEndTheWait() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          replaceStorageNodes(scenario).stream().skip(1).forEach(scenario.cluster::destroyNode);
+          scenario.cluster.cutPower();
+          scenario.cluster.addNode();
+          scenario.cluster.addNode();
+          scenario.sleepSeconds(45);
+
+          assertThat(scenario.tryCommit(scenario.cluster.chooseNode(), put(1, "later"))).isTrue();
+        });
+  }
+}
