@@ -9,7 +9,7 @@ An independent test of recovery found three cases. All exceed the tolerated faul
 | The last byte of each copy of a manifest was zero (K1) | It passed for a torn write and left no trace | A node keeps the names of torn records, and the recovery's report names a manifest that is torn on a majority | `recoveryReportsAManifestWhoseCopiesLookTorn` |
 
 `RecoveryScenarioTest.refusesADamagedHeadThatWasWrittenJustBeforeAPowerLoss` expected an error although the loss was accepted. It now expects the
-preceding snapshot and a note that names the manifest. Its refusal without the option is unchanged.
+preceding snapshot and a note that names the manifest, in a dry run and in a real one. Its refusal without the option is unchanged.
 
 ## What cannot be fixed
 

@@ -302,8 +302,9 @@ class RecoveryScenarioTest {
         });
   }
 
-  @Test
-  void refusesADamagedHeadThatWasWrittenJustBeforeAPowerLoss() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesADamagedHeadThatWasWrittenJustBeforeAPowerLoss(boolean isDryRun) {
     runScenario(
         Map.of(),
         scenario -> {
@@ -314,13 +315,16 @@ class RecoveryScenarioTest {
           assertThatThrownBy(() -> recoverTables(scenario, false))
               .hasMessageContaining("an object is unavailable");
           RecoveryReport report =
-              callService(scenario, service -> service.recoverTables(true, true)).getFirst();
+              callService(scenario, service -> service.recoverTables(isDryRun, true)).getFirst();
           assertThat(report.snapshotId()).isEqualTo(1);
           assertThat(report.notes())
               .anyMatch(note -> note.contains(name) && note.contains("acknowledged commits"));
 
           scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
-          assertThat(recoverTables(scenario, false).getFirst().error()).isNull();
+          assertThat(recoverTables(scenario, false))
+              .hasSize(isDryRun ? 1 : 0)
+              .allMatch(later -> later.error() == null);
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "first"));
         });
   }
 
