@@ -31,4 +31,5 @@ value of its column and do not cut to their first rows.
 ## Tests
 
 `SqlRewriteTest` runs seeded and written queries on the table and on a subquery that prevents the rewrite. The earlier random test gave each
-literal its column's type, and wrote ranges as two comparisons, so it could not see this.
+literal its column's type, and wrote ranges as two comparisons, so it could not see this. With every `BETWEEN` split, 6 of 600 generated queries differ, and none of the first seed's first 120;
+the default seed is one that shows it. With the fix, none of 1,200 differ.

@@ -437,9 +437,9 @@ class SqlEngineTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void leavesMemoryToTheQueryAfterLongList() {
-    try (SqlEngine engine = createEngine(new ProcessMemory(() -> 0, 600 << 20))) {
+    try (SqlEngine engine = createEngine(new ProcessMemory(() -> 0, 760 << 20))) {
       String keys =
-          IntStream.range(0, 45_000)
+          IntStream.range(0, 80_000)
               .mapToObj(key -> Integer.toString(17 * key))
               .collect(Collectors.joining(","));
       assertThat(runQuery(engine, "SELECT count(*) FROM range(100) WHERE range IN (" + keys + ")"))

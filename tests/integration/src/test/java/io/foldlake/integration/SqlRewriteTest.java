@@ -90,7 +90,7 @@ class SqlRewriteTest {
                   "'b'::VARCHAR",
                   "address.city")));
 
-  private final Random random = new Random(Long.getLong("foldlake.querySeed", 1));
+  private final Random random = new Random(Long.getLong("foldlake.querySeed", 3));
   private LocalCluster cluster;
   private Connection connection;
 
@@ -143,11 +143,15 @@ class SqlRewriteTest {
     return elements.get(random.nextInt(elements.size()));
   }
 
+  /** Prefers the first two, which are plain columns, since most others prevent the rewrite. */
+  private String pickColumn(Operands operands) {
+    return pickElement(
+        random.nextInt(4) == 0 ? operands.columns() : operands.columns().subList(0, 2));
+  }
+
   private String generatePredicate() {
     Operands operands = pickElement(OPERANDS);
-    // The first two are plain columns, whose filters the owners evaluate.
-    List<String> columns =
-        random.nextBoolean() ? operands.columns().subList(0, 2) : operands.columns();
+
     return pickElement(
             List.of(
                 "%s BETWEEN (%s) AND (%s)",
@@ -157,7 +161,7 @@ class SqlRewriteTest {
                 "%1$s > %2$s AND %1$s <= %3$s",
                 "%1$s = %2$s OR %3$s < %1$s"))
         .formatted(
-            pickElement(columns),
+            pickColumn(operands),
             pickElement(operands.constants()),
             pickElement(operands.constants()));
   }
@@ -171,7 +175,7 @@ class SqlRewriteTest {
                     "SELECT DISTINCT %s FROM $T WHERE %s ORDER BY 1",
                     "SELECT id AS key, %s FROM $T WHERE %s ORDER BY key LIMIT 2",
                     "SELECT %s FROM $T WHERE %s ORDER BY id DESC LIMIT 2"))
-            .formatted(pickElement(pickElement(OPERANDS).columns()), generatePredicate());
+            .formatted(pickColumn(pickElement(OPERANDS)), generatePredicate());
   }
 
   private List<String> runQuery(String template, String source) throws SQLException {
