@@ -9,11 +9,13 @@ import io.foldlake.format.Columns;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RangeReader;
 import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.HeapGuard;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some columns and buckets of one segment of a changelog file. The segments divide a file's bytes
@@ -33,6 +35,9 @@ public record ChangelogProjection(
     BitSet skippedRows,
     boolean acceptsMasks) {
   private static final int TARGET_SEGMENT_BYTES = 2 << 20;
+
+  /** A converted column is decoded, selected and encoded. */
+  private static final int COPY_COUNT = 3;
 
   public static int countSegments(int fileBytes) {
     return Math.max(1, (fileBytes + TARGET_SEGMENT_BYTES / 2) / TARGET_SEGMENT_BYTES);
@@ -98,15 +103,24 @@ public record ChangelogProjection(
         long[] snapshotIds = new long[rowCount];
         Arrays.fill(snapshotIds, snapshotId);
         projected.add(compressColumn(column, new LongColumn(rowCount, snapshotIds, null)));
-      } else if (keptRows != null) {
-        projected.add(
-            compressColumn(
-                column, Columns.selectRows(batch.decodeColumn(column), keptRows, 0, rowCount)));
+      } else if (keptRows == null && stored != null) {
+        projected.add(stored);
       } else {
-        projected.add(stored != null ? stored : compressColumn(column, batch.decodeColumn(column)));
+        projected.add(
+            HeapGuard.callWithMemory(
+                COPY_COUNT * batch.estimateDecodedBytes(column),
+                () -> convertColumn(batch, column, keptRows)));
       }
     }
     return new EncodedBatch(rowCount, projected, true);
+  }
+
+  private static EncodedColumn convertColumn(
+      ChangelogBatch batch, ColumnDefinition column, int @Nullable [] keptRows) {
+    Column values = batch.decodeColumn(column);
+    return compressColumn(
+        column,
+        keptRows == null ? values : Columns.selectRows(values, keptRows, 0, keptRows.length));
   }
 
   private static int[] listKeptRows(BitSet omittedRows, int keptCount) {

@@ -179,10 +179,7 @@ final class HeapGovernor implements HeapGuard.Admission {
   private synchronized boolean tryGrant(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
     grants.removeIf(grant -> nowNanos - grant.expiryNanos > 0);
-    // A stream's memory rises and falls, so streams also have a fixed share of the heap.
-    if (!hasRoom(requested, sumBytes(grants))
-        || (requested.isStream
-            && requested.sizeBytes + sumBytes(openStreams) > heap.getCapacityBytes() / 3)) {
+    if (!hasRoom(requested, sumBytes(grants)) || exceedsStreamShare(requested)) {
       return false;
     }
     grants.add(requested);
@@ -190,6 +187,12 @@ final class HeapGovernor implements HeapGuard.Admission {
       openStreams.add(requested);
     }
     return true;
+  }
+
+  /** A stream's memory rises and falls, so streams also have a fixed share of the heap. */
+  private boolean exceedsStreamShare(Grant requested) {
+    return requested.isStream
+        && requested.sizeBytes + sumBytes(openStreams) > heap.getCapacityBytes() / 3;
   }
 
   private static long sumBytes(Collection<Grant> grants) {
@@ -204,7 +207,9 @@ final class HeapGovernor implements HeapGuard.Admission {
   /** Garbage stays while every task waits, since only allocation starts a collection. */
   private synchronized boolean shouldCollect(Grant requested) {
     long nowNanos = scheduler.getNanoTime();
-    if (hasRoom(requested, 0) || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
+    if (hasRoom(requested, 0)
+        || exceedsStreamShare(requested)
+        || nowNanos - lastCollectionNanos < COLLECTION_INTERVAL_NANOS) {
       return false;
     }
     lastCollectionNanos = nowNanos;

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.SystemScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,5 +85,24 @@ class HeapGovernorTest {
         .isInstanceOfSatisfying(
             FoldlakeException.class,
             error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BACKPRESSURE));
+  }
+
+  @Test
+  void holdsAReservationUntilItIsReleased() {
+    Runnable release = governor.reserveMemory(150 * MIB);
+    governor.reserveMemory(150 * MIB).run();
+    CompletableFuture<Void> other =
+        CompletableFuture.runAsync(
+            () -> governor.reserveMemory(50 * MIB).run(), scheduler::execute);
+    assertThat(scheduler.await(other, Duration.ofMillis(400))).isFalse();
+
+    release.run();
+    other.join();
+  }
+
+  @Test
+  void refusesAReservationThatExceedsTheHeap() {
+    assertThatThrownBy(() -> governor.reserveMemory(900 * MIB))
+        .hasMessageStartingWith("BACKPRESSURE");
   }
 }

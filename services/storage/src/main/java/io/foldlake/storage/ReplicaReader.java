@@ -114,6 +114,13 @@ final class ReplicaReader {
         return range;
       }
     }
+    for (Throwable failure : failures.values()) {
+      // A holder without memory for a projection can have an intact copy.
+      if (failure instanceof FoldlakeException refusal
+          && refusal.getCode() == ErrorCode.BACKPRESSURE) {
+        throw refusal;
+      }
+    }
     throw new FoldlakeException(
         ErrorCode.DATA_UNAVAILABLE,
         "No intact copy of object %s is reachable at offset=%d; %s"

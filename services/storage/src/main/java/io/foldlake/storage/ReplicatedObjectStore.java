@@ -126,7 +126,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public ByteBuffer readObject(String name) {
-    ObjectRange range = reader.readRange(name, 0, MAX_OBJECT_BYTES, null);
+    ObjectRange range = reader.readRange(name, 0, StorageProtocol.MAX_READ_BYTES, null);
     HeapGuard.awaitMemory(range.objectSizeBytes());
     return readRemainder(name, 0, range.objectSizeBytes(), range.content());
   }
@@ -318,8 +318,8 @@ public final class ReplicatedObjectStore implements ObjectStore {
     }
     ByteBuffer content = ByteBuffer.allocate(length).put(prefix);
     while (content.hasRemaining()) {
-      ObjectRange range =
-          reader.readRange(name, offset + content.position(), content.remaining(), null);
+      int maxLength = Math.min(content.remaining(), StorageProtocol.MAX_READ_BYTES);
+      ObjectRange range = reader.readRange(name, offset + content.position(), maxLength, null);
       if (!range.content().hasRemaining()) {
         throw ObjectRange.createRangeError(
             name, offset, length, " of sizeBytes=" + range.objectSizeBytes());
