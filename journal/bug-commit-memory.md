@@ -20,4 +20,4 @@ Whole keys in the samples were rejected: 64 KiB for each block of a 2 GiB commit
 **Still open.** A `768m` node has no room for both images of a row above about 22 MiB, and refuses the update with `BACKPRESSURE`. Closing that needs a changelog writer that
 references the images instead of gathering them. `test_updates_a_row_near_the_size_limit` is expected to fail.
 
-**Tests.** The `test_deletes_`, `test_updates_` and `test_commits_` cases of `test_memory_limits.py`; `NestedColumnWriterTest`.
+**Tests.** `MemoryBoundTest.storesEachFileOfLargeBeforeImagesWithinAReservation`; the `test_updates_` and `test_commits_` cases of `test_memory_limits.py`; `NestedColumnWriterTest`.

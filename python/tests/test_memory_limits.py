@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -102,15 +103,6 @@ def test_stores_null_values_of_a_wide_struct(create_table, endpoint):
     assert table.get_row(7) == {"id": 7, "details": None}
 
 
-def test_deletes_rows_that_are_much_larger_than_their_keys(create_table, endpoint):
-    table = create_table(BINARY_SCHEMA)
-    for ids in np.split(np.random.default_rng(1).permutation(320_000), 16):
-        table.upsert_rows(generate_rows(ids, 480))
-    commit = table.delete_rows(pa.table({"id": np.arange(320_000)}))
-    assert count_changes(endpoint, table, commit) == 320_000
-    assert count_rows(endpoint, table, op="scan") == 0
-
-
 def test_updates_a_large_list(create_table, endpoint):
     rows = [generate_list_row(1, "float32", 2_000_000 + index) for index in range(2)]
     table = create_table(rows[0].schema, bucket_count=1)
@@ -161,13 +153,17 @@ def test_serves_large_lookups_concurrently(create_table):
     assert run_concurrently(lambda _: table.get_rows(list(range(2000))).num_rows, 16) == [2000] * 16
 
 
-def test_serves_many_filtered_streams_at_one_commit(create_table, endpoint):
+@pytest.mark.skipif(sys.platform != "linux", reason="counts threads in /proc")
+def test_serves_many_filtered_streams_at_one_commit(create_table, endpoint, cluster):
+    thread_directory = f"/proc/{cluster.get_node(0)['pid']}/task"
     table = create_table(BINARY_SCHEMA, bucket_count=1)
     with flight.connect(endpoint) as connection:
         fields = {"op": "changes", "after_snapshot_id": 0, "filter": [["id", ">", 0]]}
         streams = [open_stream(connection, table, **fields) for _ in range(300)]
+        thread_count = len(os.listdir(thread_directory))
         table.upsert_rows({"id": list(range(3500)), "value": [os.urandom(20) * 50 for _ in range(3500)]})
         assert [stream.read_chunk().data.num_rows for stream in streams] == [3499] * 300
+        assert len(os.listdir(thread_directory)) - thread_count < 60
         for stream in streams:
             stream.cancel()
 

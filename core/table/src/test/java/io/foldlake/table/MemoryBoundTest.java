@@ -5,10 +5,12 @@ import static io.foldlake.table.TableEngineScenarioTest.putRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.ModelTable.Attempt;
 import io.foldlake.table.ModelTable.Write;
 import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.metadata.BucketState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,5 +67,42 @@ final class MemoryBoundTest {
           .allMatch(slice -> slice.decodedBytes() < 120_000);
     }
     table.checkVersion(engine, table.getHead());
+  }
+
+  @Test
+  void storesEachFileOfLargeBeforeImagesWithinAReservation() {
+    var wideTable = new ModelTable(KeyShape.INT64, 800, 2, 32);
+    var wideEngine =
+        new TableEngine(
+            ModelTable.TABLE_ID,
+            wideTable.store,
+            memory,
+            new SeededScheduler(1),
+            new SizeLimits(4 << 20, 50));
+    wideTable.commitWrites(wideEngine, putRange(0, 800, LARGE_ROW_VALUE));
+    List<Integer> storedFileCounts = new ArrayList<>();
+    HeapGuard.setAdmission(
+        new HeapGuard.Admission() {
+          @Override
+          public Runnable awaitMemory(long sizeBytes, boolean isStream) {
+            return () -> {};
+          }
+
+          @Override
+          public Runnable reserveMemory(long peakBytes) {
+            int fileCount = wideTable.store.list(ModelTable.TABLE_ID).size();
+            return () ->
+                storedFileCounts.add(wideTable.store.list(ModelTable.TABLE_ID).size() - fileCount);
+          }
+        });
+    Attempt attempt;
+    try {
+      List<Write> deletes = IntStream.range(0, 800).mapToObj(key -> new Write(key, null)).toList();
+      attempt = wideTable.prepareAttempt(wideEngine, List.of(deletes), 1, 1000);
+    } finally {
+      HeapGuard.setAdmission((_, _) -> () -> {});
+    }
+    assertThat(storedFileCounts).containsExactly(1, 1, 1, 1);
+    assertThat(wideTable.publishAttempt(attempt)).hasSize(800);
   }
 }

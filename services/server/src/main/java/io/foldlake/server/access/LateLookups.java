@@ -40,7 +40,10 @@ final class LateLookups {
   private final Consumer<Request> retry;
   private final Semaphore taskPermits = new Semaphore(MAX_TASK_COUNT);
 
-  /** {@code retry} repeats a request for the latest snapshot after its snapshot has expired. */
+  /**
+   * {@code retry} repeats a request whose latest snapshot has expired, or whose batch was too
+   * large.
+   */
   LateLookups(
       Scheduler scheduler,
       SnapshotResolver resolver,
@@ -103,8 +106,15 @@ final class LateLookups {
     } catch (RuntimeException | OutOfMemoryError e) {
       boolean isExpired =
           e instanceof FoldlakeException error && error.getCode() == ErrorCode.SNAPSHOT_EXPIRED;
+      boolean exceedsLimit =
+          e instanceof FoldlakeException error && error.getCode() == ErrorCode.LIMIT_EXCEEDED;
       for (Member member : first.late) {
-        if (isExpired
+        if (exceedsLimit
+            && member.toKey - member.fromKey < first.lookup.keyCount()
+            && !member.request.response().isDone()) {
+          // The limit is that of one request, and the others can be another client's.
+          retry.accept(member.request.withIsolation());
+        } else if (isExpired
             && member.request.snapshotId() == null
             && !member.request.response().isDone()) {
           retry.accept(member.request);

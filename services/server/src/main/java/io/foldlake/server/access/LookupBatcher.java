@@ -65,10 +65,16 @@ final class LookupBatcher {
   /** Ends the current pause early; null while no task pauses. */
   private @Nullable CompletableFuture<Void> pauseSignal;
 
+  /** A request that {@code isIsolated} is combined with no other. */
   record Request(
       @Nullable Long snapshotId,
       RowBatch keyRows,
-      CompletableFuture<TableHandle.LookupResponse> response) {}
+      CompletableFuture<TableHandle.LookupResponse> response,
+      boolean isIsolated) {
+    Request withIsolation() {
+      return new Request(snapshotId, keyRows, response, true);
+    }
+  }
 
   LookupBatcher(Scheduler scheduler, SnapshotResolver resolver, LookupRouter router) {
     this.scheduler = scheduler;
@@ -79,7 +85,7 @@ final class LookupBatcher {
 
   CompletableFuture<TableHandle.LookupResponse> lookUpRows(
       @Nullable Long snapshotId, RowBatch keyRows) {
-    Request request = new Request(snapshotId, keyRows, new CompletableFuture<>());
+    Request request = new Request(snapshotId, keyRows, new CompletableFuture<>(), false);
     enqueueRequest(request);
     return request.response();
   }
@@ -188,6 +194,8 @@ final class LookupBatcher {
         && !requests.isEmpty()
         && (batch.isEmpty()
             || (keyCount + requests.getFirst().keyRows().rowCount() <= MAX_BATCH_KEY_COUNT
+                && !batch.getFirst().isIsolated()
+                && !requests.getFirst().isIsolated()
                 && Objects.equals(
                     batch.getFirst().snapshotId(), requests.getFirst().snapshotId())))) {
       keyCount += requests.getFirst().keyRows().rowCount();
