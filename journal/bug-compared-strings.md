@@ -16,6 +16,13 @@ other strings left in place, since a null in place of a field name made the whol
 A cast to `TIME_NS` was the first attempt for times. DuckDB compares that with `TIME` only for equality, so it would have refused
 `cutoff <= '23:59:59.999999999'`, which was right. An inequality instead rounds the string in the direction that keeps its result.
 
-## Test
+A second independent test found `SELECT q > '1.5' AS x ... GROUP BY q > '1.5'` still rounded. The two spellings got different parameters, so no probe
+bound. They are now also probed with one parameter.
 
-`SqlEngineTest.keepsDigitsOfStringsInEveryKindOfComparison`.
+Still open, from the same test and not attempted: a string that stands for a whole list, as in `zones = '[1.5,7]'`, and one for which DuckDB infers no
+type, as in `quantity = coalesce(NULL, '1.5')` or `nullif('1.5', '')`.
+
+## Tests
+
+`SqlEngineTest.keepsDigitsOfStringsInEveryKindOfComparison` and `keepsDigitsOfStringsThatGroupBySpellsDifferently`.
+`SqlValuesTest.keepsDigitsOfStringThatIsComparedWithList` is expected to fail.

@@ -12,14 +12,15 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,10 @@ final class ComparedStrings {
 
   private final Map<String, QueryParameter> parametersByName;
   private final Map<String, Integer> indexesByComparison = new HashMap<>();
+
+  /** By index, each comparison without what differs between the spellings of one expression. */
+  private final List<String> normalizedComparisons = new ArrayList<>();
+
   private final Map<Operand, String> namesByOperand = new HashMap<>();
   private final Map<TokenSpan, Operand> operandsBySpan = new HashMap<>();
 
@@ -159,21 +164,55 @@ final class ComparedStrings {
       return SELECTING_EXPRESSIONS.contains(name) ? enclosingIndex : NO_COMPARISON;
     }
     return indexesByComparison.computeIfAbsent(
-        LOCATION.matcher(expression.toString()).replaceAll(""), _ -> indexesByComparison.size());
+        LOCATION.matcher(expression.toString()).replaceAll(""),
+        _ -> {
+          normalizedComparisons.add(normalizeExpression(expression));
+          return normalizedComparisons.size() - 1;
+        });
+  }
+
+  private static String normalizeExpression(JsonNode expression) {
+    JsonNode copy = expression.deepCopy();
+    SyntaxTrees.visitObjects(
+        copy,
+        node -> {
+          node.remove("alias");
+          JsonNode path = node.path("column_names");
+          if (path.isArray()) {
+            node.set("column_names", path.path(path.size() - 1));
+          }
+        });
+    return SyntaxTrees.foldCase(LOCATION.matcher(copy.toString()).replaceAll(""));
+  }
+
+  /** Probes one operand, and then also its other spellings, which {@code GROUP BY} must match. */
+  private @Nullable String inferIsolatedType(Session session, String query, Operand operand) {
+    String typeName = inferTypes(session, query, Map.of(operand, "1")).get("1");
+    if (typeName != null) {
+      return typeName;
+    }
+    String comparison = normalizedComparisons.get(operand.comparisonIndex());
+    Map<Operand, String> spellings =
+        namesByOperand.keySet().stream()
+            .filter(other ->
+                other.text().equals(operand.text())
+                    && normalizedComparisons.get(other.comparisonIndex()).equals(comparison))
+            .collect(Collectors.toMap(other -> other, _ -> "1"));
+    return spellings.size() == 1 ? null : inferTypes(session, query, spellings).get("1");
   }
 
   private String castOperands(Session session, String query) {
     if (operandsBySpan.isEmpty()) {
       return query;
     }
-    Map<String, String> typeNames = inferTypes(session, query, _ -> true);
+    Map<String, String> typeNames = inferTypes(session, query, namesByOperand);
     Map<Operand, UnaryOperator<String>> castsByOperand = new HashMap<>();
     namesByOperand.forEach((operand, name) -> {
       // After a parameter without a type, DuckDB infers none for the others.
       String typeName =
           typeNames.containsKey(name)
               ? typeNames.get(name)
-              : inferTypes(session, query, operand::equals).get(name);
+              : inferIsolatedType(session, query, operand);
       UnaryOperator<String> cast = typeName == null ? null : findCast(typeName, operand);
       if (cast != null) {
         castsByOperand.put(operand, cast);
@@ -187,11 +226,11 @@ final class ComparedStrings {
 
   /** Makes the selected operands parameters, and returns the types that DuckDB infers by name. */
   private Map<String, String> inferTypes(
-      Session session, String query, Predicate<Operand> isSelected) {
+      Session session, String query, Map<Operand, String> selectedNames) {
     Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>(probeReplacements);
     operandsBySpan.forEach((span, operand) -> {
-      if (isSelected.test(operand)) {
-        replacements.put(span, _ -> "$" + namesByOperand.get(operand));
+      if (selectedNames.containsKey(operand)) {
+        replacements.put(span, _ -> "$" + selectedNames.get(operand));
       }
     });
     return ParameterInference.tryBind(session, TokenSpan.replaceSpans(query, replacements))

@@ -490,4 +490,15 @@ class SqlEngineTest {
       assertThat(sink.values).hasSize(5_000_000);
     }
   }
+
+  @Test
+  void keepsDigitsOfStringsThatGroupBySpellsDifferently() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String item : List.of("q > '1.5' AS is_large", "s.q > '1.5'", "Q > '1.5'")) {
+        assertThat(runQuery(engine, "SELECT " + item + " FROM (SELECT 2 q) s GROUP BY q > '1.5'"))
+            .as(item)
+            .containsExactly("true");
+      }
+    }
+  }
 }

@@ -582,4 +582,23 @@ class SqlValuesTest {
     assertThat(runQuery("SELECT max(id) FROM at_snapshot('recreated/" + tableId + "', ?)", 1))
         .containsExactly("2");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: a string that is compared as a list is rounded",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringThatIsComparedWithList() throws SQLException {
+    assertThat(runQuery("SELECT [2, 7] = '[1.5,7]'")).containsExactly("false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-sql-nanoseconds: DuckDB compares zoned nanoseconds with a date in UTC",
+      withExceptions = AssertionError.class)
+  void comparesZonedNanosecondsInTheStatementsTimeZone() throws SQLException {
+    String sql =
+        "SET TimeZone = 'America/New_York'; SELECT day FROM times WHERE %s >= DATE '2027-01-01' ORDER BY day";
+    assertThat(runQuery(sql.formatted("zoned_nanosecond")))
+        .isEqualTo(runQuery(sql.formatted("zoned_microsecond")));
+  }
 }
