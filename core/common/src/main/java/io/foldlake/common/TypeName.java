@@ -30,6 +30,7 @@ public record TypeName(
 
   private static final Pattern NESTED = Pattern.compile("(list|struct|map)<(.*)>", Pattern.DOTALL);
   private static final Pattern NAMED_TYPE = Pattern.compile("([^:<]+):(.*)", Pattern.DOTALL);
+  private static final Pattern QUOTED_NAME = Pattern.compile("\\s*\"((?:[^\"]++|\"\")++)\"\\s*:");
   private static final int MAX_DEPTH = 64;
 
   /** A part of a nested type. */
@@ -39,12 +40,17 @@ public record TypeName(
     this(kind, precision, scale, timeZone, List.of());
   }
 
-  /** Splits a text at the commas that are outside brackets of any kind. */
+  /** Splits a text at the commas that are outside brackets of any kind and quoted field names. */
   public static List<String> splitList(String text) {
     List<String> parts = new ArrayList<>();
+    Matcher quotedName = QUOTED_NAME.matcher(text);
     int depth = 0;
     int start = 0;
     for (int index = 0; index < text.length(); index++) {
+      boolean startsPart = index == 0 || "<,".indexOf(text.charAt(index - 1)) >= 0;
+      if (startsPart && quotedName.region(index, text.length()).lookingAt()) {
+        index = quotedName.end() - 1;
+      }
       char character = text.charAt(index);
       depth += "<([".indexOf(character) >= 0 ? 1 : ">)]".indexOf(character) >= 0 ? -1 : 0;
       if (character == ',' && depth <= 0) {
@@ -54,6 +60,14 @@ public record TypeName(
     }
     parts.add(text.substring(start).strip());
     return parts;
+  }
+
+  /**
+   * Returns the name of a struct field as {@link #parseType} reads it, in quotes unless it is a
+   * word.
+   */
+  public static String formatFieldName(String name) {
+    return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   /** Returns null for an unknown name. */
@@ -68,14 +82,23 @@ public record TypeName(
     }
     List<Field> fields = new ArrayList<>();
     for (String part : parts) {
+      Matcher quoted = QUOTED_NAME.matcher(part);
       Matcher named = NAMED_TYPE.matcher(part);
-      // A time zone can have a colon.
-      boolean isNamed = named.matches() && !part.startsWith("timestamp[");
-      TypeName type = parseType(isNamed ? named.group(2).strip() : part, depth + 1);
-      if (type == null || (isStruct && !isNamed)) {
+      String name = "";
+      String typeText = part;
+      if (quoted.lookingAt()) {
+        name = quoted.group(1).replace("\"\"", "\"");
+        typeText = part.substring(quoted.end());
+      } else if (named.matches()
+          && !part.startsWith("timestamp[")) { // A time zone can have a colon.
+        name = named.group(1).strip();
+        typeText = named.group(2);
+      }
+      TypeName type = parseType(typeText.strip(), depth + 1);
+      if (type == null || (isStruct && name.isEmpty())) {
         return null;
       }
-      fields.add(new Field(isNamed ? named.group(1).strip() : "", type));
+      fields.add(new Field(name, type));
     }
     return new TypeName(kind, 0, 0, null, fields);
   }

@@ -8,6 +8,7 @@ import static io.foldlake.client.TableChange.setOption;
 import static io.foldlake.client.TableChange.widenColumn;
 
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.common.TypeName;
 import io.foldlake.flink.ConnectorOptions;
 import io.foldlake.flink.rows.TypeMapping;
 import java.util.HashMap;
@@ -144,7 +145,7 @@ final class TableDefinitions {
       case List -> "list<" + formatType(children.get(0)) + ">";
       case Struct ->
           children.stream()
-              .map(child -> child.getName() + ": " + formatType(child))
+              .map(child -> TypeName.formatFieldName(child.getName()) + ": " + formatType(child))
               .collect(Collectors.joining(", ", "struct<", ">"));
       case Map ->
           children.get(0).getChildren().stream()
