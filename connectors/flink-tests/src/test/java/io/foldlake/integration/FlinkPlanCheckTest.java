@@ -12,6 +12,7 @@ import org.apache.flink.table.api.TableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which plans the sink accepts, in SQL and as compiled plans. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -151,6 +152,34 @@ class FlinkPlanCheckTest {
         .await();
     assertThat(cluster.scanRows(tableName))
         .containsExactlyInAnyOrder(List.of(4L, 4L, 7L), List.of(3L, 3L, 10L));
+  }
+
+  @Test
+  void refusesTop1ThatIgnoresUpdatesOfUnsortedColumns() throws Exception {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE ids (id BIGINT) WITH ('connector' = 'datagen',"
+            + " 'fields.id.kind' = 'sequence', 'fields.id.start' = '1', 'fields.id.end' = '40')");
+    String insert =
+        "INSERT INTO offers SELECT MOD(id, 2), MAX(MOD(id, 4)) AS price, COUNT(*) AS row_count FROM ids"
+            + " GROUP BY MOD(id, 2) ORDER BY %s LIMIT 1"
+            + CONFLICT_CLAUSE;
+    assertRefused(insert.formatted("price DESC"), "would not update columns=[row_count]");
+    assertAccepted(insert.formatted("row_count DESC"));
+    tables.executeSql(insert.formatted("price DESC, row_count DESC")).await();
+    assertThat(cluster.scanRows(tableName)).containsExactly(List.of(1L, 3L, 20L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: a plan does not show that a source omits before-images",
+      withExceptions = AssertionError.class)
+  void refusesJoinOfUpsertSourceThatEarlierReleaseCompiled() {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+            + " WITH ('connector' = 'test-upserts')");
+    String insert = UPSERT_INSERT + JOIN.formatted("LEFT").replace("offers", "upserts");
+    String json = compilePlan(insert).replace("sink.before-images", "sink.allow-replay");
+    assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
   }
 
   @Test

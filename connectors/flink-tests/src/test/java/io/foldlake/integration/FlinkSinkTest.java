@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDateTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -77,6 +78,54 @@ class FlinkSinkTest {
                 .await())
         .hasStackTraceContaining("column=born_at has a TIME of milliseconds=-1000")
         .hasStackTraceContaining("SinkOperator.processElement");
+  }
+
+  @Test
+  void writesRowThatReturnsBelowItsRetractedVersion() throws Exception {
+    batch.executeSql(
+        "CREATE TABLE leaving (id INT PRIMARY KEY NOT ENFORCED, amount INT, version INT)");
+    batch.executeSql(
+        "CREATE TABLE returned (id INT PRIMARY KEY NOT ENFORCED, amount INT, version INT, rating INT)"
+            + " WITH ('merge_rule' = 'partial_update', 'version_column' = 'version')");
+    cluster.commitRows(
+        "returned",
+        Arrays.asList(1, null, 1, 7),
+        Arrays.asList(2, null, 1, 7),
+        Arrays.asList(3, null, 6, 7));
+    cluster.commitRows("leaving", List.of(1, 10, 5), List.of(2, 10, 5), List.of(3, 10, 5));
+    String insert =
+        "INSERT INTO returned (id, amount, version)"
+            + " SELECT * FROM leaving /*+ OPTIONS('scan.consumer' = 'job') */ WHERE amount > 0";
+    JobClient job = startJob(insert);
+    cluster.awaitConsumer(job, "leaving", "job");
+    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+
+    // The restored job reads both at once, so that one commit retracts key 2 at versions 5 and 3.
+    cluster.commitRows("leaving", List.of(2, 10, 3));
+    cluster.commitRows("leaving", List.of(1, 0, 5), List.of(2, 0, 3), List.of(3, 0, 5));
+    job = startJob(insert);
+    cluster.awaitConsumer(job, "leaving", "job");
+    streaming.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+
+    cluster.commitRows("leaving", List.of(1, 11, 3), List.of(2, 11, 4), List.of(3, 11, 3));
+    streaming.getConfig().set("parallelism.default", "3");
+    job = startJob(insert);
+    cluster.awaitConsumer(job, "leaving", "job");
+    cluster.stopWithSavepoint(job);
+    assertThat(cluster.scanRows("returned"))
+        .containsExactlyInAnyOrder(
+            List.of(1, 11, 3, 7), List.of(2, 11, 4, 7), Arrays.asList(3, null, 6, 7));
+  }
+
+  @Test
+  void addsRowColumnWithAnyFieldNames() {
+    String column = "detail ROW<`geo:lat` INT, `a: int32, b` ROW<`\"x>` INT, ` y` INT>>";
+    batch.executeSql(
+        "CREATE TABLE created_fields (id INT PRIMARY KEY NOT ENFORCED, " + column + ")");
+    batch.executeSql("CREATE TABLE added_fields (id INT PRIMARY KEY NOT ENFORCED)");
+    batch.executeSql("ALTER TABLE added_fields ADD " + column);
+    assertThat(batch.from("added_fields").getResolvedSchema().getColumns())
+        .isEqualTo(batch.from("created_fields").getResolvedSchema().getColumns());
   }
 
   /** Flink sends the only key to subtask 1 of 2, so the jobs use different writer ids. */

@@ -203,12 +203,13 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
         if (!context.isBounded()) {
           checkCheckpointing(input);
           checkPlan(plan);
-          if (!inputMode.containsOnly(RowKind.INSERT)) {
-            ChangeOrder.removeRoundRobinEdges(
-                input.getTransformation(), input.getExecutionEnvironment().getParallelism());
-          }
         }
-        return addOperators(provider, input, plan);
+        boolean canRetract = !context.isBounded() && !inputMode.containsOnly(RowKind.INSERT);
+        if (canRetract) {
+          ChangeOrder.removeRoundRobinEdges(
+              input.getTransformation(), input.getExecutionEnvironment().getParallelism());
+        }
+        return addOperators(provider, input, plan, canRetract);
       }
     };
   }
@@ -254,7 +255,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   }
 
   private DataStreamSink<?> addOperators(
-      ProviderContext provider, DataStream<RowData> input, UpstreamPlan plan) {
+      ProviderContext provider, DataStream<RowData> input, UpstreamPlan plan, boolean canRetract) {
     SinkSettings settings =
         new SinkSettings(
             table,
@@ -268,6 +269,19 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             plan.hasNormalizer()
                 && description.rowCount() > 0
                 && !Boolean.TRUE.equals(requestsBeforeImages));
+    if (getMergeRule().equals("partial_update")
+        && !getVersionColumn().isEmpty()
+        && needsBeforeImages()
+        && canRetract) {
+      SingleOutputStreamOperator<RowData> rows = VersionResetOperator.addOperator(input, settings);
+      provider.generateUid("foldlake-version-reset").ifPresent(rows::uid);
+      return addWriter(provider, rows, settings);
+    }
+    return addWriter(provider, input, settings);
+  }
+
+  private DataStreamSink<?> addWriter(
+      ProviderContext provider, DataStream<RowData> input, SinkSettings settings) {
     SingleOutputStreamOperator<Void> writer =
         input.transform(asSummaryString(), Types.VOID, new SinkOperator(settings));
     DataStreamSink<Void> end = writer.sinkTo(new DiscardingSink<>()).name("end");

@@ -1,6 +1,9 @@
 package io.foldlake.flink.sink;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.flink.table.api.ValidationException;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +14,14 @@ import org.jspecify.annotations.Nullable;
  * row at its old one. That is exact only for a consumer that counts rows, or has the rank in its
  * key. With an offset and without its rank, it also modifies the rows in its state, and then misses
  * their retractions.
+ *
+ * <p>A Top-1 by a monotonic aggregate ignores an update that leaves the sort key unchanged.
  */
 final class TopNCheck {
+  /** The group has the indexes of the input's upsert key. */
+  private static final Pattern UPDATE_FAST_STRATEGY =
+      Pattern.compile("strategy=\\[UpdateFastStrategy\\[([\\d,]*)]");
+
   private final String tableName;
   private final List<String> primaryKey;
 
@@ -33,6 +42,10 @@ final class TopNCheck {
     }
     if (node.isRetractableTopN()) {
       checkTopN(node, keyIndexes);
+    }
+    Matcher updatableTopN = UPDATE_FAST_STRATEGY.matcher(node.getDescription());
+    if (node.isTopN() && isTop1(node) && updatableTopN.find()) {
+      checkUpdatableTop1(node, List.of(updatableTopN.group(1).split(",")));
     }
     List<PlanNode> inputs = node.getInputs();
     for (int index = 0; index < inputs.size(); index++) {
@@ -55,8 +68,50 @@ final class TopNCheck {
     }
   }
 
+  private void checkUpdatableTop1(PlanNode node, List<String> upsertKeyIndexes) {
+    PlanNode input = node.getInputs().get(0);
+    List<String> columns = input.getColumnNames();
+    List<String> unsortedColumns = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      boolean isSorted =
+          Pattern.compile("(orderBy=\\[|SC, )" + Pattern.quote(columns.get(index)) + " (ASC|DESC)")
+              .matcher(node.getDescription())
+              .find();
+      if (isSorted && isRowCount(input, index)) {
+        return;
+      }
+      if (!isSorted && !upsertKeyIndexes.contains(Integer.toString(index))) {
+        unsortedColumns.add(columns.get(index));
+      }
+    }
+    if (!unsortedColumns.isEmpty()) {
+      throw new ValidationException(
+          "Flink would not update columns=%s of this Top-1 in table=%s; append them to its ORDER BY. rank=%s"
+              .formatted(unsortedColumns, tableName, node.getDescription()));
+    }
+  }
+
+  /** Returns whether a column is the COUNT(*) of a group, which every update changes. */
+  private static boolean isRowCount(PlanNode node, int columnIndex) {
+    if (columnIndex == PlanNode.DERIVED_COLUMN) {
+      return false;
+    }
+    if (node.isForwarding() || node.isCalc()) {
+      return isRowCount(node.getInputs().get(0), node.traceColumn(columnIndex));
+    }
+    String name = Pattern.quote(node.getColumnNames().get(columnIndex));
+    return node.isAggregate()
+        && Pattern.compile("COUNT\\((\\*|count1\\$\\d+)\\) AS " + name + "[,\\]]")
+            .matcher(node.getDescription())
+            .find()
+        && !node.containsNode(step ->
+            step.hasKind("LocalGroupAggregate")
+                && step.getDescription().contains("COUNT(*) FILTER"));
+  }
+
   private static boolean isTop1(PlanNode node) {
-    return node.getDescription().contains("rankRange=[rankStart=1, rankEnd=1]");
+    return node.getDescription().contains("rankRange=[rankStart=1, rankEnd=1]")
+        || node.getDescription().contains("offset=[0], fetch=[1]");
   }
 
   private static @Nullable List<Integer> deriveInputKey(

@@ -21,6 +21,7 @@ final class TransactionBuffer implements AutoCloseable {
   private final BatchBuilder builder;
   private final Path directory;
   private @Nullable OpenFile file;
+  private boolean endsWithRetraction;
 
   TransactionBuffer(BatchBuilder builder, Path directory) {
     this.builder = builder;
@@ -28,12 +29,13 @@ final class TransactionBuffer implements AutoCloseable {
   }
 
   void appendRow(RowData row) throws IOException {
-    builder.appendRow(row);
     // An upsert that directly follows its retraction shares its commit, so readers see an update.
-    int maxBytes = RowDataUtil.isRetractMsg(row) ? 2 * BATCH_BYTES : BATCH_BYTES;
-    if (builder.getByteCount() >= maxBytes) {
+    boolean isRetraction = RowDataUtil.isRetractMsg(row);
+    if (builder.getByteCount() >= BATCH_BYTES && (isRetraction || !endsWithRetraction)) {
       flushBatch();
     }
+    builder.appendRow(row);
+    endsWithRetraction = isRetraction;
   }
 
   /** Returns the file of the rows since the last call, or null if there were none. */

@@ -1,0 +1,34 @@
+# WRONG-20: under partial_update, a Flink row cannot return below its retracted version
+
+## Symptom
+
+An independent test of the connectors found it. Another writer had set a column at version 1. The job wrote version 5,
+retracted it, and wrote version 3, which was ignored.
+
+## Cause
+
+A retracted row that keeps values keeps its version. Only an upsert in the commit of its retraction can lower it.
+
+## Fix
+
+`VersionResetOperator` keeps the retracted version in keyed state, and repeats the retraction before a lower upsert.
+`TransactionBuffer` no longer splits such a pair, which it did at twice its batch size. A commit that retracts a key twice stores the
+higher version, so the operator also remembers the highest one within a checkpoint.
+
+| Rejected | Why |
+|---|---|
+| The server resets the version of the kept row | The other writer's late rows would overwrite its newer ones, and readers would see a version that nobody wrote |
+| Refuse the plan | It is right whenever versions rise |
+
+## Cost
+
+Every updating job into such a table has one more exchange, and state for each key that has left the result. Its sink's operator id changes.
+
+## Still open
+
+The row has one version for all writers, and the job has overwritten the other's. So the other writer's rows below the retracted
+version are still ignored, and the job's row can return below the other's version. That needs a stored version for each writer.
+
+## Tests
+
+`FlinkSinkTest.writesRowThatReturnsBelowItsRetractedVersion`. `FlinkKnownIssueTest.appliesOtherWritersRowBelowRetractedVersion` is expected to fail.
