@@ -105,6 +105,7 @@ class FlinkWatermarkTest {
   void countsEveryRowOfSnapshotAfterIdleTimeout() throws Exception {
     createTable("resumed", "WATERMARK FOR updated_at AS updated_at", "on-periodic");
     commitHours("resumed", 0);
+    tables.getConfig().set("parallelism.default", "5");
     tables.getConfig().set("table.exec.source.idle-timeout", "100 ms");
     try (var counts = countRowsByHour("updated_at")) {
       assertCompleteWindows(counts);
