@@ -39,7 +39,7 @@ final class ClusterActions {
     request.allowFields();
     return buildObject(
         "connected",
-        context.nodes().isConnected(),
+        context.nodes().canServeClients(),
         "suspected_nodes",
         context.nodes().getSuspectedNodeIds());
   }

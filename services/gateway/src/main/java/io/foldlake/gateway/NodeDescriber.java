@@ -19,6 +19,19 @@ public interface NodeDescriber {
     return true;
   }
 
+  /** Returns the id of this node. Does not block. */
+  default String getLocalNodeId() {
+    return "";
+  }
+
+  /**
+   * Returns whether clients should wait for this gateway. A node that reaches the coordinator can
+   * still be suspected, as when it reaches no other node. Does not block.
+   */
+  default boolean canServeClients() {
+    return isConnected() && !getSuspectedNodeIds().contains(getLocalNodeId());
+  }
+
   /** Returns the ids of the nodes whose heartbeats the coordinator misses. Does not block. */
   default Collection<String> getSuspectedNodeIds() {
     return List.of();

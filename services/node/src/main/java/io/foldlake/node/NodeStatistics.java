@@ -93,11 +93,16 @@ final class NodeStatistics implements NodeDescriber {
     SortedMap<String, Long> counters = new TreeMap<>(ProcessStatistics.getCounters());
     counterSources.forEach(source -> counters.putAll(source.get()));
     return new Report(
-        membership.getLocalNode().nodeId(),
+        getLocalNodeId(),
         ProcessHandle.current().pid(),
         ProcessStatistics.getCpuMillis(),
         ProcessStatistics.getResidentBytes(),
         counters);
+  }
+
+  @Override
+  public String getLocalNodeId() {
+    return membership.getLocalNode().nodeId();
   }
 
   @Override
