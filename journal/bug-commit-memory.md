@@ -13,6 +13,9 @@
 Reading the code showed two more gaps. Spilled rows were sampled at their encoded size, down to an eighth of the decoded one. And a chunk returned its memory while up to 16 MiB
 of its files waited for storage. Both are closed.
 
+An independent test of this fix found two more cases under `partial_update` at `768m`. Concurrent updates of one 8 MB row ended the node, since a round could copy 64 MiB for one key on any heap;
+that is now at most a sixteenth of the heap, and reserved. A delete of a 30 MiB row reserved a copy that it never makes, and was always refused.
+
 Whole keys in the samples were rejected: 64 KiB for each block of a 2 GiB commit exceeds the heap. The heap's existing grants could not serve as reservations, since they end after 250 ms.
 
 **Cost.** Work with large reservations runs in turn, also across tables. A changelog buffer that does not compress to 8 MiB is stored plain. Large commits have more chunks.

@@ -121,6 +121,23 @@ def test_updates_a_row_near_the_size_limit(create_table, endpoint):
         client.open_table(table.name).upsert_rows(generate_rows([1], 32 * MIB))
 
 
+def test_deletes_a_large_row_of_a_partial_update_table(create_table):
+    table = create_table(BINARY_SCHEMA, options={"merge_rule": "partial_update"})
+    table.upsert_rows(generate_rows([1], 30 * MIB))
+    table.delete_rows({"id": [1]})
+    assert table.get_row(1) is None
+
+
+def test_updates_one_column_of_a_large_row_concurrently(create_table):
+    table = create_table(
+        BINARY_SCHEMA.append(pa.field("number", pa.int64())), options={"merge_rule": "partial_update"}
+    )
+    row = generate_rows([1], 8_000_000)
+    table.upsert_rows(row)
+    run_concurrently(lambda number: table.upsert_rows({"id": [1], "number": [number]}), 20)
+    assert table.get_rows([1])["value"] == row["value"]
+
+
 def test_commits_large_lists_concurrently(create_table):
     table = create_table(generate_list_row(0, "int8", 1).schema)
     run_concurrently(lambda key: table.upsert_rows(generate_list_row(key, "int8", 3_000_000)), 6)

@@ -8,7 +8,6 @@ import io.foldlake.table.files.SliceStore;
 import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
-import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.read.FetchedRows;
 import io.foldlake.table.read.SliceMatches;
 import io.foldlake.table.read.SortedKeys;
@@ -37,9 +36,6 @@ final class ChangelogPart {
   private final SortedChanges incoming;
   private final SortedKeys keys;
 
-  /** Whether a new row can take values from the old one, and so be as large. */
-  private final boolean copiesOldValues;
-
   private final List<ChangelogFile> files = new ArrayList<>();
   private final UploadQueue uploads = new UploadQueue();
   private ChangelogWriter writer;
@@ -49,20 +45,21 @@ final class ChangelogPart {
   private long oldRowBytes;
   private int maxStepKeyCount;
   private int stepKeyCount;
+  private boolean copiesOldValues;
 
   /** A size that the old rows of a step were found to reach, in spite of their estimate. */
   private long measuredBytes;
 
   ChangelogPart(
       SliceStore store,
-      TableDefinition definition,
+      TableSchema schema,
       long snapshotId,
       long epoch,
       SortedChanges incoming,
       int fromKey) {
     this.store = store;
-    schema = definition.schema();
-    copiesOldValues = definition.options().merge().allowsOmittedColumns();
+    this.schema = schema;
+
     this.snapshotId = snapshotId;
     this.epoch = epoch;
     this.incoming = incoming;
@@ -70,6 +67,20 @@ final class ChangelogPart {
     writer = new ChangelogWriter(schema, snapshotId);
     fileFromKey = fromKey;
     nextKey = fromKey;
+  }
+
+  /** Declares that a new row can take values from the old one, and so be as large. */
+  void expectCopiedValues() {
+    copiesOldValues = true;
+  }
+
+  /** Each of the {@code repeatedCount} rows that repeat a key can make another copy of its row. */
+  private long estimateCopiedBytes(long oldBytes, long maxRowBytes, int repeatedCount) {
+    return copiesOldValues
+        ? Math.max(
+            oldBytes,
+            Math.min(oldBytes + maxRowBytes * repeatedCount, RowMerger.MAX_COPIED_BYTES_PER_KEY))
+        : 0;
   }
 
   /**
@@ -88,13 +99,17 @@ final class ChangelogPart {
     int fromRow = keys.groupStarts()[nextKey];
     int toRow = keys.groupStarts()[toKey];
     long incomingBytes = incoming.rows().rows().getSizeBytes(fromRow, toRow);
+    int repeatedCount = toRow - fromRow - keyCount;
     // A row that a later one replaces can also be a before-image.
     long newImageBytes =
-        incomingBytes + incomingBytes / Math.max(1, toRow - fromRow) * (toRow - fromRow - keyCount);
+        incomingBytes + incomingBytes / Math.max(1, toRow - fromRow) * repeatedCount;
     long coveredBytes =
         Math.min(2 * incomingBytes + limits.getBatchBytes(), limits.getChangelogBytes());
+    FetchedRows.Estimate whole = FetchedRows.estimateRows(schema, matches, nextKey, toKey);
     if (incomingBytes <= limits.getChangelogBytes() / 2
-        && FetchedRows.estimateRows(schema, matches, nextKey, toKey).totalBytes() <= coveredBytes) {
+        && whole.totalBytes() <= coveredBytes
+        && estimateCopiedBytes(whole.totalBytes(), whole.maxRowBytes(), repeatedCount)
+            <= coveredBytes) {
       resolveSteps(toKey, matches, resolver, coveredBytes);
     }
     while (nextKey < toKey) {
@@ -103,7 +118,7 @@ final class ChangelogPart {
           Math.max(
               Math.max(estimate.maxRowBytes(), measuredBytes),
               Math.min(estimate.totalBytes() + limits.getBatchBytes(), limits.getChangelogBytes()));
-      long copiedBytes = copiesOldValues ? allowedBytes : 0;
+      long copiedBytes = estimateCopiedBytes(allowedBytes, estimate.maxRowBytes(), repeatedCount);
       // The old and merged rows, and both images gathered, encoded and in the file.
       HeapGuard.runWithMemory(
           allowedBytes + copiedBytes + 3 * (allowedBytes + Math.max(newImageBytes, copiedBytes)),

@@ -68,7 +68,7 @@ public final class ChunkPreparer {
         index -> {
           parts[index] =
               new ChangelogPart(
-                  store, definition, snapshotId, epoch, incoming, getPartStart(index, partCount));
+                  store, schema, snapshotId, epoch, incoming, getPartStart(index, partCount));
           parts[index].resolveKeys(
               getPartStart(index + 1, partCount), allMatches, resolver::resolveKeys);
         });

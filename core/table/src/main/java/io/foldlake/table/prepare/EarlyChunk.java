@@ -241,7 +241,7 @@ public final class EarlyChunk {
             store, definition.schema(), keys, bucket -> requireNonNull(baseStates.get(bucket)));
     ChangelogPart changelog =
         new ChangelogPart(
-            store, definition, ChangelogWriter.UNKNOWN_SNAPSHOT_ID, epoch, incoming, 0);
+            store, definition.schema(), ChangelogWriter.UNKNOWN_SNAPSHOT_ID, epoch, incoming, 0);
     changelog.resolveKeys(
         keys.getKeyCount(),
         bucketMatches.stream().flatMap(List::stream).toList(),

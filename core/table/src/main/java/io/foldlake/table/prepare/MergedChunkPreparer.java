@@ -90,7 +90,14 @@ public final class MergedChunkPreparer {
     boolean isResident =
         estimateNewRowBytes(allMatches)
             <= keys.getBucketCount() * store.getMaxResidentRunBytes(buckets.size());
-    ChangelogPart changelog = new ChangelogPart(store, definition, snapshotId, epoch, incoming, 0);
+    ChangelogPart changelog =
+        new ChangelogPart(store, definition.schema(), snapshotId, epoch, incoming, 0);
+    boolean hasOnlyPlainDeletes =
+        incoming.rows().deletes().cardinality() == incoming.rows().rows().rowCount()
+            && writeModes.values().stream().noneMatch(WriteMode::isRetracting);
+    if (definition.options().merge().allowsOmittedColumns() && !hasOnlyPlainDeletes) {
+      changelog.expectCopiedValues();
+    }
     changelog.resolveKeys(
         keys.getKeyCount(),
         allMatches,

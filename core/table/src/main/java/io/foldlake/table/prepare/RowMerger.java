@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowMerger {
   /** The most bytes that the commits of one attempt can copy from earlier rows of one key. */
-  private static final long MAX_COPIED_BYTES_PER_KEY = 2L * TableDefinition.MAX_ROW_BYTES;
+  static final long MAX_COPIED_BYTES_PER_KEY =
+      Math.min(2L * TableDefinition.MAX_ROW_BYTES, Runtime.getRuntime().maxMemory() / 16);
 
   private final TableSchema schema;
   private final MergeOptions options;
@@ -290,8 +291,8 @@ public final class RowMerger {
         if (copiedBytes > maxCopiedBytes) {
           return false;
         }
-      } else if (copiedBytes > MAX_COPIED_BYTES_PER_KEY) {
-        // One output is below this limit, so the refusal only moves the commit to a later attempt.
+      } else if (output > 0 && copiedBytes > MAX_COPIED_BYTES_PER_KEY) {
+        // The first output always passes, so the refusal only moves the commit to a later attempt.
         throw plan.createRefusal(
             output, ErrorCode.BACKPRESSURE, "too many commits of one attempt update a large row");
       }
