@@ -18,6 +18,10 @@ A row under the new key shows a replay, but that alone is not enough: a repeated
 So a batch with such a key change stores the event's `sequence` as the position of the writer `debezium-key-changes`, as
 `SERVER.DATABASE COMMIT_LSN:LSN` with 16 hexadecimal digits each.
 
+An independent test of the first version showed that the replay's own delete destroyed the later row of the old key, which the next key change
+needed. That delete is now undone, also when the import stops. A replay of a key that was changed and changed back still stops,
+although d310476 completed it.
+
 Skipping the events up to that position was not chosen. After a restore of the table to an earlier snapshot, it would drop changes silently.
 
 Such a batch is not pipelined. A replay remembers at most 1,000,000 rewritten keys, and can stop beyond them. After a restore of the

@@ -14,6 +14,8 @@ The client relied on gRPC pings, which an isolated gateway answers.
 pyarrow can cancel only a stream's reader, so every other call runs on a thread of its own and is abandoned. The protocol already makes
 abandoned attempts harmless.
 
+An independent test of this fix found that a commit from a `__del__` at exit failed, since no thread can start then. Such a call now runs without the watchdog.
+
 The cost is a thread start for each call, and about three health checks a second for each gateway that a call waits for.
 
 ## Test

@@ -105,3 +105,19 @@ scan = table.scan_rows()
 print(duckdb.sql("SELECT total FROM scan LIMIT 1").fetchall())
 """)
     assert output == "[(1,)]\n"
+
+
+def test_commits_from_a_finalizer_at_exit(run_program, totals):
+    run_program("""
+import pyarrow
+
+class Buffer:
+    rows = pyarrow.Table.from_pylist(ROWS)
+
+    def __del__(self):
+        table.upsert_rows(self.rows)
+
+table.upsert_rows(ROWS)
+buffer = Buffer()
+""")
+    assert totals.get_row(1)["total"] == 2

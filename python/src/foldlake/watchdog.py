@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -51,6 +52,10 @@ class Watchdog:
     @contextmanager
     def watch_call(self, endpoint: str, cancel_call: Callable[[], None]) -> Iterator[None]:
         """Call `cancel_call`, on another thread, if the gateway fails while the body waits for it."""
+        # A finalizing interpreter starts no thread, but a `__del__` can still commit or read.
+        if sys.is_finalizing():
+            yield
+            return
         wait = _Wait(time.monotonic(), cancel_call)
         with LOCK:
             monitor = self._monitors.get(endpoint)
@@ -68,6 +73,8 @@ class Watchdog:
 
     def run_call(self, endpoint: str, call: Callable[[], Result]) -> Result:
         """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned."""
+        if sys.is_finalizing():
+            return call()
         future: Future[Result] = Future()
 
         def complete_future() -> None:

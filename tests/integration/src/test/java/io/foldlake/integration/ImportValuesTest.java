@@ -8,6 +8,7 @@ import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableSummary;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.FileExport;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each value of a text file or change event arrives exactly or is refused. The events in {@code
@@ -290,6 +292,33 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
+  void replaysAKeyChangeOntoAKeyThatAnotherHasLeft() throws IOException {
+    createTable("shifted", ArrowType.Utf8.INSTANCE);
+    String changes = buildKeyChange(3, 2, 3) + "\n" + buildKeyChange(4, 1, 2);
+    importLines(
+        "shifted",
+        ALL_EVENTS,
+        buildOrderedEvent('c', 1, 1, "a"),
+        buildOrderedEvent('c', 2, 2, "b"),
+        changes);
+    importLines("shifted", ALL_EVENTS, changes);
+    assertThat(readColumn("shifted", "id")).containsExactly("2", "3");
+    assertThat(readColumn("shifted", "value")).containsExactly("a", "b");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium replay: the new key has no row",
+      withExceptions = FoldlakeException.class)
+  void replaysAKeyChangeThatWasReverted() throws IOException {
+    createTable("reverted", ArrowType.Utf8.INSTANCE);
+    String changes = buildKeyChange(2, 1, 2) + "\n" + buildKeyChange(3, 2, 1);
+    importLines("reverted", ALL_EVENTS, buildOrderedEvent('c', 1, 1, "a"), changes);
+    importLines("reverted", ALL_EVENTS, changes);
+    assertThat(readColumn("reverted", "value")).containsExactly("a");
+  }
+
+  @Test
   void replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues() throws IOException {
     createTable("swapped", ArrowType.Utf8.INSTANCE);
     String inserts = buildOrderedEvent('c', 1, 1, "a") + "\n" + buildOrderedEvent('c', 2, 2, "b");
@@ -311,7 +340,7 @@ class ImportValuesTest extends RunningClusterTest {
     createTable("arrays", ArrowType.Utf8.INSTANCE);
     String event =
         "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
-    String large = "[" + "1.5,".repeat(300) + "1.5]";
+    String large = "[" + "1.5,".repeat(150) + "1.5]";
     importLines(
         "arrays",
         ALL_EVENTS,

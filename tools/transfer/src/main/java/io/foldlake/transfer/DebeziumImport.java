@@ -218,8 +218,8 @@ final class DebeziumImport {
     }
     List<DebeziumChange> taken = List.copyOf(changes);
     changes.clear();
-    unavailableValues.fillValues(taken);
-    try (VectorSchemaRoot batch = convertChanges(taken)) {
+    try (VectorSchemaRoot batch =
+        convertChanges(unavailableValues.fillValues(taken, this::commitChange))) {
       if (keyChanges.hasUncommittedPosition()) {
         sourceRegistry.registerSources(sourceTables, batch.getSchema(), allocator);
         keyChanges.commitBatch(commits, batch, taken.getLast().lineNumber());
@@ -228,6 +228,12 @@ final class DebeziumImport {
       }
     }
     sourceTables.clear();
+  }
+
+  private void commitChange(DebeziumChange change) {
+    try (VectorSchemaRoot batch = convertChanges(List.of(change))) {
+      commits.commitPart(batch);
+    }
   }
 
   private VectorSchemaRoot convertChanges(List<DebeziumChange> converted) {

@@ -18,7 +18,7 @@ final class NullArrays {
   /** PostgreSQL moves the largest values out of a row until it has at most about this size. */
   private static final int TOAST_TARGET_BYTES = 2000;
 
-  private static final int COLUMN_OVERHEAD_BYTES = 8;
+  private static final int COLUMN_OVERHEAD_BYTES = 32;
   private static final Set<String> ELEMENT_TYPES_WITH_PLACEHOLDER =
       Set.of("int32", "int64", "io.debezium.data.Uuid", "io.debezium.data.Json");
 
@@ -47,12 +47,9 @@ final class NullArrays {
     if (stored == null || !stored.startsWith("[") || action == NullArrayAction.STORE) {
       return false;
     }
-    // An element has up to twice the bytes of its text, as a double has for "1.0,".
-    long arrayBytes = 2L * stored.length();
-    long rowBytes = arrayBytes - stored.length();
-    for (String value : storedRow) {
-      rowBytes += value == null ? 0 : Math.min(value.length(), arrayBytes) + COLUMN_OVERHEAD_BYTES;
-    }
+    // An element has up to twice the bytes of its text, as a double has for "1.0,". The array was
+    // moved out only after all larger values, whatever the other columns held at that time.
+    long rowBytes = storedRow.length * (2L * stored.length() + COLUMN_OVERHEAD_BYTES);
     if (rowBytes <= TOAST_TARGET_BYTES) {
       return false;
     }

@@ -4,6 +4,7 @@ import io.foldlake.client.ArrowValues;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +55,13 @@ final class UnavailableValues {
     this.lookup = lookup;
   }
 
-  /** Completes the next changes, before they are committed. Throws INVALID_ARGUMENT. */
-  void fillValues(List<DebeziumChange> changes) {
+  /**
+   * Returns the next changes, completed for their commit. Throws INVALID_ARGUMENT, after giving
+   * {@code commitChange} the change that undoes the committed half of a refused key change.
+   */
+  List<DebeziumChange> fillValues(
+      List<DebeziumChange> changes, Consumer<DebeziumChange> commitChange) {
+    List<DebeziumChange> completed = new ArrayList<>();
     if (changes.getLast().isDelete()
         || changes.stream()
             .anyMatch(change -> change.canBeReplayed() || change.hasUnavailableValue())) {
@@ -68,7 +75,23 @@ final class UnavailableValues {
         } else if (!change.hasUnavailableValue()) {
           isRewritten = true;
         } else if (change.followsDelete()) {
-          copyValues(findMovedRow(change, oldRow), change);
+          // In a replay, the old key's row is a later one, whose values no event may bring back.
+          DebeziumChange reinsertion =
+              change.canBeReplayed() && !isDeletedRowRewritten && deletedRow != null
+                  ? new DebeziumChange(change.lineNumber(), deletedRow, false, false, false)
+                  : null;
+          try {
+            copyValues(findMovedRow(change, oldRow), change);
+          } catch (FoldlakeException e) {
+            if (reinsertion != null && completed.isEmpty()) {
+              commitChange.accept(reinsertion);
+            }
+            throw e;
+          }
+          if (reinsertion != null && oldRow != null) {
+            rows.put(reinsertion.getKey(keyIndexes), reinsertion.values());
+            completed.add(reinsertion);
+          }
           isRewritten = isDeletedRowRewritten;
         } else {
           copyValues(oldRow, change);
@@ -79,10 +102,12 @@ final class UnavailableValues {
           rewrittenKeys.add(hashKey(change));
         }
         deletedRow = change.isDelete() ? oldRow : null;
+        completed.add(change);
       }
-    } else {
-      deletedRow = null;
+      return completed;
     }
+    deletedRow = null;
+    return changes;
   }
 
   /**
