@@ -11,13 +11,16 @@ it asks the committer to raise the floor. `SnapshotTimestamps` fixes its own lea
 the floor in the coordinator, on condition of its term, and in a catalog copy. A successor starts from that floor. After a head update without a
 known outcome it refuses, since only a new term fences that update.
 
+The first version always needed a committer, and an independent test showed that such reads then failed while no worker ran. The gateway
+now raises the floor itself in that case, in a term of its own.
+
 | Rejected | Reason |
 |---|---|
 | The coordinator refuses a head update below the floor | A reader that polls the present would make every round fail |
 | Publishing an empty snapshot | A reader would create snapshots, and need free disk space |
 | A floor only in the committer's memory | A successor's clock can be behind |
 
-**Cost.** A time after the head needs a running committer, one log entry and one catalog copy; concurrent requests share them. The copy is
+**Cost.** A time after the head needs a call to the committer, one log entry and one catalog copy; concurrent requests share them. The copy is
 skipped if it fails, so that reads continue on a full disk. SQL refuses a time more than 1 s ahead.
 
 **Open.** A reference to a table without a time reads the head of a moment before the query's `now()`. Making the two equal would put the cost

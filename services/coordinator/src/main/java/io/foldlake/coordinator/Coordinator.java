@@ -139,6 +139,18 @@ public interface Coordinator {
   TableState raiseTimestampFloor(String tableId, long term, long timestampFloor);
 
   /**
+   * Raises the floor in a term of its own, which fences any snapshot in flight, and leaves the
+   * table to the next worker. It has no effect if another term begins first.
+   */
+  default void raiseTimestampFloorInNewTerm(String tableId, String nodeId, long timestampFloor) {
+    raiseTerm(tableId, getTable(tableId).term(), nodeId)
+        .ifPresent(state -> {
+          var _ = raiseTimestampFloor(tableId, state.term(), timestampFloor);
+          suspendTable(tableId, state.term(), 0);
+        });
+  }
+
+  /**
    * Raises the floors towards the given values if {@code term} is current. The head and unexpired
    * pins limit the snapshot floor. The snapshot floor and the consumers at or after {@code
    * minimumConsumerSnapshotId} that have not yet expired limit the changelog floor.

@@ -2,6 +2,7 @@ package io.foldlake.server;
 
 import io.foldlake.cluster.Membership;
 import io.foldlake.cluster.NodeInfo;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
@@ -10,6 +11,8 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The services of one node that the table server runs on. */
 public record ServerContext(
@@ -18,6 +21,8 @@ public record ServerContext(
     Membership membership,
     Coordinator coordinator,
     ObjectStore store) {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
+
   public String getLocalNodeId() {
     return membership.getLocalNode().nodeId();
   }
@@ -41,5 +46,15 @@ public record ServerContext(
   public boolean isSuspected(String nodeId) {
     return !nodeId.equals(getLocalNodeId())
         && membership.getView().suspectedNodeIds().contains(nodeId);
+  }
+
+  /** A recovery then knows the floors, and the consumer positions that allowed them. */
+  public void tryCopyCatalog(String tableId) {
+    try {
+      coordinator.copyCatalog(tableId);
+    } catch (FoldlakeException e) {
+      // Expiry and reads must continue on a full disk.
+      LOG.info("cannot store the floors of tableId={}: {}", tableId, e.getMessage());
+    }
   }
 }

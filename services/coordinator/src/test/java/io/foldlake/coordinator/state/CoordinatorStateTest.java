@@ -276,7 +276,7 @@ class CoordinatorStateTest {
     return switch (random.nextInt(18)) {
       case 0 -> new Command.CreateTable(tableId, name, new byte[] {(byte) step}, false);
       case 1 -> new Command.DropTable("t" + random.nextInt(20), null);
-      case 2 -> new Command.ForgetDroppedTable(tableId, false);
+      case 2 -> new Command.ForgetDroppedTable(tableId, number == 0);
       case 3 -> new Command.RaiseTerm(tableId, number, name);
       case 4 -> new Command.UpdateHead(tableId, random.nextInt(4), number, name, number);
       case 5 -> new Command.RaiseFloors(tableId, random.nextInt(4), number, number, 0);

@@ -3,6 +3,7 @@ package io.foldlake.server.access;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.changelog.ChangelogProjection;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
@@ -302,7 +303,16 @@ final class ClusterTable implements TableHandle {
   @Override
   public void raiseTimestampFloor(Duration delay) {
     context.scheduler().sleep(delay);
-    runMaintenance(CommitterProtocol.MaintenanceTask.RAISE_TIMESTAMP_FLOOR);
+    if (context.membership().getView().listLiveNodes(NodeRole.WORKER).isEmpty()
+        && context.membership().refreshView().listLiveNodes(NodeRole.WORKER).isEmpty()) {
+      context
+          .coordinator()
+          .raiseTimestampFloorInNewTerm(
+              getTableId(), context.getLocalNodeId(), getClusterTimeMillis());
+      context.tryCopyCatalog(getTableId());
+    } else {
+      runMaintenance(CommitterProtocol.MaintenanceTask.RAISE_TIMESTAMP_FLOOR);
+    }
   }
 
   private @Nullable String findCommitterNode() {

@@ -54,7 +54,7 @@ final class SnapshotTimestamps {
           "a head update of table_id=%s in term=%d has no known outcome".formatted(tableId, term));
     }
     TableState state = context.coordinator().raiseTimestampFloor(tableId, term, timeMillis);
-    TableMaintenance.tryCopyCatalog(context, tableId);
+    context.tryCopyCatalog(tableId);
     return state;
   }
 

@@ -287,16 +287,6 @@ final class TableMaintenance implements AutoCloseable {
     deleteExpiredObjects(retention);
   }
 
-  /** A recovery then knows the floors, and the consumer positions that allowed them. */
-  static void tryCopyCatalog(ServerContext context, String tableId) {
-    try {
-      context.coordinator().copyCatalog(tableId);
-    } catch (FoldlakeException e) {
-      // Expiry and reads must continue on a full disk.
-      LOG.info("cannot store the floors of tableId={}: {}", tableId, e.getMessage());
-    }
-  }
-
   private void deleteExpiredObjects(GarbageCollector.Retention retention) {
     GarbageCollector.Floors previous = previousFloors;
     // Advanced first: after a failure, part of the range is gone and its remainder is left to
@@ -304,7 +294,7 @@ final class TableMaintenance implements AutoCloseable {
     previousFloors = retention.getFloors();
     if (retention.snapshotFloor() > previous.snapshotFloor()
         || retention.changelogFloor() > previous.changelogFloor()) {
-      tryCopyCatalog(context, table.tableId());
+      context.tryCopyCatalog(table.tableId());
       collector.deleteExpiredObjects(previous, retention);
     }
   }

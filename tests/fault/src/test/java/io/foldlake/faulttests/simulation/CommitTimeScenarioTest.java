@@ -66,6 +66,28 @@ class CommitTimeScenarioTest {
   }
 
   @Test
+  void fencesTheSnapshotInFlightWhenAGatewayRaisesTheFloor() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedNode gateway = scenario.findOtherNode(scenario.findCommitter());
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          var commit = scenario.cluster.startTask(() -> scenario.commitSequence(1, put(1, "a")));
+          update.arrival().join();
+          long timeMillis = getWallMillis(scenario);
+          scenario.sleepSeconds(1);
+          long floorMillis = scenario.queryTable(TableHandle::getClusterTimeMillis);
+          scenario.callCoordinator((coordinator, tableId) ->
+              coordinator.raiseTimestampFloorInNewTerm(tableId, "gateway", floorMillis));
+          assertThat(findPosition(scenario, gateway, timeMillis)).isZero();
+          update.release().complete(null);
+          commit.join();
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
+          assertThat(findPosition(scenario, gateway, timeMillis)).isZero();
+        });
+  }
+
+  @Test
   void keepsTheFloorInTheNextTerm() {
     runScenario(
         Map.of(),
