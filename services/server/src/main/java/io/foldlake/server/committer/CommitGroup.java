@@ -42,7 +42,7 @@ final class CommitGroup {
   private final BitSet buckets = new BitSet();
   private final Map<KeyPosition, Integer> sampleCountsByKey = new TreeMap<>(KeyPosition.ORDER);
 
-  /** Whether the rows of one key fill a chunk, which cannot be cut between them. */
+  /** Whether a commit can have more rows of a key that fills a chunk, which cannot be cut. */
   private boolean hasFullKey;
 
   private long sizeBytes;
@@ -332,6 +332,12 @@ final class CommitGroup {
       return false;
     }
     isClosed |= commit.isIsolated();
+    // Commits of other keys go into other chunks, so they can follow a key that fills one.
+    hasFullKey |=
+        commit.getDescriptor().keySamples().stream()
+            .anyMatch(sample ->
+                sampleCountsByKey.getOrDefault(sample.position(), 0)
+                    >= SizeSample.KEY_SAMPLES_PER_CHUNK);
     if ((isClosed && commitCount > 0)
         || sizeBytes >= limits.maxSizeBytes()
         || hasFullKey
@@ -342,10 +348,13 @@ final class CommitGroup {
     commitsByGateway.computeIfAbsent(commit.getGatewayNodeId(), _ -> new ArrayList<>()).add(commit);
     buckets.or(commit.getBuckets());
     sizeBytes += commit.getDescriptor().sizeBytes();
+    boolean canLackSamples =
+        commit.getDescriptor().keySamples().size() >= SizeSample.MAX_SPILLED_KEY_SAMPLE_COUNT;
     for (SizeSample sample : commit.getDescriptor().keySamples()) {
       hasFullKey |=
           sampleCountsByKey.merge(sample.position(), 1, Integer::sum)
-              >= SizeSample.KEY_SAMPLES_PER_CHUNK;
+                  >= SizeSample.KEY_SAMPLES_PER_CHUNK
+              && canLackSamples;
     }
     commitCount++;
     return true;

@@ -14,6 +14,9 @@ public record SizeSample(KeyPosition position, long sizeBytes) {
   /** The number of key samples among rows that fill a chunk. */
   public static final int KEY_SAMPLES_PER_CHUNK = 32;
 
+  /** The further large rows of a spilled commit have no key samples. */
+  public static final int MAX_SPILLED_KEY_SAMPLE_COUNT = 4 * KEY_SAMPLES_PER_CHUNK;
+
   public static final int MAX_KEY_BYTES = 1024;
 
   /** Returns a position at or before {@code key} that is short enough for a sample. */

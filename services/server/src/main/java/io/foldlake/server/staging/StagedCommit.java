@@ -340,7 +340,7 @@ public final class StagedCommit {
             Collections.nCopies(
                 (int) (block.sizeBytes() / intervalBytes), new SizeSample(block.position(), 0))
                 .stream())
-        .limit(4L * SizeSample.KEY_SAMPLES_PER_CHUNK)
+        .limit(SizeSample.MAX_SPILLED_KEY_SAMPLE_COUNT)
         .forEach(samples::add);
     return samples;
   }
