@@ -20,7 +20,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -76,6 +78,7 @@ final class LookupExchange implements CallListener, MessageSource {
   /** The pins of the started batches that have several parts, in order. */
   private final Deque<CompletableFuture<SnapshotReader>> pins = new ArrayDeque<>();
 
+  private final Set<CompletableFuture<?>> unansweredLookups = ConcurrentHashMap.newKeySet();
   private volatile CompletableFuture<?> signal = new CompletableFuture<>();
   private volatile boolean isInputEnded;
   private volatile @Nullable RuntimeException inputFailure;
@@ -198,6 +201,7 @@ final class LookupExchange implements CallListener, MessageSource {
   public void close() {
     queued.clear();
     running.clear();
+    unansweredLookups.forEach(lookup -> lookup.cancel(false));
     while (!pins.isEmpty()) {
       releaseOldestPin();
     }
@@ -247,7 +251,7 @@ final class LookupExchange implements CallListener, MessageSource {
     CompletableFuture<TableHandle.LookupResponse> response =
         (part.firstIndex() == 0
                 ? lookUpFirstPart(part)
-                : part.batchSnapshotId().thenCompose(id -> table.lookUpRows(id, part.keys())))
+                : part.batchSnapshotId().thenCompose(id -> requestRows(id, part.keys())))
             .thenApply(this::retainRows);
     running.addLast(new RunningPart(part, response));
     runningKeyCount += part.keys().rowCount();
@@ -263,11 +267,21 @@ final class LookupExchange implements CallListener, MessageSource {
 
   private CompletableFuture<TableHandle.LookupResponse> lookUpFirstPart(Part part) {
     if (part.isLast()) {
-      return table.lookUpRows(snapshotId, part.keys());
+      return requestRows(snapshotId, part.keys());
     }
     pins.addLast(context.scheduler().submit(() -> table.openSnapshotLazily(snapshotId)));
     return pins.getLast()
-        .thenCompose(reader -> table.lookUpRows(reader.getSnapshot().getSnapshotId(), part.keys()));
+        .thenCompose(reader -> requestRows(reader.getSnapshot().getSnapshotId(), part.keys()));
+  }
+
+  /** Starts a lookup that is cancelled if the call ends while it is queued. */
+  private CompletableFuture<TableHandle.LookupResponse> requestRows(
+      @Nullable Long requestedSnapshotId, RowBatch keys) {
+    CompletableFuture<TableHandle.LookupResponse> lookup =
+        table.lookUpRows(requestedSnapshotId, keys);
+    unansweredLookups.add(lookup);
+    var _ = lookup.whenComplete((_, _) -> unansweredLookups.remove(lookup));
+    return lookup;
   }
 
   /** Rows wait here while the client does not read. Throws, which drops them, at a limit. */

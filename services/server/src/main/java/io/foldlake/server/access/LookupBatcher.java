@@ -131,8 +131,15 @@ final class LookupBatcher {
     }
   }
 
-  /** Completes the requests, also with a failure. Returns whether it served a small batch. */
+  /**
+   * Completes the requests, also with a failure, and removes them from {@code batch}, since each
+   * retains its rows. Returns whether it served a small batch.
+   */
   private boolean tryServeBatch(List<Request> batch) {
+    batch.removeIf(request -> request.response().isCancelled());
+    if (batch.isEmpty()) {
+      return false;
+    }
     try {
       return serveBatch(batch) < SMALL_BATCH_KEY_COUNT;
     } catch (RuntimeException | OutOfMemoryError e) {
@@ -140,12 +147,16 @@ final class LookupBatcher {
           && e instanceof FoldlakeException error
           && error.getCode() == ErrorCode.LIMIT_EXCEEDED) {
         // The limit is that of one request, and the others can be another client's.
-        tryServeBatch(batch.subList(0, batch.size() / 2));
-        tryServeBatch(batch.subList(batch.size() / 2, batch.size()));
+        List<Request> firstHalf = new ArrayList<>(batch.subList(0, batch.size() / 2));
+        batch.subList(0, firstHalf.size()).clear();
+        tryServeBatch(firstHalf);
+        tryServeBatch(batch);
       } else {
         batch.forEach(request -> request.response().completeExceptionally(e));
       }
       return false;
+    } finally {
+      batch.clear();
     }
   }
 
