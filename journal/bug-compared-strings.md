@@ -19,6 +19,9 @@ A cast to `TIME_NS` was the first attempt for times. DuckDB compares that with `
 A second independent test found `SELECT q > '1.5' AS x ... GROUP BY q > '1.5'` still rounded. The two spellings got different parameters, so no probe
 bound. They are now also probed with one parameter.
 
+That test also found a bug of the fix itself: equal comparisons in two `SELECT`s shared a parameter although their columns had different types, and got no cast.
+They now share one only within a `SELECT`.
+
 Still open, from the same test and not attempted: a string that stands for a whole list, as in `zones = '[1.5,7]'`, and one for which DuckDB infers no
 type, as in `quantity = coalesce(NULL, '1.5')` or `nullif('1.5', '')`.
 

@@ -19,6 +19,8 @@ probe replaces it with an inequality; otherwise `id = ? + 1` would be refused to
 The cost is a cast in some JDBC statements that were right: `SELECT due_date - ?` or `SELECT int32_column + ?` with an integer, and `id // ?`.
 Clients that send their own schema, as Python does, are unaffected.
 
-## Test
+Still open, from a second independent test: 2.0 in a subquery whose result is an operand of `//` becomes an integer.
 
-`SqlValuesTest.refusesValuesThatCanStandForSeveralLiterals`.
+## Tests
+
+`SqlValuesTest.refusesValuesThatCanStandForSeveralLiterals`. `refusesWholeNumberThatSubqueryPassesToDivision` is expected to fail.

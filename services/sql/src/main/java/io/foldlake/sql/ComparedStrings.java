@@ -80,6 +80,11 @@ final class ComparedStrings {
   /** Replaces each parameter of the statement with its value, in the probes for types. */
   private final Map<TokenSpan, UnaryOperator<String>> probeReplacements = new HashMap<>();
 
+  /** The SELECT that is being visited. In another, an equal comparison can have other types. */
+  private int selectIndex;
+
+  private int selectCount;
+
   private ComparedStrings(Map<String, QueryParameter> parametersByName) {
     this.parametersByName = parametersByName;
   }
@@ -110,7 +115,12 @@ final class ComparedStrings {
     if (!isParameter && !node.at("/literal/kind").asText().equals("STRING")) {
       int childIndex =
           node.has("type") ? findComparisonIndex(node, comparisonIndex) : comparisonIndex;
+      int enclosingSelectIndex = selectIndex;
+      if (SyntaxTrees.hasType(node, "SELECT_NODE")) {
+        selectIndex = ++selectCount;
+      }
       node.forEach(child -> collectOperands(child, node, childIndex));
+      selectIndex = enclosingSelectIndex;
       return;
     }
     TokenSpan span = TokenSpan.locateNode(node);
@@ -164,9 +174,9 @@ final class ComparedStrings {
       return SELECTING_EXPRESSIONS.contains(name) ? enclosingIndex : NO_COMPARISON;
     }
     return indexesByComparison.computeIfAbsent(
-        LOCATION.matcher(expression.toString()).replaceAll(""),
+        selectIndex + LOCATION.matcher(expression.toString()).replaceAll(""),
         _ -> {
-          normalizedComparisons.add(normalizeExpression(expression));
+          normalizedComparisons.add(selectIndex + normalizeExpression(expression));
           return normalizedComparisons.size() - 1;
         });
   }

@@ -366,6 +366,7 @@ class SqlEngineTest {
               "cutoff BETWEEN '04:30:00.0000004' AND '05:00'",
               "cutoff NOT BETWEEN '04:29:59.9999999' AND '04:30:00.0000004'",
               "'1.5' IN (SELECT q)",
+              "(SELECT q = '1.5') OR (SELECT q = '1.5' FROM (SELECT 2::BIGINT q))",
               "'2027-01-01 12:00' IN (SELECT due)",
               "'1.5' = ANY(zones)",
               "'1.5' >= ALL (SELECT q)",

@@ -601,4 +601,13 @@ class SqlValuesTest {
     assertThat(runQuery(sql.formatted("zoned_nanosecond")))
         .isEqualTo(runQuery(sql.formatted("zoned_microsecond")));
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-13: 2.0 becomes an integer for a // outside its subquery",
+      withExceptions = AssertionError.class)
+  void refusesWholeNumberThatSubqueryPassesToDivision() {
+    assertThatThrownBy(() -> runQuery("SELECT 3 // (SELECT max(i32) + ? FROM numbers)", 2.0))
+        .hasStackTraceContaining("?::DOUBLE");
+  }
 }
