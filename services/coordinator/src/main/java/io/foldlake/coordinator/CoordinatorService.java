@@ -329,6 +329,7 @@ public final class CoordinatorService implements AutoCloseable {
       prepareNodeRemoval(current.getStatus(nodeId).view(), remove.nodeId());
     } else if (request.command() instanceof Command.RegisterNode register) {
       current.checkIdIsFree(register.node(), scheduler);
+      removeFormerMember(current, register.node());
       current.clearStorageStatus(register.node().nodeId());
     }
     return (request.command() instanceof Command.ImportClock imported
@@ -384,6 +385,24 @@ public final class CoordinatorService implements AutoCloseable {
           "nodeId=%s is running and still in the placement map; drain it and wait until its data has moved"
               .formatted(removedNodeId));
     }
+    removeMember(view, node);
+  }
+
+  /** After the registration, no node id would name the member at the node's former address. */
+  private void removeFormerMember(ClusterMonitor current, NodeInfo added) {
+    NodeInfo former = current.findNode(added.nodeId());
+    if (former == null || former.address().equals(added.address())) {
+      return;
+    }
+    try {
+      removeMember(current.getStatus(nodeId).view(), former);
+    } catch (FoldlakeException e) {
+      // It can succeed once the new address has joined the group.
+      throw new FoldlakeException(ErrorCode.TEMPORARILY_REFUSED, e.getDetail(), e);
+    }
+  }
+
+  private void removeMember(ClusterView view, NodeInfo node) {
     // A replacement with another node id can have taken over the address.
     if (view.nodes().values().stream()
         .noneMatch(other -> !other.equals(node) && other.address().equals(node.address()))) {

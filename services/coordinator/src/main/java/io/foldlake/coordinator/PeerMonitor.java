@@ -42,6 +42,9 @@ final class PeerMonitor {
   private static final int SAMPLE_NODE_COUNT = 4;
   private static final int CONFIRMING_ROUND_COUNT = 3;
 
+  /** Fewer, since these rounds begin only after the leader has suspected the nodes. */
+  private static final int CUT_OFF_ROUND_COUNT = 2;
+
   /** {@code hasLostLeader} is true for a node that had a leader, and gets no answer any more. */
   record PeerReply(boolean hasLostLeader) {}
 
@@ -83,7 +86,7 @@ final class PeerMonitor {
     var found =
         new PeerReport(
             isDataNode(localNode) ? findUnresponsiveNodes(view) : List.of(),
-            cutOffRoundCount >= CONFIRMING_ROUND_COUNT);
+            cutOffRoundCount >= CUT_OFF_ROUND_COUNT);
     if (!found.equals(report)) {
       report = found;
       LOG.info("The probes of nodeId={} found {}", localNode.nodeId(), found);

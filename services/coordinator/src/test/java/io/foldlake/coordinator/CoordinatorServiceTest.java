@@ -241,6 +241,15 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void removesTheMemberAtTheFormerAddressOfANode() {
+    var _ = group.addMember("n0:1");
+    startNode("n0", NodeRole.WORKER).close();
+    waitUntil("n0 is suspected", () -> !client.getClusterStatus().view().isAlive("n0"));
+    assertThat(startDuplicate("n0").awaitRegistration(Duration.ofSeconds(30))).isTrue();
+    assertThat(client.getClusterStatus().members()).containsOnlyKeys(ADDRESSES);
+  }
+
+  @Test
   void suspectsANodeThatReachesOnlyTheCoordinators() {
     Stream.of("n0", "n1", "n2").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
     network.blockLink("n0:1", "n1:1");

@@ -69,6 +69,10 @@ final class DiskSpace {
     return new Totals(capacityBytes, hasSpace ? freeReserveBytes : reserveBytes, freeBytes);
   }
 
+  long getMinFloorBytes() {
+    return volumes.stream().mapToLong(Volume::getFloorBytes).min().orElseThrow();
+  }
+
   boolean isBelowReserve() {
     Totals totals = readTotals();
     return totals.freeBytes < totals.reserveBytes;

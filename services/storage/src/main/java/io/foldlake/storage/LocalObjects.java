@@ -33,7 +33,7 @@ final class LocalObjects {
   /** Above this, a recycled file costs no more than an append. See journal/segments.md. */
   static final int MAX_PACKED_BYTES = 512 << 10;
 
-  private static final int SEGMENT_BYTES = 16 << 20;
+  static final int SEGMENT_BYTES = 16 << 20;
   private static final int MIGRATION_BATCH_BYTES = 1 << 20;
   private static final int MAX_TOMBSTONE_COUNT = 1 << 16;
   private static final long NO_RECYCLING = -1;

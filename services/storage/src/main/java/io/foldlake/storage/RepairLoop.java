@@ -298,9 +298,16 @@ final class RepairLoop {
       backlogUnderReplicatedCount = 0;
     } else if (isFullPass) {
       backlogUnderReplicatedCount = 0;
+      long fetchCount = pass.getFetchCount();
       objects
           .getListings()
           .visitPages(backlog, names -> backlogUnderReplicatedCount += pass.countCopies(names));
+      // Names that wait for a dead replica block the backlog, and a live one queues only a part.
+      if (pass.getFetchCount() > fetchCount && livePeerIds.size() < peerIds.size()) {
+        synchronized (this) {
+          isFullPassRequested = true;
+        }
+      }
     } else {
       long movedCount = pass.getUnderReplicatedCount() - initialCount;
       backlogUnderReplicatedCount = Math.max(0, backlogUnderReplicatedCount - movedCount);

@@ -46,6 +46,7 @@ final class RepairPass {
   private final List<String> trimmableNames = new ArrayList<>();
   private final List<String> deletedNames = new ArrayList<>();
   private long underReplicatedCount;
+  private long fetchCount;
 
   /**
    * A local copy and the answers of the other replicas; a replica that did not answer is absent.
@@ -118,6 +119,11 @@ final class RepairPass {
     }
   }
 
+  /** Returns how many copies this pass has asked live replicas to fetch. */
+  long getFetchCount() {
+    return fetchCount;
+  }
+
   long getUnderReplicatedCount() {
     return underReplicatedCount;
   }
@@ -130,6 +136,7 @@ final class RepairPass {
       for (String nodeId : copy.replicaIds()) {
         if (copy.states().get(nodeId) == CopyState.MISSING
             && !copy.states().containsValue(CopyState.DELETED)) {
+          fetchCount++;
           fetchesByNodeId
               .computeIfAbsent(nodeId, _ -> new ArrayList<>())
               .add(new FetchQueue.Fetch(copy.name(), cluster.getLocalNodeId(), copyCount));

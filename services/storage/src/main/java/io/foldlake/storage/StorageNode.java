@@ -54,6 +54,7 @@ public final class StorageNode implements AutoCloseable {
   private final LocalObjects objects;
   private final DiskSpace space;
   private final DiskProbe diskProbe;
+  private final ReclaimReserve reclaimReserve;
   private final DiskGrowth growth = new DiskGrowth();
   private final UploadReceiver uploads;
   private final CopyFetcher fetcher;
@@ -89,6 +90,7 @@ public final class StorageNode implements AutoCloseable {
                 this::handleDamage, this::handleRebuild, this::handleStoredCopy));
     space = new DiskSpace(disk);
     diskProbe = new DiskProbe(space);
+    reclaimReserve = new ReclaimReserve(disk, space);
     PlacementFence fence = new PlacementFence(disk);
     repairLoop = new RepairLoop(scheduler, cluster, objects, fence, this::restoreDamagedCopy);
     uploads = new UploadReceiver(scheduler, cluster, objects, space, fence, this::handleStoredCopy);
@@ -329,6 +331,11 @@ public final class StorageNode implements AutoCloseable {
     RateLimiter rateLimiter = new RateLimiter(scheduler, COPY_BYTES_PER_SECOND);
     long latestNanos = scheduler.getNanoTime();
     while (!scheduler.await(closed, STATUS_INTERVAL)) {
+      try {
+        reclaimReserve.updateFile(objects.getUsedBytes(), objects.getDeadBytes());
+      } catch (IOException e) {
+        LOG.debug("Cannot write or delete {}", ReclaimReserve.PATH, e);
+      }
       long maxDeadBytes = space.getMaxDeadBytes();
       if (scheduler.getNanoTime() - latestNanos < SWEEP_INTERVAL.toNanos()
           && objects.getDeadBytes() <= maxDeadBytes) {

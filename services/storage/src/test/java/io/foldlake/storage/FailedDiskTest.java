@@ -54,6 +54,26 @@ class FailedDiskTest {
     }
   }
 
+  @Test
+  void reclaimsASharedSegmentOnADiskWithoutAFreeByte() {
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      TestNode node = cluster.getNode("n0");
+      List<String> keptNames = cluster.putObjects("n0", "kept", 1, SIZE_BYTES);
+      List<String> deletedNames = cluster.putObjects("n0", "deleted", 40, 500_000);
+      Path reserve = node.directory.resolve(ReclaimReserve.PATH);
+      waitUntil(
+          "the reserve is written", () -> reserve.toFile().length() == LocalObjects.SEGMENT_BYTES);
+      node.disk.freeBytes = 0;
+      node.disk.failsWrites = true;
+      node.store.delete(deletedNames);
+      waitUntil("the reserve is deleted", () -> !reserve.toFile().exists());
+      node.disk.freeBytes = LocalObjects.SEGMENT_BYTES;
+      node.disk.failsWrites = false;
+      waitUntil("the space is reclaimed", () -> node.storage.getStatus().deletedBytes() < 500_000);
+      cluster.assertCopiesAreIntact(keptNames, SIZE_BYTES);
+    }
+  }
+
   private void assertReadAvoidsStalledDisk(boolean isFileOpen, Duration timeout) {
     try (var cluster = new StorageTestCluster(directory, 3, 3)) {
       String name = cluster.putObjects("n0", "a", 1, SIZE_BYTES).getFirst();

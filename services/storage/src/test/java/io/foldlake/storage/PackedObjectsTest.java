@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's small objects on a real disk. {@code PackedStoreCrashTest} covers crashes. */
 class PackedObjectsTest {
@@ -176,6 +177,29 @@ class PackedObjectsTest {
     objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
 
     assertObjects(names.subList(1, names.size()));
+  }
+
+  @Test
+  void rebuildsALargeIndexOnADiskThatRefusesWrites() throws IOException {
+    PackingBenchmark.fillDirectory(directory, 20_000, 0);
+    disk.delete("segments/checkpoint");
+    disk.failsWrites = true;
+    reopenObjects(disk);
+    assertThat(TestNode.listAllNames(objects)).hasSize(20_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "K6: batches share disk blocks", withExceptions = AssertionError.class)
+  void keepsSyncedRecordsIfAPowerLossGarblesTheBlocksOfALaterAppend() throws IOException {
+    String name = putObjects(1, "a").getFirst();
+    Path segment = listFiles(".segment").getFirst();
+    int syncedBytes = (int) Files.size(segment);
+    putObjects(1, "b");
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, syncedBytes / 4096 * 4096, content.length, (byte) 0xa5);
+    Files.write(segment, content);
+    reopenObjects(disk);
+    assertThat(objects.verifyCopy(name, rateLimiter)).isTrue();
   }
 
   @Test

@@ -159,6 +159,30 @@ class RepairTest {
   }
 
   @Test
+  void offersItsBacklogAgainWhileAnotherReplicaIsDown() throws IOException {
+    PackingBenchmark.fillDirectory(
+        directory.resolve("n0"), 3 * RepairLoop.MAX_PENDING_COUNT / 2, 0);
+    PackingBenchmark.fillDirectory(
+        directory.resolve("n1"), 3 * RepairLoop.MAX_PENDING_COUNT / 2, 0);
+    try (var cluster = new StorageTestCluster(directory, 2, 3)) {
+      LocalObjects objects = cluster.getNode("n1").storage.getObjects();
+      String lastName = TestNode.listAllNames(objects).getLast();
+      objects.trimCopies(List.of(lastName));
+      // Like a full queue, a full disk makes the replica drop the first request to fetch.
+      cluster.getNode("n1").disk.freeBytes = 0;
+      cluster.startNode("n2").close();
+      cluster.runPlanner();
+      cluster.runPlanner();
+      cluster.killNode("n2");
+      waitUntil(
+          "each object is counted",
+          () -> cluster.sumUnderReplicatedCounts() > objects.getObjectCount());
+      cluster.getNode("n1").disk.freeBytes = FaultyDisk.CAPACITY_BYTES;
+      waitUntil("the last object is copied", () -> cluster.getNode("n1").hasCopy(lastName));
+    }
+  }
+
+  @Test
   void retriesPutAndReadOfClientWithStaleMap() {
     try (var cluster = new StorageTestCluster(directory, 1, 1)) {
       List<String> names = cluster.putObjects("n0", "old", 5, SIZE_BYTES);

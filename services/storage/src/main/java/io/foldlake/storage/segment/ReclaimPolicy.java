@@ -1,9 +1,13 @@
 package io.foldlake.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -13,7 +17,8 @@ import java.util.Map;
  * <p>Copying a byte is taken to cost as much as holding a dead byte for a fixed time. A segment is
  * copied once its dead bytes have cost as much as that would. One whose objects expire soon after
  * each other is therefore deleted without a copy. Further segments are copied while the dead bytes
- * exceed a limit. See journal/segments.md.
+ * exceed a limit. The rest are copied at a low rate, so that every deleted object is erased. See
+ * journal/segments.md.
  */
 final class ReclaimPolicy {
   private static final Duration COPY_COST = Duration.ofMinutes(30);
@@ -21,6 +26,14 @@ final class ReclaimPolicy {
   /** At most this many bytes are copied to free one. */
   private static final int MAX_COPY_RATIO = 7;
 
+  private static final Duration ERASURE_DELAY = Duration.ofMinutes(1);
+  private static final long ERASURE_BYTES_PER_SECOND = 256 << 10;
+
+  /** By segment id, when it was first seen with dead bytes; the earliest first. */
+  private final Map<Long, Duration> deletionTimesBySegmentId = new LinkedHashMap<>();
+
+  private Duration time = Duration.ZERO;
+  private Duration nextErasureTime = Duration.ZERO;
   private Map<Long, Double> deadByteSecondsBySegmentId = new HashMap<>();
   private final Map<Long, Integer> unmovableCountsBySegmentId = new HashMap<>();
 
@@ -45,14 +58,42 @@ final class ReclaimPolicy {
       nextDeadByteSeconds.put(segmentId, deadByteSeconds);
       if ((deadBytes > maxDeadBytes
               || deadByteSeconds >= (double) segment.liveBytes() * COPY_COST.toSeconds())
-          && segment.liveCount() != unmovableCountsBySegmentId.getOrDefault(segmentId, -1)) {
+          && isMovable(segment)) {
         selected.add(segment);
         deadBytes -= segment.getDeadBytes();
       }
     }
     deadByteSecondsBySegmentId = nextDeadByteSeconds;
-    unmovableCountsBySegmentId.keySet().retainAll(nextDeadByteSeconds.keySet());
+    Map<Long, Segment> segmentsWithDeadBytes = new LinkedHashMap<>();
+    segments.stream()
+        .filter(segment -> segment.getDeadBytes() > 0)
+        .forEach(segment -> segmentsWithDeadBytes.put(segment.segmentId(), segment));
+    unmovableCountsBySegmentId.keySet().retainAll(segmentsWithDeadBytes.keySet());
+    addErasures(segmentsWithDeadBytes, elapsed, selected);
     return selected;
+  }
+
+  private void addErasures(
+      Map<Long, Segment> segmentsById, Duration elapsed, List<Segment> selected) {
+    nextErasureTime = Collections.max(List.of(nextErasureTime, time));
+    time = time.plus(elapsed);
+    deletionTimesBySegmentId.keySet().retainAll(segmentsById.keySet());
+    segmentsById.keySet().forEach(id -> deletionTimesBySegmentId.putIfAbsent(id, time));
+    deletionTimesBySegmentId.forEach((segmentId, deletionTime) -> {
+      Segment segment = requireNonNull(segmentsById.get(segmentId));
+      if (nextErasureTime.compareTo(time) <= 0
+          && deletionTime.plus(ERASURE_DELAY).compareTo(time) <= 0
+          && isMovable(segment)
+          && !selected.contains(segment)) {
+        selected.add(segment);
+        nextErasureTime =
+            nextErasureTime.plusMillis(segment.liveBytes() * 1000L / ERASURE_BYTES_PER_SECOND);
+      }
+    });
+  }
+
+  private boolean isMovable(Segment segment) {
+    return segment.liveCount() != unmovableCountsBySegmentId.getOrDefault(segment.segmentId(), -1);
   }
 
   /** Skips a segment that damaged records keep, until repair or a deletion has removed one. */

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The index and the state of each segment, which change together and are saved together.
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * order of their sequences, gives the location of every name whose put has returned.
  */
 final class SegmentCatalog {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentCatalog.class);
+
   private final Disk disk;
   private final LocationIndex index;
   private final ReentrantLock checkpointLock = new ReentrantLock();
@@ -169,8 +173,13 @@ final class SegmentCatalog {
   void spillIndex(int minChangeCount) throws IOException {
     State state = copyChangedState(minChangeCount);
     if (state != null) {
-      flushIndex(state);
+      // First, since the damaged runs take about the space that the new ones need.
       index.deleteObsoleteRuns();
+      try {
+        flushIndex(state);
+      } catch (IOException e) {
+        LOG.warn("The rebuilt index stays in memory until it can be written: {}", e.toString());
+      }
     }
   }
 
