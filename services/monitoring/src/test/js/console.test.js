@@ -496,29 +496,33 @@ test("reports a dead node, a lost quorum and a dead gateway", () =>
     await waitForText(page, "#connection", "out of date");
   }));
 
-test("reports lost files unasked, offers no removal, and keeps the problem of an opened table", async () => {
+test("reports lost files unasked, offers no removal, and keeps the problem of an opened table", {
+  timeout: 4 * TIMEOUT_MILLIS,
+}, async () => {
   const previousCluster = cluster;
   cluster = await createTestCluster({ nodeCount: 4, replicaCount: 1 });
   await Promise.all([previousCluster.deleteCluster(), cluster.startNodes()]);
   const file = join(cluster.directory, "rows.csv");
-  await writeFile(file, ["id", ...new Array(1000).keys()].join("\n"));
+  await writeFile(file, ["id", ...new Array(50_000).keys()].join("\n"));
   const [token] = await Promise.all([
     cluster.createToken("all", "*"),
-    cluster.runCommand(
-      "table",
-      "create",
-      "lost",
-      "--columns=id:int64",
-      "--primary-key=id",
-      "--bucket-count=64",
-    ),
+    cluster.runCommand("table", "create", "lost", "--columns=id:int64", "--primary-key=id"),
   ]);
   await cluster.runCommand("import", "lost", file);
-  await checkPage("lost-files", { token }, async (page) => {
+  // The table's files are larger than all catalog copies together.
+  let holderIndex = -1;
+  await checkPage("holder", { token }, async (page) => {
+    await page.goto("/console/#table=absent");
+    while (holderIndex < 0) {
+      const { nodes } = (await (await page.waitForResponse("**/api/cluster")).json()).cluster;
+      holderIndex = nodes.findIndex(({ storage }) => storage?.used_bytes > 20_000);
+    }
+  });
+  await checkPage("lost-files", { token, nodeIndex: holderIndex === 3 ? 2 : 3 }, async (page) => {
     await page.goto("/console/#table=absent");
     await waitForText(page, "#summary", "Complete");
-    await cluster.killNode(3);
-    await waitForText(page, "#problems", "Node n3 is down");
+    await cluster.killNode(holderIndex);
+    await waitForText(page, "#problems", `Node n${holderIndex} is down`);
     assert.doesNotMatch(await page.locator("main").textContent(), /Complete|cluster remove/);
     await waitForText(page, "#problems", 'Files of table "lost"');
     await page.locator("#tables a").click();

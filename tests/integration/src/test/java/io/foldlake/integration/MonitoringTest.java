@@ -30,6 +30,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The HTTP endpoints and {@code cluster status}. The last test stops nodes. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -240,6 +241,26 @@ class MonitoringTest extends RunningClusterTest {
     copies.getFirst().writeBytes(content);
     waitUntil(() -> !client.diagnoseCluster().hasProblem("files_missing"));
     table.dropTable();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K5: no check reads the changelog past the caches",
+      withExceptions = AssertionError.class)
+  void verificationFindsAChangelogFileWithoutAnIntactCopy() throws Exception {
+    Table table = CounterTable.createTable(client, "unverified", Map.of());
+    try {
+      commitRows(table, List.of(1, 10));
+      for (int index = 0; index < 3; index++) {
+        for (StoredCopy copy :
+            StoredCopy.listCopies(cluster, index, table.getTableId(), ".changelog")) {
+          copy.writeBytes(new byte[copy.sizeBytes()]);
+        }
+      }
+      assertThat(table.verifyTable(null, null).violations()).isNotEmpty();
+    } finally {
+      table.dropTable();
+    }
   }
 
   private List<StoredCopy> findDataFiles(Table table) {

@@ -13,12 +13,17 @@ import java.util.List;
 record StoredCopy(String name, Path file, int offset, int sizeBytes) {
   /** Returns the copies of a table's data files on a node, which can be running. */
   static List<StoredCopy> listDataFiles(ProcessCluster cluster, int nodeIndex, String tableId) {
+    return listCopies(cluster, nodeIndex, tableId, ".parquet");
+  }
+
+  static List<StoredCopy> listCopies(
+      ProcessCluster cluster, int nodeIndex, String tableId, String extension) {
     Path root = Path.of(cluster.getDataDirectory(), "n" + nodeIndex, "storage");
     while (true) {
       try {
         return StoredCopies.locateCopies(new LocalDisk(root)).entrySet().stream()
             .filter(entry -> entry.getKey().startsWith(tableId + "/"))
-            .filter(entry -> entry.getKey().endsWith(".parquet"))
+            .filter(entry -> entry.getKey().endsWith(extension))
             .map(entry ->
                 new StoredCopy(
                     entry.getKey(),
