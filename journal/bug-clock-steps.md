@@ -12,8 +12,8 @@ step of the opposite size for good.
 
 ## Fix
 
-An outage that most registered nodes have not confirmed is stored as `UNCONFIRMED_OUTAGE`, and is corrected in place once they agree. A
-minority gives a running time no step.
+An outage that most registered nodes have not confirmed is stored as `UNCONFIRMED_OUTAGE`, and is corrected in place once they agree. So is a jump that only a minority is there to report. A first version
+ignored such a jump, and an independent test showed that the time then stayed wrong while half of the nodes were stopped.
 
 The steps are now derived from a list of all observed changes, latest jump first. A jump and its return cancel each other and leave the
 outage alone.
@@ -28,5 +28,5 @@ an outage. Both are corrected when they end. The stored steps take about twice t
 
 ## Test
 
-`LeaderClockTest.correctsAnOutageThatTwoWrongClocksOfFiveMeasured`, `takesNoJumpFromAMinorityThatRunsAlone` and
+`LeaderClockTest.correctsAnOutageThatTwoWrongClocksOfFiveMeasured`, `followsAMinorityThatRunsAloneOnlyUntilTheOthersReturn` and
 `keepsAnOutageThatATemporaryJumpMatches`.

@@ -33,7 +33,7 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     JUMP,
     /** The cluster time was stopped. The clocks can also have been set meanwhile. */
     OUTAGE,
-    /** An outage whose length the clocks of most nodes have not confirmed yet. */
+    /** An outage or a jump that the clocks of most nodes have not confirmed yet. */
     UNCONFIRMED_OUTAGE,
     /** A drift of the clocks, or a change of the cluster time. No clock was set. */
     ADJUSTMENT
@@ -115,7 +115,7 @@ public record ClockSteps(long initialOffsetMillis, List<Step> steps, List<Change
     for (int index = 0; index < changes.size(); index++) {
       unmatchedIndexes.set(index, changes.get(index).cause() != Cause.ADJUSTMENT);
     }
-    for (Cause cause : List.of(Cause.JUMP, Cause.OUTAGE)) {
+    for (Cause cause : List.of(Cause.JUMP, Cause.OUTAGE, Cause.UNCONFIRMED_OUTAGE)) {
       for (int index = changes.size() - 1; index >= 0; index--) {
         if (unmatchedIndexes.get(index) && changes.get(index).cause() == cause) {
           for (int reversedIndex : findReversedIndexes(changes, unmatchedIndexes, index)) {

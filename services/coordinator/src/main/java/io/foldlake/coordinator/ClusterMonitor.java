@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.common.ErrorCode;
@@ -66,6 +67,7 @@ final class ClusterMonitor {
     long suspicionTick;
     long heartbeatTick;
     boolean hasSentHeartbeat;
+    boolean isCutFromStorage;
 
     CompletableFuture<Void> nextHeartbeat = new CompletableFuture<>();
 
@@ -147,9 +149,11 @@ final class ClusterMonitor {
       node.storage = heartbeat.storage();
       node.version = heartbeat.nodeVersion();
       node.nextHeartbeat.complete(null);
+      node.isCutFromStorage = heartbeat.peerReport().isCutFromStorage() && !isSaturated();
       applyPeerReport(heartbeat.nodeId(), heartbeat.peerReport().unresponsiveNodeIds());
-      if (suspectedNodeIds.contains(heartbeat.nodeId()) && !isUnresponsive(heartbeat.nodeId())) {
-        suspectedNodeIds.remove(heartbeat.nodeId());
+      if (isUnresponsive(heartbeat.nodeId())
+          ? suspectedNodeIds.add(heartbeat.nodeId())
+          : suspectedNodeIds.remove(heartbeat.nodeId())) {
         suspicionVersion++;
       }
       inheritSuspicions(heartbeat.suspectedNodeIds());
@@ -184,20 +188,27 @@ final class ClusterMonitor {
     }
   }
 
-  /** Returns whether most of the nodes that probe {@code nodeId} report it. */
+  /** Returns whether the probes show that a node cannot do its work, and another one can. */
   private boolean isUnresponsive(String nodeId) {
     long reportCount =
         unresponsiveIdsByReporterId.entrySet().stream()
             .filter(report -> isAlive(report.getKey()) && report.getValue().contains(nodeId))
             .count();
-    return reportCount > 0
-        && reportCount
-            >= PeerMonitor.computeRequiredReportCount(
-                view.nodes().values().stream()
-                    .filter(node ->
-                        PeerMonitor.isDataNode(node)
-                            && (isAlive(node.nodeId()) || node.nodeId().equals(nodeId)))
-                    .count());
+    NodeState node = nodes.get(nodeId);
+    return node != null
+        && (node.isCutFromStorage
+            || (reportCount > 0
+                && reportCount
+                    >= PeerMonitor.computeRequiredReportCount(
+                        countOtherLiveNodes(nodeId, PeerMonitor.getPeerRole(view)))))
+        && countOtherLiveNodes(nodeId, NodeRole.WORKER) > 0;
+  }
+
+  private long countOtherLiveNodes(String nodeId, NodeRole role) {
+    return view.nodes().values().stream()
+        .filter(node ->
+            node.roles().contains(role) && isAlive(node.nodeId()) && !node.nodeId().equals(nodeId))
+        .count();
   }
 
   private boolean isAlive(String nodeId) {

@@ -19,6 +19,9 @@ final class LeaderClock {
   /** How long one clock that has not jumped outvotes a majority that has. */
   private static final long MAX_VETO_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** How long a minority must run alone before the time follows it provisionally. */
+  private static final long MINORITY_DELAY_MILLIS = 3000;
+
   /**
    * A node's wall clock minus the leader's monotonic clock. A delay only lowers a sample, so the
    * estimate is the maximum of the last two windows. Not thread-safe.
@@ -153,17 +156,18 @@ final class LeaderClock {
         && isVetoed(isConfirmed, countClocks(offsetsMillis, expectedMillis) > 0)) {
       return steps;
     } else {
-      cause = Cause.JUMP;
+      cause = isConfirmed ? Cause.JUMP : Cause.UNCONFIRMED_OUTAGE;
     }
     hasAddedStep = true;
     return steps.appendChange(new Change(agreedTimeMillis + 1, deltaMillis, cause));
   }
 
-  /** A minority never overrules a majority's time, and a time without a majority has no veto. */
+  /** A time that no majority has confirmed has no veto against one. */
   private boolean isVetoed(boolean isConfirmed, boolean hasSteadyClock) {
-    return isConfirmed
-        ? isContinuous && hasSteadyClock && getTimeMillis() - agreedTimeMillis < MAX_VETO_MILLIS
-        : isContinuous || hasSteadyClock;
+    long durationMillis = getTimeMillis() - agreedTimeMillis;
+    return hasSteadyClock
+        ? (isContinuous || !isConfirmed) && durationMillis < MAX_VETO_MILLIS
+        : !isConfirmed && durationMillis < MINORITY_DELAY_MILLIS;
   }
 
   private static long getMedian(long[] ascendingValues) {

@@ -42,7 +42,7 @@ final class PeerMonitor {
   private static final int SAMPLE_NODE_COUNT = 4;
   private static final int CONFIRMING_ROUND_COUNT = 3;
 
-  /** Fewer, since these rounds begin only after the leader has suspected the nodes. */
+  /** Fewer, since these rounds wait longer for an answer. */
   private static final int CUT_OFF_ROUND_COUNT = 2;
 
   /** {@code hasLostLeader} is true for a node that had a leader, and gets no answer any more. */
@@ -50,10 +50,12 @@ final class PeerMonitor {
 
   /**
    * @param unresponsiveNodeIds the probed nodes that answer late or never, while most are prompt
+   * @param isCutFromStorage whether this worker, which stores nothing, reaches few storage nodes
    * @param isLeaderCutOff whether this coordinator reaches most data nodes, and the leader does not
    */
-  record PeerReport(List<String> unresponsiveNodeIds, boolean isLeaderCutOff) {
-    static final PeerReport NONE = new PeerReport(List.of(), false);
+  record PeerReport(
+      List<String> unresponsiveNodeIds, boolean isCutFromStorage, boolean isLeaderCutOff) {
+    static final PeerReport NONE = new PeerReport(List.of(), false, false);
   }
 
   private final Transport transport;
@@ -61,6 +63,7 @@ final class PeerMonitor {
   private final NodeInfo localNode;
   private volatile PeerReport report = PeerReport.NONE;
   private int cutOffRoundCount;
+  private int storageFailureRoundCount;
 
   /** By node id, the consecutive rounds whose result contradicts {@code report}. */
   private Map<String, Integer> contraryRoundCounts = Map.of();
@@ -75,17 +78,31 @@ final class PeerMonitor {
     return report;
   }
 
-  /** Returns how many reports are most of those about one of {@code dataNodeCount} nodes. */
-  static int computeRequiredReportCount(long dataNodeCount) {
-    return Math.clamp(dataNodeCount - 1, 2, SAMPLE_NODE_COUNT) / 2 + 1;
+  /** Returns how many reports are most of those about a node with {@code peerCount} peers. */
+  static int computeRequiredReportCount(long peerCount) {
+    return Math.clamp(peerCount, 2, SAMPLE_NODE_COUNT) / 2 + 1;
+  }
+
+  /**
+   * Returns the role of the nodes that probe each other. Every commit needs most storage nodes,
+   * whereas a node that only gateways cannot reach still does its work.
+   */
+  static NodeRole getPeerRole(ClusterView view) {
+    return view.nodes().values().stream().anyMatch(node -> node.roles().contains(NodeRole.STORAGE))
+        ? NodeRole.STORAGE
+        : NodeRole.WORKER;
   }
 
   void runRound(ClusterView view) {
     long endNanos = scheduler.getNanoTime() + ROUND_INTERVAL.toNanos();
     cutOffRoundCount = isLeaderCutFromNodes(view) ? cutOffRoundCount + 1 : 0;
+    NodeRole peerRole = getPeerRole(view);
+    boolean isPeer = localNode.roles().contains(peerRole);
+    storageFailureRoundCount = !isPeer && isCutFromStorage(view) ? storageFailureRoundCount + 1 : 0;
     var found =
         new PeerReport(
-            isDataNode(localNode) ? findUnresponsiveNodes(view) : List.of(),
+            isPeer ? findUnresponsiveNodes(view, peerRole) : List.of(),
+            storageFailureRoundCount >= CUT_OFF_ROUND_COUNT,
             cutOffRoundCount >= CUT_OFF_ROUND_COUNT);
     if (!found.equals(report)) {
       report = found;
@@ -94,15 +111,28 @@ final class PeerMonitor {
     scheduler.sleep(Duration.ofNanos(Math.max(0, endNanos - scheduler.getNanoTime())));
   }
 
-  static boolean isDataNode(NodeInfo node) {
+  private static boolean isDataNode(NodeInfo node) {
     return !node.roles().equals(List.of(NodeRole.COORDINATOR));
   }
 
-  private List<String> findUnresponsiveNodes(ClusterView view) {
+  private boolean isCutFromStorage(ClusterView view) {
+    if (!localNode.roles().contains(NodeRole.WORKER)) {
+      return false;
+    }
+    var probes =
+        probeSample(
+            view, node -> node.roles().contains(NodeRole.STORAGE) && view.isAlive(node.nodeId()));
+    return 2 * awaitReplies(probes, PROBE_TIMEOUT).size() < probes.size();
+  }
+
+  private List<String> findUnresponsiveNodes(ClusterView view, NodeRole peerRole) {
     List<String> reportedIds = report.unresponsiveNodeIds();
     SortedMap<String, CompletableFuture<PeerReply>> probes =
         probeSample(
-            view, node -> view.isAlive(node.nodeId()) || reportedIds.contains(node.nodeId()));
+            view,
+            node ->
+                node.roles().contains(peerRole)
+                    && (view.isAlive(node.nodeId()) || reportedIds.contains(node.nodeId())));
     Set<String> promptIds = awaitReplies(probes, MAX_PROMPT_DELAY).keySet();
     Set<String> timelyIds = awaitReplies(probes, MIN_LATE_DELAY.minus(MAX_PROMPT_DELAY)).keySet();
     // Otherwise this node, which counts for its own side, is cut off, or all nodes are overloaded.

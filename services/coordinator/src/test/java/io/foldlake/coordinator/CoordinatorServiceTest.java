@@ -262,6 +262,21 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void suspectsAWorkerThatIsCutFromStorageButNotOneThatIsCutFromGateways() {
+    Stream.of("w0", "w1", "w2").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
+    for (int index = 0; index < 3; index++) {
+      network.blockLink("g" + index + ":1", "w0:1");
+      startNode("g" + index, NodeRole.GATEWAY);
+      startNode("s" + index, NodeRole.STORAGE);
+    }
+    network.blockLink("w1:1", "s0:1");
+    network.blockLink("w1:1", "s1:1");
+    waitUntil(
+        "only w1 is suspected",
+        () -> client.getClusterStatus().view().suspectedNodeIds().equals(Set.of("w1")));
+  }
+
+  @Test
   void leaderThatOnlyCoordinatorsReachStepsDown() {
     TestNetwork.Endpoint follower = endpoints.get(1);
     var _ =

@@ -84,10 +84,23 @@ class LeaderClockTest {
   }
 
   @Test
-  void takesNoJumpFromAMinorityThatRunsAlone() {
+  void followsAMinorityThatRunsAloneOnlyUntilTheOthersReturn() {
     advanceTime(50, 0, 0, 0, HOUR_MILLIS, HOUR_MILLIS);
     stoppedNodeCount = 3;
-    assertThat(advanceTime(HOUR_MILLIS, HOUR_MILLIS, HOUR_MILLIS)).isZero();
+    assertThat(advanceTime(2000, HOUR_MILLIS, HOUR_MILLIS)).isZero();
+    advanceTime(5000, HOUR_MILLIS, HOUR_MILLIS);
+    stoppedNodeCount = 0;
+    assertThat(advanceTime(50, 0, 0, 0, HOUR_MILLIS, HOUR_MILLIS)).isZero();
+    assertThat(steps.steps()).isEmpty();
+  }
+
+  @Test
+  void followsTheReturnOfAllRunningClocksWhileHalfOfTheNodesAreStopped() {
+    advanceTime(50, 0, 0);
+    advanceTime(50, HOUR_MILLIS, HOUR_MILLIS);
+    stoppedNodeCount = 1;
+    assertThat(advanceTime(4000, 0)).isZero();
+    assertThat(steps.steps()).isEmpty();
   }
 
   @ParameterizedTest

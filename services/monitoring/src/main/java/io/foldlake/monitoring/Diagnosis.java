@@ -200,7 +200,8 @@ final class Diagnosis {
           describeNodes(failedIds, "unable to write or read a disk") + ".",
           "After 30 s, the copies are restored on other nodes if there are enough. Repair the disk, or once no file is missing or under-replicated, replace it.");
     }
-    List<String> fullIds = listStorageNodeIds(disk -> disk.freeBytes() < disk.reserveBytes());
+    List<String> fullIds =
+        listStorageNodeIds(disk -> !disk.hasFailedDisk() && disk.freeBytes() < disk.reserveBytes());
     List<String> lowIds =
         listStorageNodeIds(disk ->
             disk.freeBytes() >= disk.reserveBytes()

@@ -98,15 +98,22 @@ final class DiskSpace {
 
   /** Returns the volumes that are above their floor, or all volumes if none is. */
   List<Disk> listWritableVolumes() {
-    List<Disk> writable = listVolumesAboveFloor();
-    return writable.isEmpty() ? volumes.stream().map(Volume::disk).toList() : writable;
+    List<Volume> writable =
+        volumes.stream()
+            .filter(volume -> volume.readFreeBytes() >= volume.getFloorBytes())
+            .toList();
+    return (writable.isEmpty() ? volumes : writable).stream().map(Volume::disk).toList();
   }
 
-  List<Disk> listVolumesAboveFloor() {
-    return volumes.stream()
-        .filter(volume -> volume.readFreeBytes() >= volume.getFloorBytes())
-        .map(Volume::disk)
-        .toList();
+  /** Throws if a volume cannot report its free space. */
+  List<Disk> listVolumesAboveFloor() throws IOException {
+    List<Disk> disks = new ArrayList<>();
+    for (Volume volume : volumes) {
+      if (volume.disk.getFreeBytes() >= volume.getFloorBytes()) {
+        disks.add(volume.disk);
+      }
+    }
+    return disks;
   }
 
   /** Throws BACKPRESSURE if an object of {@code sizeBytes} fits in no volume. */

@@ -39,6 +39,19 @@ class FailedDiskTest {
   }
 
   @Test
+  void diskThatCannotReportItsFreeSpaceHasFailed() {
+    var disk = new FaultyDisk(directory);
+    var probe = new DiskProbe(new DiskSpace(disk));
+    disk.freeBytes = 0;
+    disk.failsWrites = true;
+    probe.probeVolumes();
+    assertThat(probe.hasFailed()).isFalse();
+    disk.failsSpaceQueries = true;
+    probe.probeVolumes();
+    assertThat(probe.hasFailed()).isTrue();
+  }
+
+  @Test
   void drainsANodeWhoseDiskHasNoFreeByte() {
     try (var cluster = new StorageTestCluster(directory, 4, 3)) {
       List<String> names = cluster.putObjects("n0", "a", 20, SIZE_BYTES);

@@ -27,6 +27,7 @@ final class FaultyDisk implements Disk {
   volatile boolean failsDirectorySyncs;
   volatile boolean failsReads;
   volatile boolean failsListings;
+  volatile boolean failsSpaceQueries;
 
   /** Syncs block until this completes. */
   volatile CompletableFuture<Void> syncGate = CompletableFuture.completedFuture(null);
@@ -175,7 +176,8 @@ final class FaultyDisk implements Disk {
   }
 
   @Override
-  public long getFreeBytes() {
+  public long getFreeBytes() throws IOException {
+    injectFailure(failsSpaceQueries);
     return freeBytes;
   }
 
