@@ -23,3 +23,4 @@ reported.
 ## Test
 
 `SlowNodeScenarioTest.movesAllWorkFromAStarvedNode`, for each combination of leader and committer. It also passed with seeds 1 to 8.
+With seed 1 it passes without the fix too, so it is no regression test of it.
