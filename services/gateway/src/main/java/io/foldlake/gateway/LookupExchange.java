@@ -275,6 +275,7 @@ final class LookupExchange implements CallListener, MessageSource {
   }
 
   /** Starts a lookup that is cancelled if the call ends while it is queued. */
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
   private CompletableFuture<TableHandle.LookupResponse> requestRows(
       @Nullable Long requestedSnapshotId, RowBatch keys) {
     CompletableFuture<TableHandle.LookupResponse> lookup =
