@@ -292,6 +292,17 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
+  void continuesAReplayThatStoppedBeforeAKeyChange() throws IOException {
+    createTable("resumed", ArrowType.Utf8.INSTANCE);
+    String insert = buildOrderedEvent('c', 1, 1, "a");
+    importLines("resumed", ALL_EVENTS, insert, buildKeyChange(2, 1, 2));
+    importLines("resumed", ALL_EVENTS, insert);
+    importLines("resumed", ALL_EVENTS, buildKeyChange(2, 1, 2));
+    assertThat(readColumn("resumed", "id")).containsExactly("2");
+    assertThat(readColumn("resumed", "value")).containsExactly("a");
+  }
+
+  @Test
   void replaysAKeyChangeOntoAKeyThatAnotherHasLeft() throws IOException {
     createTable("shifted", ArrowType.Utf8.INSTANCE);
     String changes = buildKeyChange(3, 2, 3) + "\n" + buildKeyChange(4, 1, 2);

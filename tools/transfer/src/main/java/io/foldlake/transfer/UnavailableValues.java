@@ -36,6 +36,12 @@ final class UnavailableValues {
    */
   private final Set<UUID> rewrittenKeys = new HashSet<>();
 
+  /**
+   * The rows that replayed key changes have deleted, and that can be of a later time. They return
+   * to the table only if a later event shows that, or if the import is refused.
+   */
+  private final Map<List<@Nullable String>, DebeziumChange> withheldRows = new HashMap<>();
+
   private boolean isDeletedRowRewritten;
 
   /** Returns the stored row of each change's key, or null. */
@@ -66,9 +72,14 @@ final class UnavailableValues {
         || changes.stream()
             .anyMatch(change -> change.canBeReplayed() || change.hasUnavailableValue())) {
       Map<List<@Nullable String>, @Nullable String @Nullable []> rows = readStoredRows(changes);
+      List<DebeziumChange> committedDeletions = List.copyOf(withheldRows.values());
       for (DebeziumChange change : changes) {
         @Nullable String[] oldRow =
             rows.put(change.getKey(keyIndexes), change.isDelete() ? null : change.values());
+        DebeziumChange withheld = withheldRows.remove(change.getKey(keyIndexes));
+        if (withheld != null) {
+          oldRow = withheld.values();
+        }
         boolean isRewritten = !rewrittenKeys.isEmpty() && rewrittenKeys.remove(hashKey(change));
         if (change.isDelete()) {
           isDeletedRowRewritten = isRewritten;
@@ -83,14 +94,14 @@ final class UnavailableValues {
           try {
             copyValues(findMovedRow(change, oldRow), change);
           } catch (FoldlakeException e) {
+            committedDeletions.forEach(commitChange);
             if (reinsertion != null && completed.isEmpty()) {
               commitChange.accept(reinsertion);
             }
             throw e;
           }
           if (reinsertion != null && oldRow != null) {
-            rows.put(reinsertion.getKey(keyIndexes), reinsertion.values());
-            completed.add(reinsertion);
+            withheldRows.put(reinsertion.getKey(keyIndexes), reinsertion);
           }
           isRewritten = isDeletedRowRewritten;
         } else {
