@@ -19,7 +19,8 @@ So a batch with such a key change stores the event's `sequence` as the position 
 `SERVER.DATABASE COMMIT_LSN:LSN` with 16 hexadecimal digits each.
 
 An independent test of the first version showed that the replay's own delete destroyed the later row of the old key, which the next key change
-needed. That delete is now undone, also when the import stops. A replay of a key that was changed and changed back still stops,
+needed. Undoing that delete in the table was wrong too, as a further test showed: an interrupted replay can have written the old key's row, which
+then stayed for good. The row is now kept in memory, and returns only if a later event needs it or a key change is refused. A replay of a key that was changed and changed back still stops,
 although d310476 completed it.
 
 Skipping the events up to that position was not chosen. After a restore of the table to an earlier snapshot, it would drop changes silently.
@@ -29,4 +30,4 @@ table, or with a source whose LSNs start again, such a key change can also stop 
 
 ## Test
 
-`ImportValuesTest.replaysAKeyChangeWhoseOldKeyHasAnotherRow` and `replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues`.
+`ImportValuesTest.replaysAKeyChangeWhoseOldKeyHasAnotherRow`, `continuesAReplayThatStoppedBeforeAKeyChange` and `replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues`.

@@ -25,3 +25,5 @@ The cost is a few more passes over a column of Python objects. Typed arrays are 
 ## Test
 
 `python/tests/test_input_forms.py`, with a seeded round trip of 14 input forms by 39 generated column types.
+
+A later independent test showed that a `numpy.longdouble` beside an integer was stored as 0. It is now refused by name.

@@ -195,6 +195,7 @@ def test_converts_a_column_exactly(column, expected):
         [1.5, True],
         [0.5, 2**53 + 1],
         [np.float16(0.5), np.int64(2**53 + 1)],
+        [np.longdouble(1) / 3, 1],
         pd.Categorical([datetime.date(2027, 1, 7), datetime.datetime(2027, 1, 8, 17, 45)]),
         [pd.Timestamp(np.datetime64("12000-01-01", "s"))] * 2,
         np.array([1, 2], "datetime64[10s]"),

@@ -49,6 +49,10 @@ def convert_scalars(name: str, values: Sequence[Any]) -> pa.Array:
         data = [None if value is None else uuid.UUID(str(value)).bytes for value in values]
         return pa.array(data, pa.uuid())
     _check_single_kind(name, kinds)
+    if not value_types.isdisjoint(get_classes("numpy", "longdouble")):
+        raise InvalidArgumentError(
+            f"column={name} has a numpy.longdouble, which Arrow lacks; convert it to float"
+        )
     if _NUMBER in kinds and value_types != {float}:
         return _convert_numbers(values, value_types)
     if "datetime" in kinds:
