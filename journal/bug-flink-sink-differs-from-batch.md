@@ -27,9 +27,13 @@ Requiring a hint in every compiled plan was rejected: Flink does not tell the si
 plans would have been refused. The first version of the key tracing missed a cast of a cast, and refused `CAST(rank AS INT)` into a
 `BIGINT` key.
 
+The first version also gave a plain copy of an upsert stream a `ChangelogNormalize`. An independent test of the fix showed that it
+silently dropped deletes after a state TTL or a backfill. `UpsertCopy` now removes that operator from a copy, and other queries that
+would gain it need the hint. `FlinkUpsertStreamTest` covers both.
+
 ## Cost
 
-Each update is two rows. A plan that had `DropUpdateBefore` loses that operator, and an upsert stream gains `ChangelogNormalize`,
+Each update is two rows. A plan that had `DropUpdateBefore` loses that operator,
 so the state of such a job restores only with `sink.before-images=false`.
 
 ## Still open

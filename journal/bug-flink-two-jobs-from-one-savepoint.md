@@ -16,6 +16,8 @@ compare-and-set on the writer's sequence, and only from a checkpoint in its own 
 Claiming the sink once at the restore was rejected: a job that commits nothing would invalidate its savepoint, and the job that took
 the savepoint could continue unnoticed.
 
+An independent test of the fix showed that the rows which a restore commits bypassed the register. They now advance it too.
+
 ## Cost
 
 For each checkpoint with rows, one read in each subtask, and one commit without rows before the others.

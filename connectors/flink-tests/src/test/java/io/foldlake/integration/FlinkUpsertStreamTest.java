@@ -75,9 +75,7 @@ class FlinkUpsertStreamTest {
   @Test
   void appliesKeyOnlyDeleteOfEarlierRow() throws Exception {
     createTable("key_only", "'merge_rule' = 'last_write'");
-    assertThatThrownBy(() -> writeStream("key_only", ChangelogMode.upsert(true), "true"))
-        .hasStackTraceContaining("'false' for a copy");
-    writeStream(addHint("key_only", false), ChangelogMode.upsert(true), "true");
+    writeStream("key_only", ChangelogMode.upsert(true), "true");
     assertThat(cluster.scanRows("key_only"))
         .containsExactlyInAnyOrder(List.of(2, 5), List.of(3, 4));
   }
@@ -90,6 +88,17 @@ class FlinkUpsertStreamTest {
     assertThat(cluster.scanRows("normalized")).hasSize(2);
     writeStream(addHint("normalized", true), ChangelogMode.upsert(false), "f1 > 0");
     assertThat(cluster.scanRows("normalized")).contains(List.of(3, 4));
+  }
+
+  @Test
+  void needsHintWhereBeforeImagesWouldAddNormalizer() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE required_values (id INT PRIMARY KEY NOT ENFORCED, version INT NOT NULL)");
+    assertThatThrownBy(() -> writeStream("required_values", ChangelogMode.upsert(false), "true"))
+        .hasStackTraceContaining("needs the hint 'sink.before-images'");
+    cluster.commitRows("required_values", List.of(1, 5));
+    writeStream(addHint("required_values", false), ChangelogMode.upsert(false), "true");
+    assertThat(cluster.scanRows("required_values")).containsExactly(List.of(3, 4));
   }
 
   @Test

@@ -141,7 +141,9 @@ class FlinkSinkProtocolTest {
       Transaction transaction = createTransaction(runId, 6 + subtasks.size(), 1);
       subtasks.add(() -> {
         CheckpointRegister.registerCheckpoint(
-            table, getHistory(5).addCheckpoint(runId, transaction.checkpointId()), transaction);
+            table,
+            getHistory(5).addCheckpoint(runId, transaction.checkpointId()),
+            List.of(transaction));
         return runId;
       });
     }
@@ -157,6 +159,18 @@ class FlinkSinkProtocolTest {
     }
     assertThat(registeredRunIds).hasSize(3).containsOnly(registeredRunIds.getFirst());
     assertThatThrownBy(() -> recovery.recoverWriters(getHistory(5), List.of()))
+        .hasMessageContaining("writer_id=flink-a-checkpoint");
+  }
+
+  @Test
+  void refusesOtherRunAfterRestoredRowsAreCommitted() throws IOException {
+    recovery.recoverWriters(
+        getHistory(5).addCheckpoint("b", 6),
+        List.of(new WriterState(1, null, List.of(createTransaction("b", 6, 1)))));
+    List<Transaction> forked = List.of(createTransaction("c", 6, 1));
+    assertThatThrownBy(() ->
+            CheckpointRegister.registerCheckpoint(
+                table, getHistory(5).addCheckpoint("c", 6), forked))
         .hasMessageContaining("writer_id=flink-a-checkpoint");
   }
 

@@ -5,6 +5,7 @@ import io.foldlake.client.TableWriter;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.flink.UnrecoverableException;
+import java.util.List;
 
 /**
  * The last checkpoint of a sink whose rows may be committed, stored as the source position of one
@@ -15,8 +16,12 @@ import io.foldlake.flink.UnrecoverableException;
 final class CheckpointRegister {
   private CheckpointRegister() {}
 
-  /** Returns once the rows of {@code transaction} may be committed, or fails the job. */
-  static void registerCheckpoint(Table table, SinkHistory history, Transaction transaction) {
+  /** Returns once the rows of {@code transactions} may be committed, or fails the job. */
+  static void registerCheckpoint(Table table, SinkHistory history, List<Transaction> transactions) {
+    if (transactions.isEmpty()) {
+      return;
+    }
+    Transaction transaction = transactions.get(transactions.size() - 1);
     String writerId = history.getCheckpointWriterId();
     while (true) {
       try (TableWriter writer = table.openWriter(writerId)) {

@@ -161,6 +161,13 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " ignores deletes of keys that the job has not seen")
               .formatted(table.name(), getVersionColumn()));
     }
+    if (requestsBeforeImages == null && plan.hasAvoidableNormalizer()) {
+      throw new ValidationException(
+          ("This query of an upsert stream into table=%s needs the hint 'sink.before-images':"
+                  + " 'false' passes on its deletes, and 'true' ignores those of keys outside the"
+                  + " job's state")
+              .formatted(table.name()));
+    }
     if (isOrderedByVersion() && plan.hasNormalizer()) {
       throw new ValidationException(
           ("Flink's ChangelogNormalize would give each delete for table=%s the version of the"
@@ -198,7 +205,8 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     return new DataStreamSinkProvider() {
       @Override
       public DataStreamSink<?> consumeDataStream(
-          ProviderContext provider, DataStream<RowData> input) {
+          ProviderContext provider, DataStream<RowData> plannedInput) {
+        DataStream<RowData> input = simplifyUpsertCopy(plannedInput);
         UpstreamPlan plan = new UpstreamPlan(new PlanNode(input.getTransformation()));
         if (!context.isBounded()) {
           checkCheckpointing(input);
@@ -212,6 +220,15 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
         return addOperators(provider, input, plan, canRetract);
       }
     };
+  }
+
+  private DataStream<RowData> simplifyUpsertCopy(DataStream<RowData> input) {
+    if (requestsBeforeImages != null || !acceptsKeyOnlyDeletes()) {
+      return input;
+    }
+    return UpsertCopy.removeNormalizer(input.getTransformation(), description.primaryKey().size())
+        .map(copy -> new DataStream<>(input.getExecutionEnvironment(), copy))
+        .orElse(input);
   }
 
   private void checkColumns() {

@@ -147,6 +147,11 @@ final class PlanNode {
     return isCalc() && parseProjection().isUnconditional();
   }
 
+  /** Returns whether this constraint enforcer drops a row with a null instead of failing. */
+  boolean dropsNulls() {
+    return hasFieldValue("enforcementStrategy", "DROP");
+  }
+
   boolean isCalc() {
     return hasKind("Calc", "AsyncCalc", "PythonCalc");
   }

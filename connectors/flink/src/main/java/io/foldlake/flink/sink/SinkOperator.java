@@ -221,10 +221,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     lastCommit =
         commitExecutor.submit(() -> {
           try {
-            if (!completed.isEmpty()) {
-              CheckpointRegister.registerCheckpoint(
-                  table, completedHistory, completed.get(completed.size() - 1));
-            }
+            CheckpointRegister.registerCheckpoint(table, completedHistory, completed);
             committer.commitTransactions(completed, completedHistory);
             return null;
           } catch (IOException | RuntimeException | Error e) {

@@ -79,6 +79,7 @@ final class SinkRecovery {
       }
     }
     for (WriterState state : states) {
+      CheckpointRegister.registerCheckpoint(table, history, state.transactions());
       try (TransactionCommitter committer =
           new TransactionCommitter(table, allocator, history.getWriterId(state.writerIndex()))) {
         committer.commitTransactions(state.transactions(), history);

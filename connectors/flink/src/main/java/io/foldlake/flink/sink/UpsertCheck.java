@@ -89,7 +89,7 @@ final class UpsertCheck {
     return switch (node.getKind()) {
       // Upserts reach only the union with which Flink merges the statements into one table.
       case "SinkMaterializer", "Union" -> true;
-      case "ConstraintEnforcer" -> !node.hasFieldValue("enforcementStrategy", "DROP");
+      case "ConstraintEnforcer" -> !node.dropsNulls();
       // A mini-batch cancels an update against a later delete.
       case "Join" ->
           INNER_EQUI_JOIN.matcher(description).find() && !description.contains("miniBatch=[true]");

@@ -12,6 +12,19 @@ record UpstreamPlan(PlanNode input) {
     return input.containsNode(node -> node.hasKind("ChangelogNormalize"));
   }
 
+  /** Returns whether a normalizer can be there only because the sink requests before-images. */
+  boolean hasAvoidableNormalizer() {
+    if (input.hasKind("ChangelogNormalize")) {
+      return !input.getDescription().contains("condition=[");
+    }
+    return !input.computesUpdates()
+        && !input.hasKind("SinkMaterializer")
+        && (!input.isCalc() || input.isProjection())
+        && input.getInputs().stream()
+            .map(UpstreamPlan::new)
+            .anyMatch(UpstreamPlan::hasAvoidableNormalizer);
+  }
+
   /** Returns whether the plan computes updates, or reads a stream that has before-images. */
   boolean hasDerivedUpdates() {
     return input.containsNode(node ->
