@@ -11,6 +11,9 @@ history, so the rule was first enabled only after the recovery, and the same his
 
 Two guesses were wrong: a stuck committer, and the size limit of a group, whose doubling did not help.
 
+An independent test then ended a node with 16 commits of one large row among small ones. A spilled block was sampled at its first key, so the
+group did not see the shared key. Closing the group after every spilled large row brought the backlog back. Each such row is now sampled at its own key.
+
 **Cost.** Groups with very large rows can be larger, up to the size limit. It was not measured on processes.
 
-**Test.** `SimulationTest`. No scenario of its own fixes these settings.
+**Test.** `SimulationTest` and `SpillFileTest`. No scenario of its own fixes these settings.

@@ -41,6 +41,7 @@ final class SpillFile {
   private final String path;
   private final TableDefinition definition;
   private final List<Block> blocks = new ArrayList<>();
+  private final List<SizeSample> largeRows = new ArrayList<>();
 
   /** Rows from {@code first} up to, and excluding, {@code end}. */
   private record Block(
@@ -97,6 +98,7 @@ final class SpillFile {
     long rowBytes = changes.rows().getSizeBytes() / buckets.length + 1;
     int blockRowCount = (int) Math.max(1, maxChunkBytes / BLOCKS_PER_CHUNK / rowBytes);
     int[] starts = findBlockStarts(buckets, order, rowCount, blockRowCount);
+    long largeRowBytes = Math.ceilDiv(maxChunkBytes, SizeSample.KEY_SAMPLES_PER_CHUNK);
     try (Disk.OutputFile output = disk.createFile(path)) {
       long offset = 0;
       ByteBuffer[] encodedBlocks = new ByteBuffer[PARALLEL_BLOCK_COUNT];
@@ -124,6 +126,19 @@ final class SpillFile {
         for (int index = from; index < to; index++) {
           deletes.set(index - from, changes.deletes().get(order[index]));
         }
+        if (decodedBytes[block % PARALLEL_BLOCK_COUNT] >= largeRowBytes) {
+          for (int row : Arrays.copyOfRange(order, from, to)) {
+            long sizeBytes =
+                to - from == 1
+                    ? decodedBytes[block % PARALLEL_BLOCK_COUNT]
+                    : changes.rows().getSizeBytes(row, row + 1);
+            if (sizeBytes >= largeRowBytes) {
+              largeRows.add(
+                  new SizeSample(
+                      SizeSample.truncatePosition(buckets[row], keys.getKey(row)), sizeBytes));
+            }
+          }
+        }
         ByteBuffer bytes = encodedBlocks[block % PARALLEL_BLOCK_COUNT];
         byte[] firstKey = keys.getKey(order[from]);
         byte[] lastKey = keys.getKey(order[to - 1]);
@@ -143,6 +158,11 @@ final class SpillFile {
         output.write(bytes);
       }
     }
+  }
+
+  /** Returns the key and the size of each row that is large enough for a key sample. */
+  Stream<SizeSample> streamLargeRows() {
+    return largeRows.stream();
   }
 
   static boolean isLastWrite(TableDefinition definition, WriteMode mode) {

@@ -332,13 +332,13 @@ public final class StagedCommit {
       }
       offset -= blockBytes;
     }
-    // A spilled block this large has a large row. Its samples have no size, which mergeSamples
+    // The samples of a large spilled row have no size, which mergeSamples
     // counts, and keep a group from taking more versions of that row than fit into a chunk.
     spillFiles.stream()
-        .flatMap(SpillFile::streamSamples)
-        .flatMap(block ->
+        .flatMap(SpillFile::streamLargeRows)
+        .flatMap(row ->
             Collections.nCopies(
-                (int) (block.sizeBytes() / intervalBytes), new SizeSample(block.position(), 0))
+                (int) (row.sizeBytes() / intervalBytes), new SizeSample(row.position(), 0))
                 .stream())
         .limit(SizeSample.MAX_SPILLED_KEY_SAMPLE_COUNT)
         .forEach(samples::add);
