@@ -33,6 +33,8 @@ final class LogHealth {
   private int laggingSampleCount;
   private boolean isRequestRunning;
   private int requestSampleCount;
+  private long unstoredTerm;
+  private int unstoredTermSampleCount;
 
   void recordFailure(String cause) {
     if (failure == null) {
@@ -68,6 +70,23 @@ final class LogHealth {
   }
 
   /**
+   * Records a failure if {@code currentTerm} stays unstored for as long as a stalled request runs.
+   * A Ratis candidate raises and stores its term without the server's monitor and reports no
+   * failure, so one comparison cannot tell a running write from a failed one.
+   */
+  synchronized void checkTerms(long currentTerm, long storedTerm) {
+    if (storedTerm >= currentTerm) {
+      return;
+    }
+    if (unstoredTerm != currentTerm) {
+      unstoredTerm = currentTerm;
+      unstoredTermSampleCount = 0;
+    } else if (unstoredTermSampleCount >= REQUEST_STALL_SAMPLE_COUNT) {
+      recordFailure("term=%d was not stored".formatted(currentTerm));
+    }
+  }
+
+  /**
    * Waits for the reply to the running request, or for a failure. Ratis never completes the entries
    * that precede a failed one in the same sync.
    */
@@ -89,6 +108,7 @@ final class LogHealth {
    */
   synchronized void addSample(long flushIndex, long quorumIndex) {
     requestSampleCount += isRequestRunning ? 1 : 0;
+    unstoredTermSampleCount++;
     if (flushIndex != sampledFlushIndex) {
       sampledFlushIndex = flushIndex;
       laggingSampleCount = 0;

@@ -235,12 +235,7 @@ final class RatisServer implements AutoCloseable {
     if (!Objects.equals(lockFileKey, readLockFileKey())) {
       throw new IOException("path=%s was replaced".formatted(lockFile));
     }
-    // Ratis changes and stores its term under this monitor.
-    synchronized (division) {
-      if (division.getRaftLog().loadMetadata().getTerm() != getInfo().getCurrentTerm()) {
-        throw new IOException("term=%d was not stored".formatted(getInfo().getCurrentTerm()));
-      }
-    }
+    health.checkTerms(getInfo().getCurrentTerm(), division.getRaftLog().loadMetadata().getTerm());
   }
 
   /** Returns whether the log has failed, or Ratis has closed itself or keeps failing requests. */
