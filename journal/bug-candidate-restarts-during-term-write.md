@@ -17,7 +17,8 @@ any other stalled request: one term must stay unstored for 30 samples. Safety do
 restarted member takes its term from the others' reports. `LogHealthTest` covers the rule, not the race itself.
 
 **Evidence.** 56 groups on 12 cores repeated that test's steps for 25 seconds: 20 false failures before, none after.
-At that load, requests still timed out in two of the four JVMs, in several groups at once.
+13 of 110 runs still timed out: 3 from [bug-first-leader-never-rejoins.md](bug-first-leader-never-rejoins.md), and 10 in
+one JVM, probably from CPU starvation: the one log that was read showed heartbeats arriving too late.
 
 **Cost.** A failed write of a candidate's term is detected up to 3.5 seconds later. The commit and read paths are
 unchanged.

@@ -210,7 +210,19 @@ final class RatisServer implements AutoCloseable {
 
   AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
     return health.awaitReply(
-        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request));
+        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(limitCommitIndex(request)));
+  }
+
+  /**
+   * For a request without a previous entry, Ratis commits one entry more than the request contains.
+   * That entry can be another leader's, and could then never be replaced.
+   */
+  private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+            .build();
   }
 
   /** Gives {@link LogHealth} a sample. Does not touch the disk. */
