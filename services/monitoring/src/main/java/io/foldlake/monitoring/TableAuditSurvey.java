@@ -92,11 +92,12 @@ final class TableAuditSurvey {
         if (isRefreshed) {
           refreshNumbersByTableId.put(table.tableId(), ++refreshCount);
         }
+        long maxAgeNanos = scheduler.getNanoTime() - lossNanos;
         calls.put(
             table.tableId(),
             auditTable
                 .apply(table, isRefreshed)
-                .thenApply(audit -> mergeAudit(known, audit))
+                .thenApply(audit -> mergeAudit(known, audit, maxAgeNanos))
                 .exceptionally(_ -> known));
       }
       calls.forEach((tableId, call) -> findingsByTableId.put(tableId, Futures.join(call)));
@@ -104,13 +105,11 @@ final class TableAuditSurvey {
   }
 
   /** A committer that has just started, and an idle table, have no result of their own. */
-  private Finding mergeAudit(Finding known, TableAudit audit) {
+  private static Finding mergeAudit(Finding known, TableAudit audit, long maxAgeNanos) {
     if (audit.equals(TableAudit.NONE)) {
       return known;
     }
     Long ageNanos = audit.ageNanos();
-    return new Finding(
-        audit,
-        known.isCurrent() || (ageNanos != null && ageNanos <= scheduler.getNanoTime() - lossNanos));
+    return new Finding(audit, known.isCurrent() || (ageNanos != null && ageNanos <= maxAgeNanos));
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,24 @@ class TableAuditSurveyTest {
         .isFalse();
     assertThat(runSurvey(2, INTACT).isCurrent()).isTrue();
     assertThat(refreshFlags).containsExactly(true, true, false, true, true);
+  }
+
+  @Test
+  void takesNoLateReplyForALaterAudit() {
+    long startNanos = scheduler.getNanoTime();
+    var delayedSurvey =
+        new TableAuditSurvey(
+            scheduler,
+            (_, _) ->
+                new CompletableFuture<TableAudit>()
+                    .completeOnTimeout(
+                        new TableAudit(
+                            MissingObjects.NONE, null, scheduler.getNanoTime() - startNanos),
+                        300,
+                        TimeUnit.MILLISECONDS));
+    delayedSurvey.observeLossVersions(Map.of("n0", 1L));
+    delayedSurvey.surveyTables(List.of(table), false);
+    assertThat(delayedSurvey.getFinding(table).isCurrent()).isFalse();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.foldlake.server.committer;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
@@ -36,7 +38,7 @@ final class IdleTableAuditor {
     TableState state = context.coordinator().getTable(tableId);
     if (state.committerNodeId() != null) {
       // That committer can delete expired objects during the audit, in the same term.
-      return TableAudit.NONE;
+      return auditHead(state);
     }
     if (maintenance == null || maintenance.getTerm() != state.term()) {
       maintenance =
@@ -51,6 +53,21 @@ final class IdleTableAuditor {
       recordAudit(tableId, maintenance);
     }
     return result;
+  }
+
+  /** A committer that cannot load the head does not start, and so runs no audit of its own. */
+  private TableAudit auditHead(TableState state) {
+    try {
+      var _ = registry.getTable(state).snapshotLog().loadHead(state.headManifest());
+      return TableAudit.NONE;
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.DATA_UNAVAILABLE
+          || context.coordinator().getTable(state.tableId()).headSnapshotId()
+              != state.headSnapshotId()) {
+        throw e;
+      }
+      return TableAudit.ofUnreadableManifest(e.getDetail());
+    }
   }
 
   void releaseTable(String tableId) {

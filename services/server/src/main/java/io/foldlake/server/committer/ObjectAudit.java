@@ -8,10 +8,10 @@ import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableAudit;
 import io.foldlake.storage.ObjectStore;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +24,16 @@ final class ObjectAudit {
   /** Audits on request take at most the inverse of this as a share of the time. */
   private static final int PAUSE_FACTOR = 20;
 
+  /** An audit's time includes its waits for nodes, so the table's size bounds the pause. */
+  private static final long MAX_PAUSE_NANOS_PER_OBJECT = 5_000_000;
+
   private static final Duration RESULT_TIMEOUT = Duration.ofSeconds(1);
 
   private final Scheduler scheduler;
   private final ObjectStore store;
   private final String tableId;
   private final Runnable runAudit;
+  private final LongSupplier objectCount;
   private volatile TableAudit result = TableAudit.NONE;
 
   /** The start of the latest requested audit that succeeded. {@code result} is no older. */
@@ -40,7 +44,13 @@ final class ObjectAudit {
   private long earliestRequestNanos;
 
   /** {@code runAudit} compares the table with the store and calls {@link #recordComparison}. */
-  ObjectAudit(Scheduler scheduler, ObjectStore store, String tableId, Runnable runAudit) {
+  ObjectAudit(
+      Scheduler scheduler,
+      ObjectStore store,
+      String tableId,
+      LongSupplier objectCount,
+      Runnable runAudit) {
+    this.objectCount = objectCount;
     this.scheduler = scheduler;
     this.store = store;
     this.tableId = tableId;
@@ -63,7 +73,7 @@ final class ObjectAudit {
   }
 
   void recordUnreadableManifest(String errorDetail) {
-    result = new TableAudit(new MissingObjects(1, List.of(errorDetail)), null, null);
+    result = TableAudit.ofUnreadableManifest(errorDetail);
   }
 
   /**
@@ -71,6 +81,7 @@ final class ObjectAudit {
    * another audit and waits briefly for it.
    */
   TableAudit getResult(boolean isRefreshed) {
+    long requestNanos = scheduler.getNanoTime();
     if (isRefreshed || hasMissingObjects()) {
       scheduler.await(requestAudit(), RESULT_TIMEOUT);
     }
@@ -79,7 +90,7 @@ final class ObjectAudit {
     return new TableAudit(
         latest.missingObjects(),
         latest.usage(),
-        startNanos == null ? null : scheduler.getNanoTime() - startNanos);
+        startNanos == null ? null : Math.max(0, requestNanos - startNanos));
   }
 
   boolean hasMissingObjects() {
@@ -106,6 +117,10 @@ final class ObjectAudit {
   }
 
   private synchronized void pauseRequests(long startNanos) {
-    earliestRequestNanos = startNanos + PAUSE_FACTOR * (scheduler.getNanoTime() - startNanos);
+    earliestRequestNanos =
+        startNanos
+            + Math.min(
+                PAUSE_FACTOR * (scheduler.getNanoTime() - startNanos),
+                MAX_PAUSE_NANOS_PER_OBJECT * objectCount.getAsLong());
   }
 }

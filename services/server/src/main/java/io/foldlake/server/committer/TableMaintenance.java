@@ -88,6 +88,7 @@ final class TableMaintenance implements AutoCloseable {
             context.scheduler(),
             context.store(),
             table.tableId(),
+            () -> objectCount,
             () ->
                 runExclusively(() ->
                     auditObjects(loadRetention(context.coordinator().getTable(table.tableId())))));
