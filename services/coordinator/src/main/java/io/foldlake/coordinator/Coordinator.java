@@ -34,6 +34,9 @@ public interface Coordinator {
   /** Adds a table with the given state. Throws TABLE_EXISTS if another table has its name. */
   void importTable(TableState state);
 
+  /** Resumes a table with {@code state}, if it has an {@link TableState#unconfirmedReason}. */
+  void confirmTable(TableState state);
+
   /**
    * Continues the cluster time of the tables that are about to be imported from {@code timeMillis}.
    * It has no effect on a cluster that has tables.

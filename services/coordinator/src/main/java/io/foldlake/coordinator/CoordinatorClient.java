@@ -186,6 +186,12 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void confirmTable(TableState state) {
+    submitCommand(new Command.ConfirmTable(state));
+    copyCatalog(state.tableId());
+  }
+
+  @Override
   public void importClock(long timeMillis, ClockSteps steps) {
     submitCommand(new Command.ImportClock(timeMillis, steps));
   }
@@ -231,12 +237,12 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState getTable(String tableId) {
-    return getTableReader(new TableKey(tableId, false)).getValue();
+    return getTableReader(new TableKey(tableId, false)).getValue().requireConfirmed();
   }
 
   @Override
   public TableState getTableByName(String tableName) {
-    return getTableReader(new TableKey(tableName, true)).getValue();
+    return getTableReader(new TableKey(tableName, true)).getValue().requireConfirmed();
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestampFloor no snapshot after the head gets an earlier cluster time
  * @param deletionVersion the state version of the last deletion of a consumer, tag or client pin
  * @param pinnedSnapshotIds those of the pins of kind {@link PinKind#SINGLE_SNAPSHOT}
+ * @param unconfirmedReason why the head may be outdated. While it is set, the table is not served
  */
 public record TableState(
     String tableId,
@@ -44,7 +45,8 @@ public record TableState(
     long renameCount,
     long timestampFloor,
     long deletionVersion,
-    List<Long> pinnedSnapshotIds) {
+    List<Long> pinnedSnapshotIds,
+    @Nullable String unconfirmedReason) {
   public TableState {
     // Records of format versions 1 to 3 lack the field.
     pinnedSnapshotIds = Objects.requireNonNullElse(pinnedSnapshotIds, List.of());
@@ -91,7 +93,8 @@ public record TableState(
         renameCount + 1,
         timestampFloor,
         deletionVersion,
-        pinnedSnapshotIds);
+        pinnedSnapshotIds,
+        unconfirmedReason);
   }
 
   /** Returns this state with {@code epoch} as its collection epoch and its orphan floor. */
@@ -115,10 +118,48 @@ public record TableState(
         renameCount,
         timestampFloor,
         deletionVersion,
-        pinnedSnapshotIds);
+        pinnedSnapshotIds,
+        unconfirmedReason);
   }
 
-  /** Returns this state with another head, in a term that has no committer yet. */
+  public TableState markUnconfirmed(String reason) {
+    return new TableState(
+        tableId,
+        tableName,
+        definition,
+        createdAtMillis,
+        committerNodeId,
+        term,
+        headSnapshotId,
+        headManifest,
+        snapshotFloor,
+        changelogFloor,
+        collectionEpoch,
+        orphanFloor,
+        consumers,
+        tags,
+        maxDroppedSnapshotId,
+        renameCount,
+        timestampFloor,
+        deletionVersion,
+        pinnedSnapshotIds,
+        reason);
+  }
+
+  /** Returns this state. Throws TEMPORARILY_REFUSED if the table is not served. */
+  public TableState requireConfirmed() {
+    if (unconfirmedReason != null) {
+      throw createUnconfirmedError(ErrorCode.TEMPORARILY_REFUSED);
+    }
+    return this;
+  }
+
+  public FoldlakeException createUnconfirmedError(ErrorCode code) {
+    return new FoldlakeException(
+        code, unconfirmedReason + "; accept that loss with cluster recover --allow-missing-nodes");
+  }
+
+  /** Returns this state with a confirmed head, in a term that has no committer yet. */
   public TableState startTerm(long newTerm, long snapshotId, @Nullable String manifestName) {
     return new TableState(
         tableId,
@@ -139,7 +180,8 @@ public record TableState(
         renameCount,
         timestampFloor,
         deletionVersion,
-        pinnedSnapshotIds);
+        pinnedSnapshotIds,
+        null);
   }
 
   /**

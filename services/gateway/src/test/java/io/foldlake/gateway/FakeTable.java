@@ -159,7 +159,8 @@ final class FakeTable {
             0,
             0,
             0,
-            List.of()),
+            List.of(),
+            null),
         null);
   }
 

@@ -326,6 +326,7 @@ public final class ClusterInspector {
         content,
         error,
         MissingObjects.NONE,
-        null);
+        null,
+        state.unconfirmedReason());
   }
 }

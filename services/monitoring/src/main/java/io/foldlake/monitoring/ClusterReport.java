@@ -70,7 +70,8 @@ record ClusterReport(
       @Nullable TableContent content,
       @Nullable String error,
       MissingObjects missingObjects,
-      TableAudit.@Nullable Usage usage) {
+      TableAudit.@Nullable Usage usage,
+      @Nullable String unconfirmedReason) {
     Table withAudit(TableAudit audit) {
       return new Table(
           name,
@@ -80,7 +81,8 @@ record ClusterReport(
           content,
           error,
           audit.missingObjects(),
-          audit.usage());
+          audit.usage(),
+          unconfirmedReason);
     }
   }
 

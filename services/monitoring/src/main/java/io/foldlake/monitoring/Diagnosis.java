@@ -272,6 +272,14 @@ final class Diagnosis {
   }
 
   private void checkTable(ClusterReport.Table table) {
+    if (table.unconfirmedReason() != null) {
+      addProblem(
+          Code.CATALOG_UNCONFIRMED,
+          "Table \"%s\" is not served: %s.".formatted(table.name(), table.unconfirmedReason()),
+          "To continue from its latest readable snapshot, accept the loss:",
+          "foldlake cluster recover --allow-missing-nodes");
+      return;
+    }
     if (table.missingObjects().count() > 0) {
       addProblem(
           Code.FILES_MISSING,

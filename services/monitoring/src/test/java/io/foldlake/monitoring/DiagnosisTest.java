@@ -55,7 +55,8 @@ class DiagnosisTest {
   private void addTable(String name, int delayedBucketCount, ConsumerLag... consumers) {
     var content =
         new ClusterReport.TableContent(0, 0, 0, 8, 25, 32, delayedBucketCount, List.of(consumers));
-    tables.add(new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE, null));
+    tables.add(
+        new ClusterReport.Table(name, 9, 0, "n0", content, null, MissingObjects.NONE, null, null));
   }
 
   private ClusterReport createReport() {
@@ -236,7 +237,7 @@ class DiagnosisTest {
   void hiddenTablesAppearInNoProblemOrMetric() throws IOException {
     tables.add(
         new ClusterReport.Table(
-            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE, null));
+            "secret", 9, 0, "n0", null, "DATA_UNAVAILABLE", MissingObjects.NONE, null, null));
     addTable("public", 0);
     assertThat(findCodes()).containsExactly(Code.TABLE_UNREADABLE);
 
@@ -245,6 +246,14 @@ class DiagnosisTest {
     assertThat(new String(Metrics.describeCluster(filtered).body(), UTF_8))
         .contains("table=\"public\"")
         .doesNotContain("secret");
+  }
+
+  @Test
+  void reportsAnUnconfirmedTable() {
+    tables.add(
+        new ClusterReport.Table(
+            "t", 9, 0, null, null, "refused", MissingObjects.NONE, null, "damaged"));
+    assertThat(findCodes()).containsExactly(Code.CATALOG_UNCONFIRMED);
   }
 
   private static ClusterReport.Node createCoordinator(int index, MemberState state) {

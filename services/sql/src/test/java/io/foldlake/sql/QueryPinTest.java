@@ -43,7 +43,8 @@ class QueryPinTest {
           0,
           0,
           0,
-          List.of());
+          List.of(),
+          null);
 
   private static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
     return type.cast(

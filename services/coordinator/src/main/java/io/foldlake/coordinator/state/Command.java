@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.CreateTable.class),
   @JsonSubTypes.Type(Command.ImportTable.class),
   @JsonSubTypes.Type(Command.RestoreTable.class),
+  @JsonSubTypes.Type(Command.ConfirmTable.class),
   @JsonSubTypes.Type(Command.MergeDroppedNames.class),
   @JsonSubTypes.Type(Command.RestoreDrops.class),
   @JsonSubTypes.Type(Command.RestoreTokens.class),
@@ -63,6 +64,9 @@ public sealed interface Command {
 
   /** Adds or replaces a table of a coordinator that is behind the object store. */
   record RestoreTable(TableState table, @Nullable PinSummary pinSummary) implements Command {}
+
+  /** Replaces a table if it has an {@link TableState#unconfirmedReason}. */
+  record ConfirmTable(TableState table) implements Command {}
 
   record MergeDroppedNames(DroppedNames.Image names) implements Command {}
 

@@ -108,6 +108,7 @@ public final class CoordinatorState {
         case Command.ImportTable command ->
             addTable(TableRecord.importTable(command.table(), version));
         case Command.RestoreTable command -> restoreTable(command.table(), command.pinSummary());
+        case Command.ConfirmTable command -> confirmTable(command.table());
         case Command.MergeDroppedNames command -> {
           droppedNames.mergeImage(command.names());
           yield Outcome.APPLIED;
@@ -220,6 +221,15 @@ public final class CoordinatorState {
     indexTable(TableRecord.restoreTable(state, pinSummary, previous, version));
     viewVersion = version;
     return Outcome.APPLIED;
+  }
+
+  private Outcome confirmTable(TableState state) {
+    if (getTableRecord(state.tableId()).getState().unconfirmedReason() == null) {
+      return Outcome.NOT_APPLIED;
+    }
+    Outcome outcome = restoreTable(state, null);
+    getTableRecord(state.tableId()).markChanged(version);
+    return outcome;
   }
 
   private Outcome restoreDrops(List<String> tableIds) {

@@ -59,6 +59,7 @@ public final class Limits {
           Command.SetClockSteps _,
           Command.ImportClock _,
           Command.RestoreTable _,
+          Command.ConfirmTable _,
           Command.MergeDroppedNames _,
           Command.RestoreDrops _,
           Command.RestoreTokens _,

@@ -135,7 +135,8 @@ final class TableRecord {
             0,
             0,
             0,
-            List.of());
+            List.of(),
+            null);
     return new TableRecord(
         new Image(state, new TreeMap<>(), version, version, TableAssignment.NEVER_MILLIS));
   }
@@ -222,7 +223,8 @@ final class TableRecord {
         renameCount,
         timestampFloor,
         deletions.getLatestVersion(),
-        pinnedSnapshotIds);
+        pinnedSnapshotIds,
+        initialState.unconfirmedReason());
   }
 
   TableAssignment getAssignment() {
@@ -231,7 +233,9 @@ final class TableRecord {
         tableName,
         committerNodeId,
         term,
-        committerNodeId == null ? maintenanceMillis : 0);
+        initialState.unconfirmedReason() != null
+            ? TableAssignment.NEVER_MILLIS
+            : committerNodeId == null ? maintenanceMillis : 0);
   }
 
   int getDefinitionBytes() {
@@ -259,6 +263,7 @@ final class TableRecord {
   }
 
   Outcome applyCommand(Command.TableCommand command, long timeMillis, long version) {
+    initialState.requireConfirmed();
     int tagCount = tags.size();
     Hold hold = findHold(command);
     Outcome outcome =

@@ -103,7 +103,10 @@ final class CatalogComparison {
         acceptsLoss
             ? CatalogCopy.filterReadable(context.store(), listLaterCopies())
             : listLaterCopies();
-    if (!laterNames.isEmpty() || !publishLastManifests()) {
+    boolean resumesTable =
+        acceptsLoss
+            && catalog.tables().stream().anyMatch(table -> table.unconfirmedReason() != null);
+    if (!laterNames.isEmpty() || resumesTable || !publishLastManifests()) {
       requireAllHolders();
       if (!laterNames.isEmpty()) {
         catalog = CatalogCopy.mergeCopies(context.store(), catalog, laterNames).catalog();
@@ -214,31 +217,65 @@ final class CatalogComparison {
         check.catalog(),
         table -> {
           // A term stores a copy before its first manifest, and no later copy was found.
-          if (table.committerNodeId() == null) {
+          if (table.committerNodeId() == null || table.unconfirmedReason() != null) {
             return;
           }
-          var recovery =
-              new TableRecovery(
-                  context,
-                  table,
-                  quorum,
-                  acceptsLoss,
-                  TableRecovery.listPublishableObjects(context.store(), table));
-          if (recovery.provesLaterState()) {
-            isOld.set(true);
-          } else if (isFormatVersionOne()) {
-            // That release refused a commit whose manifest was stored. The new term excludes it.
-            addRestoredTable(
-                recovery,
-                table.startTerm(table.term() + 1, table.headSnapshotId(), table.headManifest()));
-          } else {
-            recovery.adoptLastManifest().ifPresent(state -> addRestoredTable(recovery, state));
-            if (recovery.hasNotes()) {
-              addReport(recovery, restoredTables.getOrDefault(table.tableName(), table));
+          try {
+            if (!publishLastManifest(table)) {
+              isOld.set(true);
+            }
+          } catch (FoldlakeException e) {
+            if (!tryStopTable(table, e)) {
+              throw e;
             }
           }
         });
     return !isOld.get();
+  }
+
+  private boolean publishLastManifest(TableState table) {
+    var recovery =
+        new TableRecovery(
+            context,
+            table,
+            quorum,
+            acceptsLoss,
+            TableRecovery.listPublishableObjects(context.store(), table));
+    if (recovery.provesLaterState()) {
+      return false;
+    }
+    if (isFormatVersionOne()) {
+      // That release refused a commit whose manifest was stored. The new term excludes it.
+      addRestoredTable(
+          recovery,
+          table.startTerm(table.term() + 1, table.headSnapshotId(), table.headManifest()));
+    } else {
+      recovery.adoptLastManifest().ifPresent(state -> addRestoredTable(recovery, state));
+      if (recovery.hasNotes()) {
+        addReport(recovery, restoredTables.getOrDefault(table.tableName(), table));
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the other tables can be served without {@code table}. */
+  private boolean tryStopTable(TableState table, FoldlakeException failure) {
+    Optional<TableState> stopped =
+        new UnconfirmedTables(context).stopTable(table, failure, check.placement());
+    if (stopped.isEmpty()) {
+      return false;
+    }
+    try {
+      // The cluster time must follow the head with which an operator would resume the table.
+      var recovery = new TableRecovery(context, table, quorum, true);
+      addRestoredTable(recovery, recovery.computeState());
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+        throw e;
+      }
+    }
+    restoredTables.put(table.tableName(), stopped.get());
+    return true;
   }
 
   private boolean isFormatVersionOne() {
@@ -281,6 +318,9 @@ final class CatalogComparison {
               reports.put(table.tableName(), recovery.createReport(state, newestCopy, List.of()));
             }
           } catch (FoldlakeException e) {
+            if (!acceptsLoss && tryStopTable(table, e)) {
+              return;
+            }
             if (!acceptsLoss || e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
               throw createRefusal(
                   "the coordinators are behind, and table_id=%s cannot be recovered: %s"

@@ -52,6 +52,11 @@ public final class CatalogRecovery {
     if (status.catalogProblem() != null && allowsMissingNodes) {
       return CatalogChecker.restoreReachableChanges(context, isDryRun);
     }
+    List<RecoveryReport> unconfirmed =
+        new UnconfirmedTables(context).recoverTables(isDryRun, allowsMissingNodes);
+    if (!unconfirmed.isEmpty()) {
+      return unconfirmed;
+    }
     Plan plan = planRecovery(status, allowsMissingNodes);
     if (isDryRun) {
       return plan.tables().stream().map(RecoveredTable::report).toList();

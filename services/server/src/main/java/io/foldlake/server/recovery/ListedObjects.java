@@ -71,7 +71,7 @@ final class ListedObjects implements ObjectStore {
       return read.get();
     } catch (FoldlakeException e) {
       checkFailureIsPermanent(store, name, e);
-      throw e;
+      throw new UnreadableObjectException(e.getCode(), e.getDetail(), name);
     }
   }
 

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.ServerContext;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
@@ -149,12 +150,16 @@ final class TableRecovery {
     if (!missingNodeIds.isEmpty()) {
       notes.add(StorageQuorum.describeMissingNodes(missingNodeIds));
     }
+    return createReport(state, catalogCopy.getWallTimeMillis(), catalogCopy.getClockSteps());
+  }
+
+  RecoveryReport createReport(TableState state, long catalogTimeMillis, ClockSteps steps) {
     return new RecoveryReport(
         state.tableName(),
         null,
-        catalogCopy.getWallTimeMillis(),
+        catalogTimeMillis,
         state.headSnapshotId(),
-        catalogCopy.getClockSteps().convertToWallTime(getTimestampMillis(state)),
+        steps.convertToWallTime(getTimestampMillis(state)),
         state.snapshotFloor(),
         state.changelogFloor(),
         notes);
@@ -230,7 +235,7 @@ final class TableRecovery {
           if (isListed
               && !quorum.isDamagedLeftover(listing, manifestName)
               && !isInCopiedHistory(manifestName)) {
-            reportPossibleLoss(e);
+            reportPossibleLoss(manifestName, e);
           }
           LOG.warn("Ignoring a manifest of table={}: {}", copy.tableName(), e.getMessage());
           return null;
@@ -243,15 +248,16 @@ final class TableRecovery {
    * Throws TEMPORARILY_REFUSED, unless the operator accepts the loss. Every client can see the
    * error, so it has no table name.
    */
-  private void reportPossibleLoss(FoldlakeException readFailure) {
+  private void reportPossibleLoss(String manifestName, FoldlakeException readFailure) {
     String description =
         "an unreadable manifest of table_id=%s can hold acknowledged commits after snapshot_id=%d (%s)"
             .formatted(copy.tableId(), copy.headSnapshotId(), readFailure.getDetail());
     if (!acceptsLoss) {
-      throw new FoldlakeException(
+      throw new UnreadableObjectException(
           ErrorCode.TEMPORARILY_REFUSED,
           description
-              + "; start a node with an intact copy, or accept that loss with cluster recover --allow-missing-nodes");
+              + "; start a node with an intact copy, or accept that loss with cluster recover --allow-missing-nodes",
+          manifestName);
     }
     notes.add(description);
   }
@@ -304,6 +310,12 @@ final class TableRecovery {
 
   /** Throws DATA_UNAVAILABLE rather than return an outdated head, unless that loss is accepted. */
   TableState computeState() {
+    if (copy.unconfirmedReason() != null) {
+      if (!acceptsLoss) {
+        throw copy.createUnconfirmedError(ErrorCode.DATA_UNAVAILABLE);
+      }
+      notes.add(copy.unconfirmedReason());
+    }
     List<Candidate> candidates =
         acceptsLoss ? getIntactCandidates() : listCandidates(this::readPublishableAttempt);
     Snapshot head = acceptsLoss ? findReadableHead(candidates) : findHead(candidates);
@@ -354,7 +366,8 @@ final class TableRecovery {
         copy.renameCount(),
         copy.timestampFloor(),
         copy.deletionVersion(),
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns the manifests that can have been published after the copy, the latest first. */

@@ -111,6 +111,8 @@ class RecoveryGuardScenarioTest {
               readCoordinator(scenario, coordinator -> coordinator.getTable(tableId))
                   .headManifest();
           scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          // The check waits while a missing node can have an intact copy.
+          scenario.cluster.destroyNode(scenario.cluster.getNodes().getLast());
           scenario.cluster.revertCoordinators(oldState);
           scenario.sleepSeconds(10);
 

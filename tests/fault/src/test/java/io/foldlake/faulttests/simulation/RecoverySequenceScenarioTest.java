@@ -361,9 +361,6 @@ class RecoverySequenceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K17: the catalog check refuses for all tables",
-      withExceptions = AssertionError.class)
   void damagedManifestOfOneTableStopsNoOtherTable() {
     runScenario(
         Map.of(),
@@ -376,6 +373,83 @@ class RecoverySequenceScenarioTest {
           scenario.sleepSeconds(10);
 
           assertThat(scenario.tryCommit(scenario.cluster.chooseNode(), put(0, "first"))).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void tableWithADamagedManifestIsRefusedUntilTheLossIsAccepted(int intactCommitCount) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          scenario.sleepSeconds(2);
+          byte[] oldState = copyCoordinatorState(scenario);
+          for (int index = 0; index < intactCommitCount; index++) {
+            commitKey(scenario, 2 + index);
+          }
+          Map<Long, String> expectedRows = scanTable(scenario, OTHER);
+          String name = commitKey(scenario, 9);
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          Runnable checkTables =
+              () -> {
+                scenario.sleepSeconds(12);
+                scenario.commitRows(put(0, "value" + scenario.readState().headSnapshotId()));
+                assertThatThrownBy(() ->
+                        scenario.cluster.callGateway(
+                            scenario.cluster.chooseNode(), service -> commitKey(service, 8)))
+                    .hasMessageContainingAll("TEMPORARILY_REFUSED", name, "--allow-missing-nodes");
+              };
+          scenario.cluster.revertCoordinators(oldState);
+          checkTables.run();
+          byte[] unconfirmedState = copyCoordinatorState(scenario);
+          // The refusal outlasts its evidence, a restart and a further revert.
+          scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
+          scenario.cluster.cutPower();
+          checkTables.run();
+          scenario.cluster.revertCoordinators(oldState);
+          checkTables.run();
+          assertThat(recoverTables(scenario, false))
+              .singleElement()
+              .extracting(RecoveryReport::error)
+              .asString()
+              .contains(name);
+          callService(scenario, service -> service.recoverTables(true, true));
+          checkTables.run();
+
+          assertThat(recoverTables(scenario, true).getFirst().notes())
+              .anyMatch(note -> note.contains(name));
+          assertThat(scanTable(scenario, OTHER)).isEqualTo(expectedRows);
+          commitKey(scenario, 10);
+          scenario.cluster.revertCoordinators(unconfirmedState);
+          scenario.sleepSeconds(5);
+          assertThat(scanTable(scenario, OTHER))
+              .containsAllEntriesOf(expectedRows)
+              .containsKey(10L)
+              .hasSize(expectedRows.size() + 1);
+        });
+  }
+
+  @Test
+  void returningNodeWithTheOnlyIntactManifestNeedsNoOperator() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          String name = commitKey(scenario, 2);
+          SimulatedNode holder =
+              scenario.cluster.getNodes().stream()
+                  .filter(node -> node.damageCopy(name))
+                  .toList()
+                  .getLast();
+          // A second flip restores the bit.
+          holder.damageCopy(name);
+          holder.crashNode(false, Duration.ofSeconds(20));
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(30);
+
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L, 2L);
         });
   }
 
@@ -457,6 +531,8 @@ class RecoverySequenceScenarioTest {
           scenario.callCoordinator((coordinator, _) -> coordinator.deleteToken(token.tokenId()));
           String name = commitKey(scenario, 2);
           scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          // The check waits while a missing node can have an intact copy.
+          scenario.cluster.destroyNode(scenario.cluster.getNodes().getLast());
           scenario.cluster.revertCoordinators(oldState);
           scenario.sleepSeconds(10);
 
