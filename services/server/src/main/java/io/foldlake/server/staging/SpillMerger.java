@@ -65,6 +65,9 @@ final class SpillMerger {
   }
 
   private ChangeBatch reduceRows(ChangeBatch changes) {
+    if (mode.hasVersionOnlyDeletes()) {
+      return changes; // The repetition of a delete changes its meaning.
+    }
     if (SpillFile.isLastWrite(definition, mode)) {
       SortedKeys keys =
           SortedKeys.sortKeys(

@@ -222,4 +222,25 @@ class MergeRuleScenarioTest {
               .containsOnlyKeys(LongStream.range(0, 16).boxed().toList());
         });
   }
+
+  /** The restored row exceeds two chunks, so its fetch reduces the spilled blocks of its range. */
+  @Test
+  void keepsRowsThatFollowTheBaseBesideALargeRestoredRow() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          long targetId = scenario.commitRows(put(100, "a".repeat(140_000), 1));
+          long baseId =
+              scenario.commitRows(
+                  LongStream.range(0, 1000)
+                      .mapToObj(key -> delete(key, 5))
+                      .toArray(Operation[]::new));
+          scenario.commitRows(
+              LongStream.range(0, 1000)
+                  .mapToObj(key -> put(key, "later", 9))
+                  .toArray(Operation[]::new));
+          scenario.runTableTask(table -> TableRestore.restoreTable(table, targetId, baseId, null));
+          assertThat(scenario.scanRows(null).size()).isEqualTo(1000);
+        });
+  }
 }
