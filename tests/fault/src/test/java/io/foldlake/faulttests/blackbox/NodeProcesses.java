@@ -23,7 +23,7 @@ final class NodeProcesses implements AutoCloseable {
   static final int MAX_COORDINATOR_COUNT = 3;
 
   /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-  private static final int FIRST_PORT = 22_000;
+  private static final int FIRST_PORT = Integer.getInteger("firstPort", 22_000);
 
   private static final int BLOCK_PORT_COUNT = 50;
   private static final int BLOCK_COUNT = 10;

@@ -47,13 +47,7 @@ final class SnapshotClients {
                     : List.of());
     long startMicros = history.getTimeMicros();
     try (TableScanner scanner = context.table.openScanner(request)) {
-      Digest digest = Digest.EMPTY;
-      for (VectorSchemaRoot batch; (batch = scanner.readBatch()) != null; ) {
-        ArrowRows rows = new ArrowRows(batch, isProjected);
-        for (int row = 0; row < batch.getRowCount(); row++) {
-          digest = digest.addRow(rows.getLong("id", row), rows.getVersion(row));
-        }
-      }
+      Digest digest = digestRows(scanner, isProjected);
       history.recordEvent(
           new Event.Scanned(
               startMicros,
@@ -68,6 +62,17 @@ final class SnapshotClients {
                 scanner.getSnapshotId(), scanner.getSchema().getFields().getLast().getName()));
       }
     }
+  }
+
+  static Digest digestRows(TableScanner scanner, boolean isProjected) {
+    Digest digest = Digest.EMPTY;
+    for (VectorSchemaRoot batch; (batch = scanner.readBatch()) != null; ) {
+      ArrowRows rows = new ArrowRows(batch, isProjected);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        digest = digest.addRow(rows.getLong("id", row), rows.getVersion(row));
+      }
+    }
+    return digest;
   }
 
   TableDescription describeTable() {

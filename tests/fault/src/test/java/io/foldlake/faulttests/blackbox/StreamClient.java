@@ -127,7 +127,7 @@ final class StreamClient {
       if (batch == null) {
         continue;
       }
-      digestBatch(batch, digester);
+      digestBatch(batch, isProjected, digester);
       if (behavior == Behavior.CRASHING && !context.isStopping() && random.nextInt(100) == 0) {
         return;
       }
@@ -160,7 +160,7 @@ final class StreamClient {
     }
   }
 
-  private void digestBatch(ChangelogBatch batch, ChangeDigester digester) {
+  static void digestBatch(ChangelogBatch batch, boolean isProjected, ChangeDigester digester) {
     ArrowRows rows = new ArrowRows(batch.rows(), isProjected);
     for (int row = 0; row < batch.rows().getRowCount(); row++) {
       digester.addChange(

@@ -83,12 +83,17 @@ final class TableModel {
     return oldRowIds;
   }
 
-  /** Returns the previous row id of each written key. The version rule also restores deletes. */
+  /**
+   * Returns the previous row id of each written key. The version rule also restores the delete
+   * version of a key that has a row in neither snapshot, unless a commit after the base gave it
+   * one.
+   */
   private Map<Integer, Long> applyRestore(Restore restore) {
     Map<Integer, Long> oldRowIds = new HashMap<>();
     for (int key = 0; key < versionByKey.length; key++) {
       if (restore.target.getRowId(key) != restore.base.getRowId(key)
           || (traffic.rule() == Rule.VERSION
+              && versionByKey[key] == Traffic.ABSENT
               && restore.target.numberByKey[key] != restore.base.numberByKey[key])) {
         oldRowIds.put(key, getRowId(key));
         versionByKey[key] = restore.target.versionByKey[key];
