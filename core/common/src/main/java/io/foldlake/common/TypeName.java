@@ -62,12 +62,11 @@ public record TypeName(
     return parts;
   }
 
-  /**
-   * Returns the name of a struct field as {@link #parseType} reads it, in quotes unless it is a
-   * word.
-   */
+  /** Returns the name of a struct field as {@link #parseType} reads it, in quotes if necessary. */
   public static String formatFieldName(String name) {
-    return name.matches("\\w+") ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return name.equals(name.strip()) && name.matches("[^,:\"<>()\\[\\]]+")
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   /** Returns null for an unknown name. */

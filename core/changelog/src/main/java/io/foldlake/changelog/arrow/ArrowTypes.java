@@ -1,6 +1,7 @@
 package io.foldlake.changelog.arrow;
 
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.common.TypeName;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.ColumnType.Kind;
@@ -159,7 +160,8 @@ public final class ArrowTypes {
       case TIME -> "time64[us]";
       case LIST, STRUCT ->
           type.children().stream()
-              .map(child -> child.name() + ": " + formatType(child.type()))
+              .map(
+                  child -> TypeName.formatFieldName(child.name()) + ": " + formatType(child.type()))
               .collect(
                   Collectors.joining(", ", type.kind() == Kind.LIST ? "list<" : "struct<", ">"));
       case MAP -> {
