@@ -173,7 +173,12 @@ public final class Node implements AutoCloseable {
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));
       if (security != null) {
-        security.tokens().setRevocationCheck(new NewClusterGuard(context)::inheritRevocations);
+        var guard = new NewClusterGuard(context);
+        security
+            .tokens()
+            .setRevocationCheck(
+                guard::inheritRevocations,
+                () -> statistics.isConnected() && guard.canInheritRevocations());
       }
       startTableRoles(context, statistics, monitoring, http);
     }

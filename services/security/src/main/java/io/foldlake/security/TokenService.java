@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class TokenService implements AutoCloseable {
   private volatile @Nullable TokenList knownList;
   private final boolean refreshesOnDemand;
   private volatile Consumer<Boolean> revocationCheck = _ -> {};
+  private volatile BooleanSupplier canCheckRevocations = () -> false;
   private volatile boolean hasCheckedRevocations = true;
   private volatile boolean isClosed;
 
@@ -202,6 +204,7 @@ public final class TokenService implements AutoCloseable {
    */
   Grants checkUnconfirmedToken(String tokenId) {
     if (knownList != null || !coordinator.isCatalogCheckPending()) {
+      tryCheckRootToken(tokenId);
       checkToken(tokenId, false);
       return getKnownGrants(tokenId);
     }
@@ -230,11 +233,24 @@ public final class TokenService implements AutoCloseable {
 
   /**
    * Sets what precedes each use of a root token. {@code check} revokes the tokens of lost
-   * coordinators; its argument is whether it may do without missing storage nodes.
+   * coordinators; its argument is whether it may do without missing storage nodes. A request for
+   * the status runs it only if {@code canCheck}.
    */
-  public void setRevocationCheck(Consumer<Boolean> check) {
+  public void setRevocationCheck(Consumer<Boolean> check, BooleanSupplier canCheck) {
+    canCheckRevocations = canCheck;
     revocationCheck = check;
     hasCheckedRevocations = false;
+  }
+
+  /** The status must also work when the lost coordinators' revocations cannot be read. */
+  private void tryCheckRootToken(String tokenId) {
+    try {
+      if (canCheckRevocations.getAsBoolean()) {
+        checkRootToken(tokenId, true);
+      }
+    } catch (FoldlakeException e) {
+      LOG.debug("Cannot read the revocations of lost coordinators: {}", e.getMessage());
+    }
   }
 
   private void checkRootToken(String tokenId, boolean isForRecovery) {

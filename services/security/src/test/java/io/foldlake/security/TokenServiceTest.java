@@ -82,6 +82,13 @@ class TokenServiceTest {
     return caller;
   }
 
+  @Test
+  void refusesTheStatusToARootTokenThatLostCoordinatorsRevoked() {
+    gateway.setRevocationCheck(_ -> revokeToken(ROOT_ID), () -> true);
+    assertThatThrownBy(() -> gateway.checkUnconfirmedToken(ROOT_ID))
+        .hasMessageStartingWith("UNAUTHENTICATED");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "orders,WRITE,true",

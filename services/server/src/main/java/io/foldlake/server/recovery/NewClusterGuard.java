@@ -1,5 +1,6 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.cluster.ClusterView;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Backoff;
@@ -69,10 +70,21 @@ public final class NewClusterGuard {
     }
   }
 
+  /** Returns whether {@link #inheritRevocations} can have an effect without waiting for nodes. */
+  public boolean canInheritRevocations() {
+    ClusterView view = context.membership().getView();
+    return view.tables().isEmpty()
+        && !context.coordinator().isCatalogCheckPending()
+        && (view.placement().version() > 0 || !usesFileService());
+  }
+
+  private boolean usesFileService() {
+    return context.store().listWithNodes(RecoveryMarker.NAMESPACE).nodeIds() != null;
+  }
+
   /** Waits for the first placement map of a store with nodes, as a put does. */
   private void awaitPlacement() {
-    if (context.membership().getView().placement().version() > 0
-        || context.store().listWithNodes(RecoveryMarker.NAMESPACE).nodeIds() == null) {
+    if (context.membership().getView().placement().version() > 0 || !usesFileService()) {
       return;
     }
     var backoff = new Backoff(context.scheduler(), PLACEMENT_TIMEOUT);
