@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -321,22 +322,36 @@ final class TableRecovery {
     Snapshot head = acceptsLoss ? findReadableHead(candidates) : findHead(candidates);
     long headId = head.getSnapshotId();
     long snapshotFloor =
-        findLowestId(copy.snapshotFloor(), headId, id -> isComplete(head, id, id, List.of()));
+        findLowestId(
+            Math.min(copy.snapshotFloor(), headId),
+            headId,
+            id -> isComplete(head, id, id, List.of()));
     long changelogFloor =
         findLowestId(
-            copy.changelogFloor(),
+            Math.min(copy.changelogFloor(), snapshotFloor),
             snapshotFloor,
             id -> isComplete(head, snapshotFloor, id, List.of()));
     SortedMap<String, Long> tags = new TreeMap<>();
     copy.tags()
         .forEach((name, snapshotId) -> {
-          if (isComplete(head, headId, headId, List.of(snapshotId))) {
+          if (snapshotId > headId) {
+            notes.add("tag=%s is left out: snapshot_id=%d is lost".formatted(name, snapshotId));
+          } else if (isComplete(head, headId, headId, List.of(snapshotId))) {
             tags.put(name, snapshotId);
           } else {
             notes.add("tag=%s is left out: snapshot_id=%d was deleted".formatted(name, snapshotId));
           }
         });
     SortedMap<String, ConsumerPosition> consumers = new TreeMap<>(copy.consumers());
+    copy.consumers()
+        .forEach((name, position) -> {
+          if (position.snapshotId() > headId) {
+            consumers.remove(name);
+            notes.add(
+                "consumer=%s is left out: snapshot_id=%d is lost"
+                    .formatted(name, position.snapshotId()));
+          }
+        });
     consumers.replaceAll((_, position) ->
         new ConsumerPosition(
             position.snapshotId(),
@@ -372,17 +387,26 @@ final class TableRecovery {
 
   /** Returns the manifests that can have been published after the copy, the latest first. */
   private List<Candidate> listCandidates(Function<String, @Nullable WriteAttempt> readAttempt) {
-    List<String> names = selectLaterManifests(copy, objects.list(copy.tableId()));
+    return readCandidates(
+        selectLaterManifests(copy, objects.list(copy.tableId())),
+        readAttempt,
+        candidate ->
+            candidate.attempt().snapshotId() > copy.headSnapshotId()
+                && candidate.attempt().term() >= copy.term()
+                && !precedesTimestampFloor(candidate.manifestName(), candidate.attempt()));
+  }
+
+  private List<Candidate> readCandidates(
+      List<String> names,
+      Function<String, @Nullable WriteAttempt> readAttempt,
+      Predicate<Candidate> isSelected) {
     Queue<Candidate> candidates = new ConcurrentLinkedQueue<>();
     ParallelLoop.runIterations(
         context.scheduler(),
         names.size(),
         index -> {
           WriteAttempt attempt = readAttempt.apply(names.get(index));
-          if (attempt != null
-              && attempt.snapshotId() > copy.headSnapshotId()
-              && attempt.term() >= copy.term()
-              && !precedesTimestampFloor(names.get(index), attempt)) {
+          if (attempt != null && isSelected.test(new Candidate(names.get(index), attempt))) {
             candidates.add(new Candidate(names.get(index), attempt));
           }
         });
@@ -404,6 +428,10 @@ final class TableRecovery {
             .flatMap(ObjectRef::parseName)
             .map(head -> Math.max(head.epoch(), state.orphanFloor()))
             .orElse(state.orphanFloor());
+    return selectManifests(names, minEpoch);
+  }
+
+  private static List<String> selectManifests(List<String> names, long minEpoch) {
     return names.stream()
         .filter(name ->
             ObjectRef.parseName(name)
@@ -447,24 +475,54 @@ final class TableRecovery {
 
   /** Returns the latest snapshot that can have been published and can still be loaded. */
   private Snapshot findReadableHead(List<Candidate> candidates) {
+    long latestId =
+        candidates.isEmpty() ? copy.headSnapshotId() : candidates.getFirst().attempt().snapshotId();
     List<Candidate> remaining = candidates;
     while (true) {
       try {
         Snapshot head = findHead(remaining);
-        if (remaining.size() < candidates.size()) {
-          notes.add(
-              "the commits after snapshot_id=%d, up to snapshot_id=%d, are lost: their objects are missing or damaged"
-                  .formatted(head.getSnapshotId(), candidates.getFirst().attempt().snapshotId()));
-        }
-        return head;
+        return remaining.size() < candidates.size() ? reportLostCommits(head, latestId) : head;
       } catch (FoldlakeException e) {
-        if (e.getCode() != ErrorCode.DATA_UNAVAILABLE || remaining.isEmpty()) {
+        if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
           throw e;
+        }
+        if (remaining.isEmpty()) {
+          return reportLostCommits(findSnapshotBeforeCopy().orElseThrow(() -> e), latestId);
         }
         long lostId = remaining.getFirst().attempt().snapshotId();
         remaining =
             remaining.stream().dropWhile(each -> each.attempt().snapshotId() == lostId).toList();
       }
+    }
+  }
+
+  private Snapshot reportLostCommits(Snapshot head, long latestId) {
+    notes.add(
+        "the commits after snapshot_id=%d, up to snapshot_id=%d, are lost: their objects are missing or damaged"
+            .formatted(head.getSnapshotId(), latestId));
+    return head;
+  }
+
+  private Optional<Snapshot> findSnapshotBeforeCopy() {
+    return readCandidates(
+            selectManifests(objects.list(copy.tableId()), 0),
+            name -> tryRead(() -> log.readAttempt(name)).orElse(null),
+            candidate -> candidate.attempt().snapshotId() < copy.headSnapshotId())
+        .stream()
+        .flatMap(
+            candidate -> tryRead(() -> loadCompleteSnapshot(candidate.manifestName())).stream())
+        .findFirst();
+  }
+
+  /** Returns nothing if {@code read} needs a damaged object, and that loss is accepted. */
+  private <T> Optional<T> tryRead(Supplier<@Nullable T> read) {
+    try {
+      return Optional.ofNullable(read.get());
+    } catch (FoldlakeException e) {
+      if (!acceptsLoss || e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 
@@ -479,8 +537,10 @@ final class TableRecovery {
 
   private boolean isComplete(
       Snapshot head, long snapshotFloor, long changelogFloor, List<Long> taggedIds) {
-    return objects.hasAllObjects(
-        () -> visitObjects(head, snapshotFloor, changelogFloor, taggedIds));
+    return tryRead(() ->
+            objects.hasAllObjects(
+                () -> visitObjects(head, snapshotFloor, changelogFloor, taggedIds)))
+        .orElse(false);
   }
 
   private void visitObjects(

@@ -249,6 +249,45 @@ class RecoverySequenceScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedLossOfTheCopiedHeadKeepsTheCommitsBeforeIt(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String tableId = createTable(scenario, OTHER);
+          byte[] oldState = copyCoordinatorState(scenario);
+          commitKey(scenario, 2);
+          String name = commitKey(scenario, 3);
+          scenario.callCoordinator((coordinator, _) -> {
+            for (long snapshotId = 2; snapshotId <= 3; snapshotId++) {
+              coordinator.createTag(tableId, "at" + snapshotId, snapshotId);
+              coordinator.setConsumer(tableId, "at" + snapshotId, snapshotId);
+            }
+          });
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+          }
+
+          assertThat(recoverTables(scenario, true))
+              .flatExtracting(RecoveryReport::notes)
+              .anyMatch(note -> note.contains("after snapshot_id=2, up to snapshot_id=3, are lost"))
+              .anyMatch(note -> note.contains("tag=at3"))
+              .anyMatch(note -> note.contains("consumer=at3"));
+          commitKey(scenario, 4);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(5);
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L, 2L, 4L);
+          TableState state =
+              readCoordinator(scenario, coordinator -> coordinator.getTable(tableId));
+          assertThat(state.tags()).containsOnlyKeys("at2");
+          assertThat(state.consumers()).containsOnlyKeys("at2");
+        });
+  }
+
   @Test
   void runningNodeForgetsALostSnapshotWhoseIdIsIssuedAgain() {
     runScenario(
