@@ -22,10 +22,17 @@ bound. They are now also probed with one parameter.
 That test also found a bug of the fix itself: equal comparisons in two `SELECT`s shared a parameter although their columns had different types, and got no cast.
 They now share one only within a `SELECT`.
 
-Still open, from the same test and not attempted: a string that stands for a whole list, as in `zones = '[1.5,7]'`, and one for which DuckDB infers no
-type, as in `quantity = coalesce(NULL, '1.5')` or `nullif('1.5', '')`.
+It also found a string that stands for a whole list, as in `zones = '[1.5,7]'`, and one for which DuckDB infers no type, as in
+`quantity = nullif('1.5', '')`. `StringCasts` now widens each scalar type inside a nested one. Any operand of an equality that is a string expression and
+contains such a literal or parameter gets the cast as a whole. A struct's numbers all get the scale of its finest one, so one with over 18 fractional digits can be refused.
+
+## Still open
+
+Trying those showed that DuckDB also rounds a string column in an equality: `code = 2` matches `'1.5'`. No literal tells the scale there.
+Replacing DuckDB's cast would change `'1.5'::INTEGER` too, since a cast function is not told whether it is implicit. What is left to try is to probe the types of
+every equality, `USING` included, and to compare such operands in an exact type. That would plan each key lookup several times.
 
 ## Tests
 
-`SqlEngineTest.keepsDigitsOfStringsInEveryKindOfComparison` and `keepsDigitsOfStringsThatGroupBySpellsDifferently`.
-`SqlValuesTest.keepsDigitsOfStringThatIsComparedWithList` is expected to fail.
+In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
+`SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber` is expected to fail.

@@ -21,6 +21,16 @@ Under every type that accepts both `setInt` and `setLong`, two different numbers
 for all clients, which breaks the programs that the docs describe. Declaring a large `int64` as a timestamp would admit only `setLong`, and
 report a false type to tools. We made neither change.
 
+A second attempt read the public sources, and checked the converters against the bytecode of 19.0.0, whose sources jar we could not get.
+
+| Idea | What the source shows |
+|---|---|
+| Declare microseconds or a string | `setTimestamp` is Avatica's. `TypedValue.jdbcToSerial` stores `getTime()` plus the calendar's offset before any converter sees the declared type |
+| Declare a union or struct, so that each setter keeps its type | Their `bindParameter` never reads the value, and `AvaticaParameterBinder` throws |
+| Declare no parameters, so that the driver sends its own types | The binder builds its vectors from the declared schema, and throws if the counts differ |
+| Declare every number as a decimal | That converter casts to `BigDecimal`, so `setInt`, `setLong` and `setDouble` throw, which the docs promise to work |
+| Undo the offset on the server | `getHeaderAttributes` sends only the properties that the user has set, never the JVM's zone. Even with `timeZone` set, a value from the documented `setTimestamp` with a UTC `Calendar` has no offset, and would become wrong |
+
 A fix needs a changed driver. [docs/sql.md](../docs/sql.md#parameters) has the exact forms.
 
 ## Tests, expected to fail

@@ -19,8 +19,10 @@ probe replaces it with an inequality; otherwise `id = ? + 1` would be refused to
 The cost is a cast in some JDBC statements that were right: `SELECT due_date - ?` or `SELECT int32_column + ?` with an integer, and `id // ?`.
 Clients that send their own schema, as Python does, are unaffected.
 
-Still open, from a second independent test: 2.0 in a subquery whose result is an operand of `//` becomes an integer.
+A second independent test passed 2.0 to `//` through a subquery. Following names through aliases and common tables would repeat DuckDB's binder, and
+refusing every parameter beside a `//` would break right statements. So each `//` is replaced with `xor`, which binds only for integers, and a whole number
+is refused if an integer and a decimal in its place bind differently.
 
 ## Tests
 
-`SqlValuesTest.refusesValuesThatCanStandForSeveralLiterals`. `refusesWholeNumberThatSubqueryPassesToDivision` is expected to fail.
+In `SqlValuesTest`: `refusesValuesThatCanStandForSeveralLiterals`, `refusesWholeNumberThatSubqueryPassesToDivision` and `refusesWholeNumberOnlyIfItsTypeReachesDivision`.

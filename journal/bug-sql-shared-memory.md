@@ -19,11 +19,17 @@ The kernel's limit applies to the whole process. DuckDB does not count values in
 
 ## Fix
 
-Such a query is run again on the same snapshots, unless it ran alone or has sent rows. The repetitions run one at a time and keep their threads, so fewer queries run while memory is
+Such a query is run again on the same snapshots, unless it ran alone. The repetitions run one at a time and keep their threads, so fewer queries run while memory is
 short. None of the 60 queries fails now. A query that is itself too large can run five times before it is refused.
 
-A query that has already sent rows cannot be repeated, since its order is not fixed. It still gets `LIMIT_EXCEEDED`.
+A query that has sent rows is repeated too. `SentBatches` keeps a SHA-256 of its batches, and the repetition continues the result only if it starts with
+the same ones. That costs a hash of every result.
+
+Still open: a result without a repeatable order, such as that of a parallel scan, gets `LIMIT_EXCEEDED`. Storing each result before its first row would close
+that, but would bound results by the spill quota and end streaming. It was not built.
 
 ## Tests
 
-`SqlEngineTest.repeatsQueriesThatFailForTheMemoryOfAnother`. `finishesPartlySentResultAfterTheProcessEnds` is expected to fail.
+In `SqlEngineTest`: `repeatsQueriesThatFailForTheMemoryOfAnother`, `finishesPartlySentResultAfterTheProcessEnds` and `refusesToContinueResultWithRowsOfAnotherExecution`.
+The second first had no other query, so it asked for the repetition of a query that had itself ended the process. It now has one, and checks every value.
+`finishesUnorderedResultAfterTheProcessEnds` is expected to fail.

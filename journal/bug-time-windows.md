@@ -23,7 +23,11 @@ now raises the floor itself in that case, in a term of its own.
 **Cost.** A time after the head needs a call to the committer, one log entry and one catalog copy; concurrent requests share them. The copy is
 skipped if it fails, so that reads continue on a full disk. SQL refuses a time more than 1 s ahead.
 
-**Open.** A reference to a table without a time reads the head of a moment before the query's `now()`. Making the two equal would put the cost
-above on every query that calls `now()`, and a gateway whose clock is behind would then miss acknowledged commits. Not attempted.
+**Tables without a time.** SQL still read them at their head of a moment before DuckDB's `now()`. Reading them at that `now()` is not enough:
+a gateway whose clock is behind would miss acknowledged commits, and each probe of a statement has another `now()`. So a statement that names a time function
+is planned once to read the heads. `QueryCatalog.fixTime` then takes the latest of their commit times and the clock, and resolves each table at that time.
+`QueryTime` hides DuckDB's time functions behind macros of the session. Only a call through DuckDB's own catalog, `system.now()`, passes them.
+Such a query has the cost above for each table and one more planning, and waits while a table's committer is replaced. On a busy machine, a count of an idle table took 61 ms with `now()` and 48 ms without.
 
-**Tests.** `CommitTimeScenarioTest`, `test_reads_every_commit_up_to_now`; expected to fail: `test_reads_the_latest_snapshot_as_of_now`.
+**Tests.** `CommitTimeScenarioTest`, `QueryTimeTest`, `test_reads_every_commit_up_to_now`, `test_reads_the_latest_snapshot_as_of_now`,
+`test_ends_changes_without_an_end_at_now`.

@@ -1,14 +1,20 @@
-# WRONG-sql-nanoseconds: zoned nanoseconds ignore `SET TimeZone` in comparisons (open)
+# WRONG-sql-nanoseconds: zoned nanoseconds ignored `SET TimeZone` in comparisons
 
 An independent test of the SQL fixes set `Asia/Tokyo`, and compared a `timestamp[ns, UTC]` with a date and with a local timestamp. Both were compared in UTC.
 Microsecond columns, strings and `zoned::DATE` are right.
 
 ## Cause
 
-Inferred: DuckDB's implicit conversion between `TIMESTAMPTZ_NS` and a local type ignores the session's zone.
+DuckDB ignores the session's zone in seven casts: from `DATE`, `TIMESTAMP`, `TIMESTAMP_S` and `TIMESTAMP_MS` to `TIMESTAMPTZ_NS`, and from that type to
+`TIMESTAMP_S`, `TIMESTAMP_MS` and `TIMETZ`.
 
-No fix was attempted. Exposing the column in microseconds would drop digits, and refusing it outside UTC would refuse queries that are right.
+## Fix
 
-## Test, expected to fail
+`ZonedNanosecondCasts` registers casts in their place that go through `TIMESTAMPTZ`. Each costs a call into Java for every vector.
 
-`SqlValuesTest.comparesZonedNanosecondsInTheStatementsTimeZone`.
+The first attempt went through `TIMESTAMP_NS`, which DuckDB cannot cast to seconds. Exposing the column in microseconds would drop digits, and refusing it
+outside UTC would refuse queries that are right.
+
+## Tests
+
+`SqlValuesTest.comparesZonedNanosecondsInTheStatementsTimeZone`, `SqlEngineTest.convertsZonedNanosecondsLikeZonedMicroseconds`.

@@ -114,6 +114,9 @@ def test_reads_every_commit_up_to_now(client, table, source):
     assert_count_is_that_of_now(client, table, source.format(table.name), 10)
 
 
-@pytest.mark.xfail(reason="WRONG-1: now() is later than the latest snapshot's read", raises=AssertionError)
 def test_reads_the_latest_snapshot_as_of_now(client, table):
     assert_count_is_that_of_now(client, table, table.name, 200)
+
+
+def test_ends_changes_without_an_end_at_now(client, table):
+    assert_count_is_that_of_now(client, table, f"changes('{table.name}', 0, NULL)", 50)

@@ -6,19 +6,16 @@ import static java.math.RoundingMode.UNNECESSARY;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.foldlake.changelog.arrow.ArrowTypes;
-import io.foldlake.common.FoldlakeException;
-import io.foldlake.format.ColumnType;
-import io.foldlake.format.ColumnType.Kind;
-import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,21 +23,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the digits of a string literal or string parameter in a comparison. DuckDB converts it to
  * the type of the other operand, which rounds {@code '1.5'} to an integer and {@code '2027-01-01
- * 12:00'} to a date, so such a string gets a cast to a type that holds it.
+ * 12:00'} to a date, so such a string gets a cast to a type that holds it. So does a compared
+ * string expression that contains one.
  */
 final class ComparedStrings {
-  private static final String DIGITS = "(?:\\d[\\d_]*+)";
-  private static final String NUMBER_WITH_FRACTION =
-      "[-+]?(?:%1$s?+\\.%1$s|%1$s(?:\\.%1$s?+)?(?=[eE]))(?:[eE][-+]?\\d{1,4})?".formatted(DIGITS);
-  private static final String TIME_WITH_OPTIONAL_DATE =
-      "(?:-?\\d++[-/ \\\\]\\d\\d?[-/ \\\\]\\d\\d?(?: \\(BC\\))?[T\\s]\\s*+)?"
-          + "(?<time>\\d++:[\\d:]*+)(?:\\.(?<fraction>\\d*?)0*+(?!\\d))?[^'$]*+";
-  private static final String VALUE =
-      "\\s*+(?:(?<number>" + NUMBER_WITH_FRACTION + ")|" + TIME_WITH_OPTIONAL_DATE + ")\\s*+";
-  private static final Pattern ROUNDABLE_VALUE = Pattern.compile(VALUE);
-  private static final Pattern ROUNDABLE_LITERAL = Pattern.compile("['$]" + VALUE + "['$]");
-  private static final int MICROSECOND_SCALE = 6;
-  private static final int NANOSECOND_SCALE = 9;
+  /** DuckDB converts a string expression only for these. It refuses one in an inequality. */
+  private static final Pattern EQUALITY =
+      Pattern.compile("COMPARE_(NOT_?)?(EQUAL|IN|DISTINCT_FROM)|nullif");
 
   private static final Pattern LOCATION = Pattern.compile("\"query_location\\w*\":\\d+");
   private static final int NO_COMPARISON = -1;
@@ -65,8 +54,12 @@ final class ComparedStrings {
    * Equal comparisons share their operands, since {@code GROUP BY} matches expressions.
    *
    * @param rounding the direction in which the value can be rounded with the same result
+   * @param values the string, or those of its elements or of an expression's strings that can be
+   *     rounded
+   * @param shape an expression without its constants; null for a literal or a parameter
    */
-  private record Operand(int comparisonIndex, String text, RoundingMode rounding) {}
+  private record Operand(
+      int comparisonIndex, List<String> values, RoundingMode rounding, @Nullable String shape) {}
 
   private final Map<String, QueryParameter> parametersByName;
   private final Map<String, Integer> indexesByComparison = new HashMap<>();
@@ -91,10 +84,10 @@ final class ComparedStrings {
 
   /** Returns the admitted {@code statement} with those casts. Throws INVALID_ARGUMENT. */
   static String addCasts(Session session, String statement, List<QueryParameter> parameters) {
-    if (!ROUNDABLE_LITERAL.matcher(statement).find()
+    if (!StringCasts.mayHaveRoundableLiteral(statement)
         && parameters.stream()
             .map(ComparedStrings::getString)
-            .noneMatch(ROUNDABLE_VALUE.asMatchPredicate())) {
+            .allMatch(text -> StringCasts.listRoundableValues(text).isEmpty())) {
       return statement;
     }
     var strings = new ComparedStrings(session.mapParameters(statement, parameters));
@@ -110,11 +103,50 @@ final class ComparedStrings {
     return text != null && parameter.typeName().equals("VARCHAR") ? text : "";
   }
 
+  /** Returns nothing for a node that is neither a string literal nor a parameter. */
+  private List<String> listRoundableValues(JsonNode node) {
+    return StringCasts.listRoundableValues(
+        node.at("/literal/kind").asText().equals("STRING")
+            ? node.at("/literal/text").asText()
+            : getString(getParameter(node)));
+  }
+
+  private QueryParameter getParameter(JsonNode node) {
+    return parametersByName.getOrDefault(
+        node.path("identifier").asText(), QueryParameter.UNTYPED_NULL);
+  }
+
+  private static String getExpressionName(JsonNode expression) {
+    String type = expression.path("type").asText();
+    return type.equals("FUNCTION") ? SyntaxTrees.getFunctionName(expression) : type;
+  }
+
+  /** Collects the operands of an equality that are expressions of roundable strings. */
+  private void collectExpressions(JsonNode equality, int comparisonIndex) {
+    List<JsonNode> expressions = new ArrayList<>(SyntaxTrees.listArguments(equality));
+    expressions.addAll(List.of(equality.path("left"), equality.path("right")));
+    equality.path("children").forEach(expressions::add);
+    for (JsonNode expression : expressions) {
+      List<String> values = new ArrayList<>();
+      SyntaxTrees.visitObjects(expression, node -> values.addAll(listRoundableValues(node)));
+      if (!values.isEmpty() && listRoundableValues(expression).isEmpty()) {
+        JsonNode shape = expression.deepCopy();
+        SyntaxTrees.visitObjects(shape, node -> node.remove(List.of("text", "identifier")));
+        operandsBySpan.put(
+            TokenSpan.locateExpression(expression),
+            new Operand(comparisonIndex, values, UNNECESSARY, normalizeExpression(shape)));
+      }
+    }
+  }
+
   private void collectOperands(JsonNode node, JsonNode parent, int comparisonIndex) {
     boolean isParameter = node.path("class").asText().equals("PARAMETER");
     if (!isParameter && !node.at("/literal/kind").asText().equals("STRING")) {
       int childIndex =
           node.has("type") ? findComparisonIndex(node, comparisonIndex) : comparisonIndex;
+      if (EQUALITY.matcher(getExpressionName(node)).matches()) {
+        collectExpressions(node, childIndex);
+      }
       int enclosingSelectIndex = selectIndex;
       if (SyntaxTrees.hasType(node, "SELECT_NODE")) {
         selectIndex = ++selectCount;
@@ -124,17 +156,14 @@ final class ComparedStrings {
       return;
     }
     TokenSpan span = TokenSpan.locateNode(node);
-    QueryParameter parameter =
-        parametersByName.getOrDefault(
-            node.path("identifier").asText(), QueryParameter.UNTYPED_NULL);
-    String text = isParameter ? getString(parameter) : node.at("/literal/text").asText();
-    if (comparisonIndex != NO_COMPARISON && ROUNDABLE_VALUE.matcher(text).matches()) {
-      var operand = new Operand(comparisonIndex, text, findRounding(parent, node));
+    List<String> values = listRoundableValues(node);
+    if (comparisonIndex != NO_COMPARISON && !values.isEmpty()) {
+      var operand = new Operand(comparisonIndex, values, findRounding(parent, node), null);
       namesByOperand.putIfAbsent(operand, Integer.toString(namesByOperand.size() + 1));
       operandsBySpan.put(span, operand);
     }
     if (isParameter) {
-      probeReplacements.put(span, _ -> formatLiteral(parameter));
+      probeReplacements.put(span, _ -> formatLiteral(getParameter(node)));
     }
   }
 
@@ -166,7 +195,7 @@ final class ComparedStrings {
   /** Returns the index of the comparison that the operands of {@code expression} are part of. */
   private int findComparisonIndex(JsonNode expression, int enclosingIndex) {
     String type = expression.path("type").asText();
-    String name = type.equals("FUNCTION") ? SyntaxTrees.getFunctionName(expression) : type;
+    String name = getExpressionName(expression);
     if (!type.startsWith("COMPARE_")
         && !type.equals("ARRAY_EXTRACT")
         && !expression.path("subquery_type").asText().equals("ANY")
@@ -195,139 +224,109 @@ final class ComparedStrings {
     return SyntaxTrees.foldCase(LOCATION.matcher(copy.toString()).replaceAll(""));
   }
 
-  /** Probes one operand, and then also its other spellings, which {@code GROUP BY} must match. */
-  private @Nullable String inferIsolatedType(Session session, String query, Operand operand) {
-    String typeName = inferTypes(session, query, Map.of(operand, "1")).get("1");
-    if (typeName != null) {
-      return typeName;
-    }
-    String comparison = normalizedComparisons.get(operand.comparisonIndex());
-    Map<Operand, String> spellings =
-        namesByOperand.keySet().stream()
-            .filter(other ->
-                other.text().equals(operand.text())
-                    && normalizedComparisons.get(other.comparisonIndex()).equals(comparison))
-            .collect(Collectors.toMap(other -> other, _ -> "1"));
-    return spellings.size() == 1 ? null : inferTypes(session, query, spellings).get("1");
+  /**
+   * Replaces one operand, and if that gives no result also its other spellings, which {@code GROUP
+   * BY} must match.
+   */
+  private <T> Optional<T> probeOperand(
+      Operand operand,
+      Function<Map<Operand, UnaryOperator<String>>, Optional<T>> probe,
+      UnaryOperator<String> replacement) {
+    return probe
+        .apply(Map.of(operand, replacement))
+        .or(() -> {
+          String comparison = normalizedComparisons.get(operand.comparisonIndex());
+          Map<Operand, UnaryOperator<String>> spellings =
+              operandsBySpan.values().stream()
+                  .filter(other ->
+                      other.values().equals(operand.values())
+                          && Objects.equals(other.shape(), operand.shape())
+                          && normalizedComparisons.get(other.comparisonIndex()).equals(comparison))
+                  .distinct()
+                  .collect(Collectors.toMap(other -> other, _ -> replacement));
+          return spellings.size() == 1 ? Optional.empty() : probe.apply(spellings);
+        });
+  }
+
+  private Optional<String> inferIsolatedType(Session session, String query, Operand operand) {
+    return probeOperand(
+        operand, probes -> tryBind(session, query, probes).map(types -> types.get("1")), _ -> "$1");
+  }
+
+  private boolean isString(Session session, String query, Operand operand) {
+    return probeOperand(
+            operand,
+            probes -> tryBind(session, query, probes),
+            text -> "CASE WHEN strlen(" + text + ") > 0 THEN NULL END")
+        .isPresent();
   }
 
   private String castOperands(Session session, String query) {
-    if (operandsBySpan.isEmpty()) {
-      return query;
-    }
-    Map<String, String> typeNames = inferTypes(session, query, namesByOperand);
-    Map<Operand, UnaryOperator<String>> castsByOperand = new HashMap<>();
-    namesByOperand.forEach((operand, name) -> {
+    Map<Operand, UnaryOperator<String>> probes = new HashMap<>();
+    namesByOperand.forEach((operand, name) -> probes.put(operand, _ -> "$" + name));
+    Map<String, String> typeNames =
+        probes.isEmpty() ? Map.of() : tryBind(session, query, probes).orElse(Map.of());
+    // The items of a long list share their probes.
+    Map<String, Optional<String>> typeNamesByShape = new HashMap<>();
+    Map<Operand, UnaryOperator<String>> casts = new HashMap<>();
+    for (Operand operand : Set.copyOf(operandsBySpan.values())) {
       // After a parameter without a type, DuckDB infers none for the others.
-      String typeName =
-          typeNames.containsKey(name)
-              ? typeNames.get(name)
-              : inferIsolatedType(session, query, operand);
-      UnaryOperator<String> cast = typeName == null ? null : findCast(typeName, operand);
-      if (cast != null) {
-        castsByOperand.put(operand, cast);
-      }
-    });
-    Map<TokenSpan, UnaryOperator<String>> casts = new HashMap<>();
-    operandsBySpan.forEach(
-        (span, operand) -> casts.computeIfAbsent(span, _ -> castsByOperand.get(operand)));
-    return TokenSpan.replaceSpans(query, casts);
+      Optional<String> typeName =
+          operand.shape() == null
+              ? Optional.ofNullable(typeNames.get(namesByOperand.get(operand)))
+                  .or(() -> inferIsolatedType(session, query, operand))
+              : typeNamesByShape.computeIfAbsent(
+                  operand.comparisonIndex() + operand.shape(),
+                  _ ->
+                      isString(session, query, operand)
+                          ? inferIsolatedType(session, query, operand)
+                          : Optional.empty());
+      typeName
+          .map(name ->
+              StringCasts.findCast(
+                  name, operand.values(), operand.rounding(), operand.shape() != null))
+          .ifPresent(cast -> casts.put(operand, cast));
+    }
+    return replaceOperands(session, query, casts, Map.of());
   }
 
-  /** Makes the selected operands parameters, and returns the types that DuckDB infers by name. */
-  private Map<String, String> inferTypes(
-      Session session, String query, Map<Operand, String> selectedNames) {
-    Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>(probeReplacements);
+  /** Returns the types that DuckDB infers for the parameters in {@code probes}, by name. */
+  private Optional<Map<String, String>> tryBind(
+      Session session, String query, Map<Operand, UnaryOperator<String>> probes) {
+    return ParameterInference.tryBind(
+        session, replaceOperands(session, query, probes, probeReplacements));
+  }
+
+  private String replaceOperands(
+      Session session,
+      String query,
+      Map<Operand, UnaryOperator<String>> replacementsByOperand,
+      Map<TokenSpan, UnaryOperator<String>> defaultReplacements) {
+    Map<TokenSpan, UnaryOperator<String>> replacements = new HashMap<>(defaultReplacements);
     operandsBySpan.forEach((span, operand) -> {
-      if (selectedNames.containsKey(operand)) {
-        replacements.put(span, _ -> "$" + selectedNames.get(operand));
+      UnaryOperator<String> replacement = replacementsByOperand.get(operand);
+      if (replacement != null) {
+        replacements.put(
+            span,
+            operand.shape() == null
+                ? replacement
+                : text -> replaceExpression(session, text, replacement));
       }
     });
-    return ParameterInference.tryBind(session, TokenSpan.replaceSpans(query, replacements))
-        .orElse(Map.of());
+    return TokenSpan.replaceSpans(query, replacements);
   }
 
-  /** Returns null if the type holds the value, or is not a type that rounds such a value. */
-  private static @Nullable UnaryOperator<String> findCast(String typeName, Operand operand) {
-    Matcher value = ROUNDABLE_VALUE.matcher(operand.text());
-    if (!value.matches()) {
-      return null;
+  /** Completes the parentheses of {@code text}, and matches those that precede or follow it. */
+  private static String replaceExpression(
+      Session session, String text, UnaryOperator<String> replacement) {
+    int depth = 0;
+    int minDepth = 0;
+    for (String token : session.splitTokens(text)) {
+      depth += token.startsWith("(") ? 1 : token.startsWith(")") ? -1 : 0;
+      minDepth = Math.min(minDepth, depth);
     }
-    ColumnType type =
-        SqlTypes.isInteger(typeName) || typeName.equals("BIGNUM")
-            ? SqlTypes.BIGINT
-            : SqlTypes.parseTypeName(typeName);
-    if (value.group("time") != null && typeName.matches("TIME(_NS| WITH TIME ZONE)?")) {
-      return findTimeCast(typeName, value, operand.rounding());
-    }
-    ColumnType widerType = findWiderType(type, value);
-    return widerType == null
-        ? null
-        : token -> "CAST(" + token + " AS " + SqlTypes.getTypeName(widerType) + ")";
-  }
-
-  /** DuckDB truncates a time of day, and compares TIME with TIME_NS only for equality. */
-  private static @Nullable UnaryOperator<String> findTimeCast(
-      String typeName, Matcher value, RoundingMode rounding) {
-    if (getScale(value) <= (typeName.equals("TIME_NS") ? NANOSECOND_SCALE : MICROSECOND_SCALE)
-        || rounding == FLOOR) {
-      return null;
-    }
-    checkScale(value, typeName, typeName.endsWith("ZONE") ? MICROSECOND_SCALE : NANOSECOND_SCALE);
-    // The successor of a day's last microsecond wraps to 00:00.
-    return rounding == CEILING
-        ? token ->
-            "CAST(regexp_replace(CAST(CAST("
-                + token
-                + " AS TIME) + INTERVAL 1 MICROSECOND AS VARCHAR), '^00:00:00$', '24:00:00') AS TIME)"
-        : token -> "CAST(" + token + " AS TIME_NS)";
-  }
-
-  /** Returns the number of fractional digits of a time, without trailing zeros. */
-  private static int getScale(Matcher value) {
-    return value.group("fraction") == null ? 0 : value.group("fraction").length();
-  }
-
-  private static void checkScale(Matcher value, String typeName, int maxScale) {
-    if (getScale(value) > maxScale) {
-      throw FoldlakeException.invalidArgument(
-          "value='%.100s' has %d fractional digits, but a comparison with type=%s keeps only %d",
-          value.group(), getScale(value), typeName, maxScale);
-    }
-  }
-
-  private static @Nullable ColumnType findWiderType(ColumnType type, Matcher value) {
-    if (value.group("number") != null) {
-      BigDecimal number =
-          new BigDecimal(value.group("number").replace("_", "")).stripTrailingZeros();
-      // DuckDB needs room for the digits before it applies an exponent.
-      int precision =
-          Math.min(ArrowTypes.MAX_DECIMAL_PRECISION, value.group().length() + number.scale());
-      return switch (type.kind()) {
-        case INT8, INT16, INT32, INT64, DECIMAL ->
-            number.scale() <= type.scale()
-                ? null
-                : new ColumnType(Kind.DECIMAL, precision, number.scale(), null);
-        default -> null;
-      };
-    }
-    int scale = getScale(value);
-    boolean isRounded =
-        type.kind() == Kind.DATE
-            ? scale > 0 || !value.group("time").matches("[0:]*")
-            : type.kind() == Kind.TIMESTAMP && scale > type.scale();
-    if (!isRounded) {
-      return null;
-    }
-    // DuckDB does not compare TIMESTAMPTZ with TIMESTAMPTZ_NS.
-    checkScale(
-        value,
-        SqlTypes.getTypeName(type),
-        type.timeZone() == null ? NANOSECOND_SCALE : type.scale());
-    return new ColumnType(
-        Kind.TIMESTAMP,
-        0,
-        scale > MICROSECOND_SCALE ? NANOSECOND_SCALE : MICROSECOND_SCALE,
-        type.timeZone());
+    return "(".repeat(depth - minDepth)
+        + replacement.apply("(".repeat(-minDepth) + text + ")".repeat(depth - minDepth))
+        + ")".repeat(-minDepth);
   }
 }

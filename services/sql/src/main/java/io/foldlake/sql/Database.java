@@ -60,6 +60,7 @@ final class Database {
     }
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
+      ZonedNanosecondCasts.registerCasts(session.getConnection());
       session.executeCommand(
           "SET GLOBAL temp_directory = '%s'"
               .formatted(spillDirectory.toString().replace("'", "''")));

@@ -216,8 +216,21 @@ final class DuckDb {
     }
   }
 
+  /** Returns a callback that reports an exception through its last argument, the error slot. */
+  static long createGuardedCallback(int argumentCount, Callback callback) {
+    return createCallback(
+        argumentCount,
+        arguments -> {
+          try {
+            callback.handleCall(arguments);
+          } catch (Throwable e) {
+            reportError(arguments[argumentCount - 1], e.toString());
+          }
+        });
+  }
+
   /** Makes the callback that was given {@code errorSlot} fail. */
-  static void reportError(long errorSlot, String message) {
+  private static void reportError(long errorSlot, String message) {
     try (Arena arena = Arena.ofConfined()) {
       long error = MEMORY.get(JAVA_LONG, errorSlot);
       invokeFunction("error_info_set_code", error, INVALID_INPUT_ERROR);

@@ -148,6 +148,9 @@ final class Execution {
                     QueryParameter.createParameter(SqlTypes.parseTypeName(use.typeName()), null))
                 .toList()
             : parameters;
+    if (!isSchemaOnly()) {
+      QueryTime.fixTime(this, opened, statement, values);
+    }
     String exactStatement = ComparedStrings.addCasts(opened, statement, values);
     try (Session.Result result = startStatement(opened, exactStatement, values)) {
       output.sendMessage(

@@ -40,7 +40,7 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
       kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>());
       String sql =
           "SELECT lower(function_name), bool_and(function_type = 'aggregate') FROM duckdb_functions()"
-              + " WHERE function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
+              + " WHERE internal AND function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
               + " HAVING bool_and(function_type = 'aggregate')"
               + " OR bool_and(function_type = 'scalar' AND stability != 'VOLATILE'"
               + " AND NOT list_contains(list_append(parameter_types, varargs), 'ANY'))";

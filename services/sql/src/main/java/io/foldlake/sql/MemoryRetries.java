@@ -40,7 +40,7 @@ final class MemoryRetries {
     releaseEndNanos = scheduler.getNanoTime();
   }
 
-  /** Calls {@code attempt} until it succeeds, or fails alone, for another cause or after a row. */
+  /** Calls {@code attempt} until it succeeds, or fails alone or for another cause. */
   QueryDescription runQuery(Query query, Callable<QueryDescription> attempt) throws Exception {
     boolean hasPermit = false;
     try {
@@ -57,10 +57,10 @@ final class MemoryRetries {
           }
           releaseEndNanos = scheduler.getNanoTime() + RELEASE_DELAY.toNanos();
           if ((startsAlone && startedCount.get() == attemptIndex)
-              || attemptCount == MAX_ATTEMPT_COUNT
-              || !query.tryReset()) {
+              || attemptCount == MAX_ATTEMPT_COUNT) {
             throw e;
           }
+          query.resetExecution();
         } finally {
           runningCount.decrementAndGet();
         }

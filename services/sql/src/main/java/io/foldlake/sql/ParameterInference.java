@@ -47,8 +47,7 @@ final class ParameterInference {
       return type.equals("SELECT_NODE")
           ? SELECT
           : new Context(
-              function.equals("//")
-                  || function.equals("divide")
+              isDivision(node)
                   || (isDivisionOperand
                       && !type.equals("OPERATOR_CAST")
                       && !type.startsWith("COMPARE_")),
@@ -82,6 +81,7 @@ final class ParameterInference {
   private final Session session;
   private final String query;
   private final SortedMap<Integer, Occurrence> occurrencesByOffset = new TreeMap<>();
+  private boolean hasDivision;
 
   private ParameterInference(Session session, String query) {
     this.session = session;
@@ -98,6 +98,7 @@ final class ParameterInference {
 
   private List<ParameterUse> inferUses(List<String> names) {
     JsonNode tree = StatementGuard.parseQueries(session, query);
+    hasDivision = SyntaxTrees.containsNode(tree, ParameterInference::isDivision);
     collectOccurrences(tree, tree, Context.SELECT);
     Map<String, List<Occurrence>> occurrencesByName =
         occurrencesByOffset.values().stream()
@@ -167,7 +168,9 @@ final class ParameterInference {
   private ParameterAmbiguity findAmbiguity(
       List<Occurrence> occurrences, String typeName, boolean isCandidate) {
     List<Context> contexts = occurrences.stream().map(Occurrence::context).toList();
-    if (SqlTypes.isInteger(typeName) && contexts.stream().anyMatch(Context::isDivisionOperand)) {
+    if (SqlTypes.isInteger(typeName)
+        && (contexts.stream().anyMatch(Context::isDivisionOperand)
+            || reachesDivision(occurrences))) {
       return ParameterAmbiguity.INTEGER_OR_DECIMAL;
     }
     if (isCandidate
@@ -182,6 +185,51 @@ final class ParameterInference {
             && contexts.stream().noneMatch(Context::isPosition)
         ? ParameterAmbiguity.LOCAL_OR_INSTANT
         : ParameterAmbiguity.NONE;
+  }
+
+  private static boolean isDivision(JsonNode node) {
+    return List.of("//", "divide").contains(SyntaxTrees.getFunctionName(node));
+  }
+
+  /**
+   * Returns whether the parameter's type decides if some {@code //} divides integers, also through
+   * subqueries and aliases. The probes have {@code xor} in its place, which takes only integers.
+   */
+  private boolean reachesDivision(List<Occurrence> occurrences) {
+    if (!hasDivision || combineRoles(occurrences) != Role.OTHER) {
+      return false;
+    }
+    String decimalProbe = createProbe(occurrences, "DECIMAL");
+    if (tryBind(decimalProbe).isEmpty()) {
+      return false;
+    }
+    return !probeDivisions(createProbe(occurrences, INTEGER)).equals(probeDivisions(decimalProbe));
+  }
+
+  /** Returns for each {@code //} of {@code probe} whether it divides integers. */
+  private List<Boolean> probeDivisions(String probe) {
+    var trees = new SyntaxTrees(session);
+    JsonNode tree = trees.parseQuery(probe);
+    List<Boolean> results = new ArrayList<>();
+    SyntaxTrees.visitObjects(
+        tree,
+        division -> {
+          if (isDivision(division)) {
+            JsonNode copy = tree.deepCopy();
+            SyntaxTrees.visitObjects(
+                copy,
+                node -> {
+                  if (node.path("arguments").equals(division.path("arguments"))
+                      && isDivision(node)) {
+                    String alias = node.path("alias").asText();
+                    SyntaxTrees.replaceCall(node, "xor", SyntaxTrees.listArguments(node));
+                    node.put("is_operator", false).put("alias", alias);
+                  }
+                });
+            results.add(tryBind(trees.formatQuery(copy)).isPresent());
+          }
+        });
+    return results;
   }
 
   /** DuckDB binds an equality of any two types, so the probes have an inequality in its place. */

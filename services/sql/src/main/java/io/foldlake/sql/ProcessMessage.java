@@ -70,6 +70,12 @@ sealed interface ProcessMessage {
       int sourceIndex, List<ColumnDefinition> columns, long estimatedRowCount, boolean isOrdered)
       implements ProcessMessage {}
 
+  /** Asks for the value of {@code now()}, after every table has been bound. */
+  record FixTime(long queryId) implements TableRequest {}
+
+  /** Answers {@link FixTime}. */
+  record Time(long timeMillis) implements ProcessMessage {}
+
   /** Starts one execution of a source. */
   record OpenScan(long queryId, int sourceIndex, ScanPlan plan) implements TableRequest {}
 

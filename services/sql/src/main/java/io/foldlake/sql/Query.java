@@ -38,10 +38,10 @@ final class Query {
   private final Map<Long, TableScan> scans = new ConcurrentHashMap<>();
   private final AtomicInteger openRequestCount = new AtomicInteger();
   private final AtomicLong interruptedMillis = new AtomicLong();
+  private final SentBatches sentBatches = new SentBatches();
   private final Semaphore readAheadPermits;
   private volatile @Nullable Long stallStartNanos;
   private boolean hasSentSchema;
-  private boolean hasSentRows;
   private Schema resultSchema = new Schema(List.of());
 
   /**
@@ -132,10 +132,12 @@ final class Query {
     } else if (message instanceof ProcessMessage.ResultBatch(ProcessMessage.Bytes header)
         && sink != null) {
       // A small result, such as that of a key lookup, does not wait for a prepare.
-      if (hasSentRows) {
+      if (!sentBatches.isEmpty()) {
         scheduler.getCommitGate().awaitTurn();
       }
-      hasSentRows = true;
+      if (!sentBatches.addBatch(header.viewBytes(), body.viewBytes())) {
+        return;
+      }
       CompletableFuture<?> readiness = sink.sendBatch(header.viewBytes(), body.viewBytes());
       if (!readiness.isDone()) {
         stallStartNanos = scheduler.getNanoTime();
@@ -158,10 +160,10 @@ final class Query {
         field.getName(), new FieldType(field.isNullable(), decimal, null, metadata), null);
   }
 
-  /** Prepares another execution on the same snapshots. Returns false if rows have been sent. */
-  boolean tryReset() {
+  /** Prepares another execution on the same snapshots. */
+  void resetExecution() {
     closeScans();
-    return !hasSentRows;
+    sentBatches.beginExecution();
   }
 
   private void closeScans() {
@@ -185,6 +187,7 @@ final class Query {
     if (lastMessage instanceof ProcessMessage.Failure failure) {
       throw failure.createException();
     }
+    sentBatches.checkReproduced();
     var probe = new LargeValueProbe(catalog);
     return new QueryDescription(
         resultSchema,
@@ -200,6 +203,8 @@ final class Query {
     try {
       return switch (request) {
         case ProcessMessage.Bind bind -> bindCall(bind);
+        case ProcessMessage.FixTime _ ->
+            new ProcessMessage.Time(catalog.fixTime(scheduler.getCurrentTimeMillis()));
         case ProcessMessage.OpenScan open -> openScan(open);
         case ProcessMessage.ReadRows read ->
             new ProcessMessage.Rows(

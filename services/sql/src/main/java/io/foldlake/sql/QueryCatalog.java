@@ -3,6 +3,7 @@ package io.foldlake.sql;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.SnapshotReader;
 import io.foldlake.server.api.TableCatalog;
@@ -22,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * table agree. Thread-safe.
  */
 final class QueryCatalog implements AutoCloseable {
-  /** A table and its head at the first reference. */
+  /**
+   * A table and the snapshot that is the latest for the query: the head at the first reference, or
+   * the snapshot at the time of {@link #fixTime}. The head of {@code state} is not before it.
+   */
   record BoundTable(TableHandle handle, TableState state, Snapshot snapshot) {}
 
   private record SnapshotKey(String tableId, long snapshotId) {}
@@ -34,6 +38,7 @@ final class QueryCatalog implements AutoCloseable {
   private final Map<String, BoundTable> tablesById = new HashMap<>();
   private final Map<SnapshotKey, SnapshotReader> readers = new HashMap<>();
   private final Set<String> referencedTableNames = ConcurrentHashMap.newKeySet();
+  private @Nullable Long fixedTimeMillis;
   private boolean isClosed;
 
   QueryCatalog(TableCatalog service, ChangelogAccess changelogs, SqlCounters counters) {
@@ -64,11 +69,57 @@ final class QueryCatalog implements AutoCloseable {
                 readers.put(
                     new SnapshotKey(handle.getTableId(), head.state().headSnapshotId()),
                     head.reader());
-                return new BoundTable(handle, head.state(), head.reader().getSnapshot());
+                return advanceToFixedTime(
+                    new BoundTable(handle, head.state(), head.reader().getSnapshot()));
               });
       tables.put(name, table);
     }
     return table;
+  }
+
+  /**
+   * Returns the value of the query's {@code now()}, and makes the snapshot of each table at that
+   * time its latest. The time is not before any head that was read, so those snapshots have every
+   * commit that was acknowledged before the query. Later calls return the same time.
+   */
+  synchronized long fixTime(long localTimeMillis) {
+    if (fixedTimeMillis != null) {
+      return fixedTimeMillis;
+    }
+    long timeMillis =
+        tablesById.values().stream()
+            .mapToLong(table -> findCurrentTime(table, localTimeMillis))
+            .max()
+            .orElse(localTimeMillis);
+    fixedTimeMillis = timeMillis;
+    tablesById.replaceAll((_, table) -> advanceToFixedTime(table));
+    tables.replaceAll(
+        (_, table) -> Objects.requireNonNull(tablesById.get(table.handle().getTableId())));
+    return timeMillis;
+  }
+
+  /** Takes the cluster's time if this node's clock is wrong. */
+  private static long findCurrentTime(BoundTable table, long localTimeMillis) {
+    TableHandle handle = table.handle();
+    long clusterMillis = handle.getClockSteps().convertToWallTime(handle.getClusterTimeMillis());
+    return Math.max(
+        Math.abs(localTimeMillis - clusterMillis) < ClockSteps.TOLERANCE_MILLIS
+            ? localTimeMillis
+            : clusterMillis,
+        CommitTimes.getCommitMillis(handle, table.snapshot().getSnapshotId()));
+  }
+
+  private BoundTable advanceToFixedTime(BoundTable table) {
+    if (fixedTimeMillis == null) {
+      return table;
+    }
+    TableHandle handle = table.handle();
+    long snapshotId = CommitTimes.findSnapshotAt(handle, table.state(), fixedTimeMillis);
+    if (snapshotId == table.snapshot().getSnapshotId()) {
+      return table;
+    }
+    Snapshot snapshot = openSnapshot(handle, snapshotId).getSnapshot();
+    return new BoundTable(handle, handle.readHead().state(), snapshot);
   }
 
   private TableHandle openTable(String name) {
@@ -133,7 +184,7 @@ final class QueryCatalog implements AutoCloseable {
     }
     BoundTable table = resolveTable(tableName);
     TableState state = table.state();
-    long latestId = state.headSnapshotId();
+    long latestId = table.snapshot().getSnapshotId();
     if (tableId != null && !tableId.equals(state.tableId())) {
       throw new FoldlakeException(
           ErrorCode.TABLE_NOT_FOUND,
@@ -141,7 +192,7 @@ final class QueryCatalog implements AutoCloseable {
               .formatted(tableName, state.tableId(), tableId));
     }
     return switch (function) {
-      case SNAPSHOTS -> SystemTable.listSnapshots(table.handle(), state);
+      case SNAPSHOTS -> SystemTable.listSnapshots(table.handle(), state, latestId);
       case FILES -> SystemTable.listFiles(state.tableId(), table.snapshot());
       case CONSUMERS -> SystemTable.listConsumers(state, table.handle().getClockSteps());
       case TAGS -> SystemTable.listTags(state);
@@ -206,8 +257,8 @@ final class QueryCatalog implements AutoCloseable {
   /** A null {@code after} gives the schema only, and a null {@code end} is the latest snapshot. */
   private RowSource createChangesSource(
       BoundTable table, @Nullable String tableId, @Nullable String after, @Nullable String end) {
-    long endId =
-        end == null ? table.state().headSnapshotId() : PositionArgument.resolvePosition(table, end);
+    long latestId = table.snapshot().getSnapshotId();
+    long endId = end == null ? latestId : PositionArgument.resolvePosition(table, end);
     long afterId = after == null ? endId : PositionArgument.resolvePosition(table, after);
     long latestTimeId =
         Math.max(
@@ -215,7 +266,7 @@ final class QueryCatalog implements AutoCloseable {
             end != null && PositionArgument.isTime(end) ? endId : 0);
     // A time such as now() can be later than the query's first reference to the table.
     TableHandle.TableHead head =
-        latestTimeId > table.state().headSnapshotId()
+        Math.max(endId, latestTimeId) > latestId
             ? table.handle().readHead()
             : new TableHandle.TableHead(table.state(), table.snapshot());
     if (end == null) {

@@ -78,11 +78,11 @@ final class SystemTable<T> implements RowSource {
 
   private record TimedSnapshot(long snapshotId, long timestampMillis) {}
 
-  static RowSource listSnapshots(TableHandle table, TableState state) {
+  static RowSource listSnapshots(TableHandle table, TableState state, long latestId) {
     return new SystemTable<TimedSnapshot>(
-            state.headSnapshotId() - state.snapshotFloor() + 1,
+            Math.max(0, latestId - state.snapshotFloor() + 1),
             _ ->
-                LongStream.rangeClosed(state.snapshotFloor(), state.headSnapshotId())
+                LongStream.rangeClosed(state.snapshotFloor(), latestId)
                     .boxed()
                     .flatMap(snapshotId -> readTimestamp(table, snapshotId)))
         .addInteger("snapshot_id", TimedSnapshot::snapshotId)

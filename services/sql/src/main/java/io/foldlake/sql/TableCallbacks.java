@@ -2,6 +2,7 @@ package io.foldlake.sql;
 
 import static io.foldlake.sql.DuckDb.callFunction;
 import static io.foldlake.sql.DuckDb.createCallback;
+import static io.foldlake.sql.DuckDb.createGuardedCallback;
 import static io.foldlake.sql.DuckDb.createHandle;
 import static io.foldlake.sql.DuckDb.getLong;
 import static java.util.Objects.requireNonNull;
@@ -135,19 +136,6 @@ final class TableCallbacks {
           callFunction("table_function_set_" + name + "_callback", builder.address(), callback));
       callFunction("connection_register_table_function", connection, builder.address());
     }
-  }
-
-  /** Returns a callback that reports an exception through its last argument, the error slot. */
-  private static long createGuardedCallback(int argumentCount, DuckDb.Callback callback) {
-    return createCallback(
-        argumentCount,
-        arguments -> {
-          try {
-            callback.handleCall(arguments);
-          } catch (Throwable e) {
-            DuckDb.reportError(arguments[argumentCount - 1], e.toString());
-          }
-        });
   }
 
   private static void transferObject(String setter, long owner, Object object) {

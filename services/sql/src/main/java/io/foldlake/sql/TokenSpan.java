@@ -3,8 +3,11 @@ package io.foldlake.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -16,22 +19,46 @@ record TokenSpan(int offset, int length) {
         node.path("query_location").asInt(), node.path("query_location_length").asInt());
   }
 
-  /** Returns {@code query} with each function applied to the text of its range. */
+  /**
+   * Returns the range of a node and its operands, since that of a suffix such as a cast omits them.
+   * It can lack parentheses at either end.
+   */
+  static TokenSpan locateExpression(JsonNode expression) {
+    List<TokenSpan> spans = new ArrayList<>();
+    SyntaxTrees.visitObjects(expression, node -> spans.add(locateNode(node)));
+    spans.removeIf(span -> span.length == 0);
+    int offset = spans.stream().mapToInt(TokenSpan::offset).min().orElse(0);
+    return new TokenSpan(
+        offset, spans.stream().mapToInt(TokenSpan::getEnd).max().orElse(0) - offset);
+  }
+
+  private int getEnd() {
+    return offset + length;
+  }
+
+  /** Returns {@code query} with each function applied to the text of its range, innermost first. */
   static String replaceSpans(String query, Map<TokenSpan, UnaryOperator<String>> replacements) {
-    Map<TokenSpan, UnaryOperator<String>> ordered =
-        new TreeMap<>(Comparator.comparingInt(TokenSpan::offset));
+    NavigableMap<TokenSpan, UnaryOperator<String>> ordered =
+        new TreeMap<>(
+            Comparator.comparingInt(TokenSpan::offset).thenComparingInt(span -> -span.length));
     ordered.putAll(replacements);
     byte[] bytes = query.getBytes(UTF_8);
+    return new TokenSpan(0, bytes.length).replaceInnerSpans(bytes, ordered);
+  }
+
+  private String replaceInnerSpans(
+      byte[] bytes, NavigableMap<TokenSpan, UnaryOperator<String>> remaining) {
     var text = new StringBuilder();
-    int start = 0;
-    for (var replacement : ordered.entrySet()) {
+    int start = offset;
+    while (!remaining.isEmpty() && remaining.firstKey().getEnd() <= getEnd()) {
+      var replacement = remaining.pollFirstEntry();
       TokenSpan span = replacement.getKey();
       text.append(new String(bytes, start, span.offset - start, UTF_8))
           .append(' ')
-          .append(replacement.getValue().apply(new String(bytes, span.offset, span.length, UTF_8)))
+          .append(replacement.getValue().apply(span.replaceInnerSpans(bytes, remaining)))
           .append(' ');
-      start = span.offset + span.length;
+      start = span.getEnd();
     }
-    return text.append(new String(bytes, start, bytes.length - start, UTF_8)).toString();
+    return text.append(new String(bytes, start, getEnd() - start, UTF_8)).toString();
   }
 }

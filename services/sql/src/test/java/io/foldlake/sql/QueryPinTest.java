@@ -23,30 +23,33 @@ import org.junit.jupiter.api.Test;
 
 /** Expiry during a query that names no snapshot does not fail it. */
 class QueryPinTest {
-  private static final TableState STATE =
-      new TableState(
-          "0123",
-          "t",
-          new byte[0],
-          0,
-          null,
-          0,
-          3,
-          null,
-          0,
-          0,
-          0,
-          0,
-          new TreeMap<>(),
-          new TreeMap<>(),
-          0,
-          0,
-          0,
-          0,
-          List.of(),
-          null);
+  private static final TableState STATE = createState(3);
 
-  private static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
+  static TableState createState(long headSnapshotId) {
+    return new TableState(
+        "0123",
+        "t",
+        new byte[0],
+        0,
+        null,
+        0,
+        headSnapshotId,
+        null,
+        0,
+        0,
+        0,
+        0,
+        new TreeMap<>(),
+        new TreeMap<>(),
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        null);
+  }
+
+  static <T> T createStub(Class<T> type, Map<String, Function<Object[], Object>> methods) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
@@ -99,7 +102,11 @@ class QueryPinTest {
     var plan =
         new ScanPlan(List.of(new ScanOutput(ScanOutput.Function.VALUE, 0)), List.of(), false, null);
     RowBatch rows =
-        SystemTable.listSnapshots(table, STATE).createSplits(plan).getFirst().openSplit().next();
+        SystemTable.listSnapshots(table, STATE, STATE.headSnapshotId())
+            .createSplits(plan)
+            .getFirst()
+            .openSplit()
+            .next();
     assertThat(((LongColumn) rows.columns().getFirst()).values()).containsExactly(2, 3);
   }
 }

@@ -348,6 +348,72 @@ class SqlEngineTest {
   }
 
   @Test
+  void convertsZonedNanosecondsLikeZonedMicroseconds() {
+    List<String> expressions =
+        new ArrayList<>(
+            List.of(
+                "instant::TIMETZ",
+                "list_max(repeat([wall], 50)::ZONED[])",
+                "instant::TIMESTAMP_S",
+                "instant::TIMESTAMP_MS",
+                "instant < DATE 'infinity'",
+                "[wall, wall, NULL]::ZONED[]"));
+    for (String type : List.of("DATE", "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS")) {
+      expressions.add("wall::%s::ZONED".formatted(type));
+      expressions.add("instant > wall::" + type);
+      expressions.add("instant >= '2027-01-03'::" + type);
+      expressions.add("wall::%s >= '2027-01-03 00:00:00Z'::ZONED".formatted(type));
+      expressions.add("wall::%s = '2027-01-03 05:00:00Z'::ZONED".formatted(type));
+      expressions.add(
+          "wall::%s IN ('2027-01-03 00:00:00Z'::ZONED, '2027-01-05 05:00:00Z'::ZONED)"
+              .formatted(type));
+    }
+    var assertions = new SoftAssertions();
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String zone : List.of("UTC", "America/New_York")) {
+        for (String expression : expressions) {
+          String query =
+              ("SET TimeZone = '%s'; SELECT (%s)::VARCHAR FROM (SELECT range AS hours,"
+                      + " CASE WHEN range %% 7 > 0 THEN TIMESTAMP '2027-01-01' + to_hours(range) END AS wall,"
+                      + " (TIMESTAMPTZ '2027-01-01 02:00:00Z' + to_hours(range))::ZONED AS instant"
+                      + " FROM range(3000)) ORDER BY hours")
+                  .formatted(zone, expression);
+          assertions
+              .assertThat(runQuery(engine, query.replace("ZONED", "TIMESTAMPTZ_NS")))
+              .withFailMessage("zone=%s expression=%s", zone, expression)
+              .isEqualTo(runQuery(engine, query.replace("ZONED", "TIMESTAMPTZ")));
+        }
+      }
+      assertThat(runQuery(engine, "SELECT TRY_CAST(DATE '9999-01-01' AS TIMESTAMPTZ_NS)"))
+          .containsExactly("null");
+      assertThatThrownBy(() -> runQuery(engine, "SELECT DATE '9999-01-01'::TIMESTAMPTZ_NS"))
+          .hasMessageStartingWith("INVALID_ARGUMENT");
+    }
+    assertions.assertAll();
+  }
+
+  @Test
+  void derivesEveryTimeFunctionFromOneInstant() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String predicate :
+          List.of(
+              "current_timestamp = now()",
+              "transaction_timestamp() = now()",
+              "ago(INTERVAL 1 HOUR) = now() - INTERVAL 1 HOUR",
+              "localtimestamp = now()::TIMESTAMP",
+              "current_date + localtime = localtimestamp",
+              "today() + current_time = now()")) {
+        assertThat(runQuery(engine, "SET TimeZone = 'Asia/Kolkata'; SELECT " + predicate))
+            .as(predicate)
+            .containsExactly("true");
+      }
+      assertThatThrownBy(() -> runQuery(engine, "SELECT now(), absent"))
+          .hasMessageContaining("absent")
+          .hasMessageNotContaining("EXPLAIN");
+    }
+  }
+
+  @Test
   void keepsDigitsOfStringsInEveryKindOfComparison() {
     String source =
         " FROM (SELECT 2 q, [2, 7] zones, MAP {2: 1} rates, {'1.5': 2} fields, TIME '04:30' cutoff, DATE '2027-01-01' due)";
@@ -471,16 +537,14 @@ class SqlEngineTest {
   }
 
   /** The kill stands for the exit of a process in which an allocation of the JVM has failed. */
-  @Test
-  @ExpectedToFail(
-      value = "K25: a query that has sent rows ends with the process",
-      withExceptions = FoldlakeException.class)
-  void finishesPartlySentResultAfterTheProcessEnds() {
-    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+  private List<String> runQueryAcrossProcessExit(String sql) {
+    try (SqlEngine engine = createEngine(2, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
-      var running = engine.executeQuery(null, "FROM range(5000000)", List.of(), sink);
+      var running = engine.executeQuery(null, sql, List.of(), sink);
       CompletableFuture.anyOf(sink.firstBatch, running).join();
+      // A query that has run alone has itself caused the exit, and is not repeated.
+      runQuery(engine, "SELECT 1");
       listChildProcesses()
           .forEach(child -> {
             child.destroy();
@@ -488,7 +552,94 @@ class SqlEngineTest {
           });
       sink.readiness.complete(null);
       Futures.join(running);
-      assertThat(sink.values).hasSize(5_000_000);
+      return sink.values;
+    }
+  }
+
+  @Test
+  void finishesPartlySentResultAfterTheProcessEnds() {
+    assertThat(
+            runQueryAcrossProcessExit("FROM range(5000000)").stream()
+                .mapToInt(Integer::parseInt)
+                .toArray())
+        .isEqualTo(IntStream.range(0, 5_000_000).toArray());
+  }
+
+  @Test
+  void refusesToContinueResultWithRowsOfAnotherExecution() {
+    assertThatThrownBy(() -> runQueryAcrossProcessExit("SELECT random() FROM range(1000000)"))
+        .hasMessageContainingAll("LIMIT_EXCEEDED", "starts with other rows");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K25: a partly sent result without a repeatable order ends with the process",
+      withExceptions = FoldlakeException.class)
+  void finishesUnorderedResultAfterTheProcessEnds() {
+    assertThat(runQueryAcrossProcessExit("FROM range(1000000) ORDER BY random()"))
+        .hasSize(1_000_000)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsDigitsOfNestedStringsAndStringExpressions() {
+    String source =
+        " FROM (SELECT 2 q, [2, 7000] zones, [2, 7]::INTEGER[2] pair, MAP {2: 1} rates,"
+            + " {'DATE': 2, 'w': 1.5::FLOAT} fields, TIME '04:30' cutoff, DATE '2027-01-01' due)";
+    // Each predicate is true as it is, and false with the digit 4 for each #.
+    List<String> predicates =
+        List.of(
+            "zones = '[2.#, 7000]'",
+            "zones >= '[\"2.00#\", 7000.0]'",
+            "zones IN ('[1.5]', '[2.#,7000]')",
+            "'[2.#,7000]' IN (SELECT zones)",
+            "[zones] = '[[2.#,7000]]'",
+            "pair = '[2.#,7]'",
+            "rates = '{2.#=1}'",
+            "fields = '{DATE: 2.#, w: 1.5}'",
+            "fields = '{''DATE'': 2.#, ''w'': 1.5}'",
+            "[due] = '[2027-01-01 0#:00]'",
+            "[cutoff] = '[04:30:00.000000#]'",
+            "[1.25] = '[1.25#]'",
+            "zones = nullif('[2.#,7000]', '')",
+            "q = coalesce(NULL, '2.#')",
+            "q = coalesce('2.0#', '1.5', '12:00')",
+            "nullif('2.#', '') = q",
+            "NOT q != ('2.#')::VARCHAR",
+            "q IS NOT DISTINCT FROM ('2') || (('.#'))",
+            "q IN (7, ('2.#').lower())",
+            "q = (SELECT '2.#')",
+            "nullif(q, trim('2.#')) IS NULL",
+            "q = CASE WHEN q = '1.5' THEN '2' ELSE '2.#' END",
+            "CASE trim('2.#') WHEN 1 THEN false WHEN q THEN true ELSE false END",
+            "due = nullif('2027-01-01 0#:00', '')",
+            "cutoff = nullif('04:30:00.000000#', '')",
+            "q = '2.#'::DOUBLE",
+            "q + # = '1.5'::INTEGER",
+            "'2.00' = trim('2.0#')");
+    var assertions = new SoftAssertions();
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String predicate : predicates) {
+        for (String digit : List.of("0", "4")) {
+          String sql = "SELECT " + predicate.replace("#", digit);
+          assertions
+              .assertThatCode(() ->
+                  assertThat(runQuery(engine, sql + source))
+                      .containsExactly(Boolean.toString(digit.equals("0"))))
+              .as(sql)
+              .doesNotThrowAnyException();
+        }
+      }
+      assertions.assertAll();
+      assertThat(
+              runQuery(
+                  engine,
+                  "SELECT zones = ? OR q = nullif(?, '')" + source,
+                  new QueryParameter("VARCHAR", "[1.5, 7000]"),
+                  new QueryParameter("VARCHAR", "1.5")))
+          .containsExactly("false");
+      assertThat(runQuery(engine, "SELECT Q = trim('1.5')" + source + " GROUP BY q = trim('1.5')"))
+          .containsExactly("false");
     }
   }
 

@@ -584,17 +584,20 @@ class SqlValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRONG-24: a string that is compared as a list is rounded",
-      withExceptions = AssertionError.class)
   void keepsDigitsOfStringThatIsComparedWithList() throws SQLException {
     assertThat(runQuery("SELECT [2, 7] = '[1.5,7]'")).containsExactly("false");
   }
 
   @Test
   @ExpectedToFail(
-      value = "WRONG-sql-nanoseconds: DuckDB compares zoned nanoseconds with a date in UTC",
+      value = "WRONG-24: an equality rounds the values of a string column",
       withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnThatIsComparedWithNumber() throws SQLException {
+    createTable("codes", List.of(Field.nullable("code", new ArrowType.Utf8())), List.of("1.5"));
+    assertThat(runQuery("FROM codes WHERE code = 2")).isEmpty();
+  }
+
+  @Test
   void comparesZonedNanosecondsInTheStatementsTimeZone() throws SQLException {
     String sql =
         "SET TimeZone = 'America/New_York'; SELECT day FROM times WHERE %s >= DATE '2027-01-01' ORDER BY day";
@@ -603,9 +606,25 @@ class SqlValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRONG-13: 2.0 becomes an integer for a // outside its subquery",
-      withExceptions = AssertionError.class)
+  void refusesWholeNumberOnlyIfItsTypeReachesDivision() throws SQLException {
+    var assertions = new SoftAssertions();
+    for (String sql :
+        List.of(
+            "SELECT 3 // x FROM (SELECT i64 * ? AS x FROM numbers)",
+            "WITH sizes(x) AS (SELECT coalesce(?, i64) FROM numbers) SELECT 8 // 2, 3 // x AS y FROM sizes GROUP BY 3 // x",
+            "SELECT i64 * ? AS x, divide(3, x) FROM numbers",
+            "SELECT 3 // x FROM (SELECT 1 x UNION ALL SELECT 1 * ?)")) {
+      assertions
+          .assertThatThrownBy(() -> runQuery(sql, 2.0), sql)
+          .hasStackTraceContaining("?::DOUBLE");
+    }
+    compareWithLiterals(assertions, "SELECT i32 // 2, i64 * ? AS x FROM numbers ORDER BY ALL", 2);
+    compareWithLiterals(
+        assertions, "SELECT 7 // (SELECT count(*) FROM numbers WHERE i64 * ? > 3)", 2);
+    assertions.assertAll();
+  }
+
+  @Test
   void refusesWholeNumberThatSubqueryPassesToDivision() {
     assertThatThrownBy(() -> runQuery("SELECT 3 // (SELECT max(i32) + ? FROM numbers)", 2.0))
         .hasStackTraceContaining("?::DOUBLE");
