@@ -1,33 +1,45 @@
-# A repeated key change copied the TOAST value of another row
+# A repeated key change copied or lost a TOAST value
 
 ## How it showed
 
 An independent test ran Debezium on PostgreSQL, moved a row from key 1 to 2, and inserted another row at key 1. Repeating those events
-gave row 2 the text of row 1, with exit code 0.
+gave row 2 the text of row 1, with exit code 0. After the first fix, events of Debezium 3.7.1 on PostgreSQL 15 showed three more faults:
+
+- Keys moved from 2 to 3 and from 1 to 2. A replay that ended between the two deleted row 2 for good.
+- The replay of a key that was changed and changed back stopped, although d310476 completed it.
+- An import that ended between the delete and the insert of a key change lost the row.
 
 ## Cause
 
-A key change took its unavailable values from whatever row had the old key. In a replay, that can be a later row.
+A value that a key change has moved is in no later event. A repeated event that deletes or replaces its row destroys the only copy, and a
+repeated key change reads a later row of its old key.
 
 ## Fix
 
-A repeated key change takes the values from the row of its new key, unless the same import has written the old key's row from complete
-events. Without either, the import stops.
+Each commit of PostgreSQL's events stores the position of its last one. Once a key change has moved a value, no event up to that position is applied again.
 
-A row under the new key shows a replay, but that alone is not enough: a repeated swap of two keys through a third looks exactly like a second swap.
-So a batch with such a key change stores the event's `sequence` as the position of the writer `debezium-key-changes`, as
-`SERVER.DATABASE COMMIT_LSN:LSN` with 16 hexadecimal digits each.
+Skipping alone would drop changes silently after a restore, or if events come from several Kafka partitions. So tables without such a key change
+still apply every event, and skipped events are compared with the table. When the input reaches the position, their net effect must equal the stored
+rows. Otherwise the import stops and names `--reapply-events`. The same deferred check lets a replay pass an update of a row that a later event deletes.
 
-An independent test of the first version showed that the replay's own delete destroyed the later row of the old key, which the next key change
-needed. Undoing that delete in the table was wrong too, as a further test showed: an interrupted replay can have written the old key's row, which
-then stayed for good. The row is now kept in memory, and returns only if a later event needs it or a key change is refused. A replay of a key that was changed and changed back still stops,
-although d310476 completed it.
+A batch's last delete gets a snapshot of its own, and the next import reads the deleted row from that snapshot's changelog.
 
-Skipping the events up to that position was not chosen. After a restore of the table to an earlier snapshot, it would drop changes silently.
+## Failed attempts
 
-Such a batch is not pipelined. A replay remembers at most 1,000,000 rewritten keys, and can stop beyond them. After a restore of the
-table, or with a source whose LSNs start again, such a key change can also stop the import.
+- Taking the values from the new key: a repeated swap of two keys looks like a second swap.
+- Undoing the replay's delete in the table: a row that an interrupted replay had written stayed for good.
+- Keeping the deleted row in memory until an event needed it: a kill lost it.
 
-## Test
+## Cost and limits
 
-`ImportValuesTest.replaysAKeyChangeWhoseOldKeyHasAnotherRow`, `continuesAReplayThatStoppedBeforeAKeyChange` and `replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues`.
+Commits of PostgreSQL's events are not pipelined, and a batch that ends with a delete takes two. We did not measure that. A skipped event costs a lookup.
+
+Skipped events are counted on standard error, but a difference goes unreported if the input ends before the position, if more than 500,000 other keys
+differ at that moment, or if a restore has undone only a swap of rows that differ in nothing but TOAST values. An input that ends early cannot be told from an interrupted replay.
+
+d310476 stored no position. A replay of its key changes stops if the two keys have different values.
+
+## Tests
+
+`DebeziumReplayTest` interrupts and repeats seeded histories at every event, and compares the table with a model. 15 of its first 16 cases failed before
+the fix. `ImportValuesTest` has the single cases, such as `replaysAKeyChangeThatWasReverted`.

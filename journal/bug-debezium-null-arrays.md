@@ -1,4 +1,4 @@
-# An update of another column erased a large array
+# An update of another column erased an array
 
 ## How it showed
 
@@ -11,16 +11,19 @@ Debezium has a placeholder for an unchanged TOAST value of few array types. For 
 
 ## Fix
 
-The event cannot tell that null from a real one, so the import looks up the stored row. If the array is large enough for PostgreSQL to have moved
-it out of its row, and the event has no before-image of it, the import stops and names `REPLICA IDENTITY FULL` and `--null-arrays`.
+The event cannot tell that null from a real one, so the import looks up the stored row. If it has an array with an element, and the event has no
+before-image of it, the import stops and names `REPLICA IDENTITY FULL` and `--null-arrays`. Keeping the stored array by default would lose a real null.
+In a replay the stored array can be a later one, so the import stops only if no repeated event replaces it.
 
-Keeping the stored array by default would lose a real null. Refusing every such null would stop most sources with a nullable array.
-The size is an estimate from the stored text and PostgreSQL's default target of 2 kB. It misses a small array under a lowered `toast_tuple_target`.
-A first version added up the row's current values, and an independent test got past it with multi-byte text and with a row that had shrunk.
-Every column now counts as large as the array. `text[]` has a placeholder, but its schema equals that of `inet[]`, so it is refused too.
+Two earlier versions refused only arrays that they estimated to be large. An independent test got past the first with multi-byte text and with a row that
+had shrunk. With the second, Debezium 3.7.1 erased an array of 20 doubles in a table with `toast_tuple_target=128`. The events show neither that setting nor
+excluded columns, so no size is safe.
 
-An update with such a null now costs a lookup. Without schemas, that is a null in any string or list column.
+## Cost
+
+Without the full identity, an update that really sets a small array to null now needs `--null-arrays store`. `text[]` has a placeholder, but its schema equals that of `inet[]`, so it is refused too.
+An update with such a null costs a lookup. Without schemas, that is a null in any string or list column.
 
 ## Test
 
-`ImportValuesTest.refusesANullThatCanBeALargeUnchangedArray`.
+`ImportValuesTest.refusesANullThatCanBeAnUnchangedArray`.

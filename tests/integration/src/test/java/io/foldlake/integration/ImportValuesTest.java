@@ -8,7 +8,6 @@ import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ScanRequest;
 import io.foldlake.client.TableScanner;
 import io.foldlake.client.TableSummary;
-import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.FileExport;
@@ -37,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Each value of a text file or change event arrives exactly or is refused. The events in {@code
@@ -318,9 +316,6 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Debezium replay: the new key has no row",
-      withExceptions = FoldlakeException.class)
   void replaysAKeyChangeThatWasReverted() throws IOException {
     createTable("reverted", ArrowType.Utf8.INSTANCE);
     String changes = buildKeyChange(2, 1, 2) + "\n" + buildKeyChange(3, 2, 1);
@@ -330,7 +325,7 @@ class ImportValuesTest extends RunningClusterTest {
   }
 
   @Test
-  void replaysASwapOfKeysOnlyWithTheEventsThatHaveItsValues() throws IOException {
+  void replaysASwapOfKeys() throws IOException {
     createTable("swapped", ArrowType.Utf8.INSTANCE);
     String inserts = buildOrderedEvent('c', 1, 1, "a") + "\n" + buildOrderedEvent('c', 2, 2, "b");
     String swap =
@@ -339,15 +334,14 @@ class ImportValuesTest extends RunningClusterTest {
     importLines("swapped", ALL_EVENTS, inserts);
     importLines("swapped", ALL_EVENTS, swap);
 
-    assertThatThrownBy(() -> importLines("swapped", ALL_EVENTS, swap))
-        .hasMessageContaining("line=2 column=value is an unchanged TOAST value");
+    importLines("swapped", ALL_EVENTS, swap);
     assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
     importLines("swapped", ALL_EVENTS, inserts, swap);
     assertThat(readColumn("swapped", "value")).containsExactly("b", "a");
   }
 
   @Test
-  void refusesANullThatCanBeALargeUnchangedArray() throws IOException {
+  void refusesANullThatCanBeAnUnchangedArray() throws IOException {
     createTable("arrays", ArrowType.Utf8.INSTANCE);
     String event =
         "{'op':'u','source':{'connector':'postgresql'},'before':%s,'after':{'id':%d,'value':%s}}";
@@ -355,7 +349,7 @@ class ImportValuesTest extends RunningClusterTest {
     importLines(
         "arrays",
         ALL_EVENTS,
-        event.formatted(null, 1, "[1.5]"),
+        event.formatted(null, 1, "[]"),
         event.formatted(null, 2, large),
         event.formatted(null, 3, large));
     importLines(
@@ -377,6 +371,11 @@ class ImportValuesTest extends RunningClusterTest {
         new DebeziumOptions(List.of(), null, false, false, NullArrayAction.STORE),
         ambiguous);
     assertThat(readColumn("arrays", "value")).containsOnly("null");
+
+    importLines("arrays", ALL_EVENTS, event.formatted(null, 3, "[1.5]"));
+    assertThatThrownBy(() -> importLines("arrays", ALL_EVENTS, ambiguous))
+        .hasMessageContainingAll("line=1 column=value", "--null-arrays");
+    assertThat(readColumn("arrays", "value")).containsExactly("null", "null", "[1.5]");
   }
 
   @Test

@@ -128,9 +128,13 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--null-arrays",
       paramLabel = "ACTION",
-      description =
-          "ignore or store, for a null in a change event that can be a large unchanged array.")
+      description = "ignore or store, for a null in a change event that can be an unchanged array.")
   DebeziumOptions.@Nullable NullArrayAction nullArrayAction;
+
+  @Option(
+      names = "--reapply-events",
+      description = "Skip no change event that was imported before, as after a restore.")
+  boolean reappliesEvents;
 
   private boolean isDebezium;
 
@@ -163,9 +167,10 @@ final class ImportCommand extends ClientCommand {
             || decimalMode != null
             || clampsInfinity
             || truncatesUnknownRows
+            || reappliesEvents
             || nullArrayAction != null)) {
       throw FoldlakeException.invalidArgument(
-          "standard input, --source-table, --decimal-mode, --null-arrays, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
+          "standard input, --source-table, --decimal-mode, --null-arrays, --reapply-events, --clamp-infinity and --truncate-unknown-rows need --format debezium-json; for other formats give a FILE");
     }
     ImportOptions options =
         new ImportOptions(
@@ -186,7 +191,8 @@ final class ImportCommand extends ClientCommand {
                     decimalMode,
                     clampsInfinity,
                     truncatesUnknownRows,
-                    nullArrayAction)
+                    nullArrayAction,
+                    reappliesEvents)
                 : null);
     ProgressBar progress = new ProgressBar();
     FileImport fileImport = new FileImport(client, tableName, options, progress);
@@ -198,6 +204,11 @@ final class ImportCommand extends ClientCommand {
       result = fileImport.runImport();
     }
     Runtime.getRuntime().removeShutdownHook(outcomeReport);
+    if (fileImport.getSkippedEventCount() > 0) {
+      System.err.printf(
+          "Skipped %d events up to the last one that was imported before; if the table lacks them, give --reapply-events%n",
+          fileImport.getSkippedEventCount());
+    }
     String columnTypes =
         result.columnTypes().entrySet().stream()
             .map(column -> column.getKey().replaceAll("\\p{Cc}", "?") + " " + column.getValue())

@@ -1,6 +1,7 @@
 package io.foldlake.transfer;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +10,47 @@ import org.jspecify.annotations.Nullable;
  *
  * @param followsDelete whether it can be the second half of a key change, whose first half is the
  *     preceding change
- * @param canBeReplayed see {@link KeyChangeRegistry#canBeReplayed}
+ * @param isRepeated whether the table's position includes its event
+ * @param position the table's position after it, if it changes that
  */
 record DebeziumChange(
     long lineNumber,
     @Nullable String[] values,
     boolean isDelete,
     boolean followsDelete,
-    boolean canBeReplayed) {
+    boolean isRepeated,
+    @Nullable ImportPosition position) {
   static DebeziumChange createDelete(long lineNumber, @Nullable String[] values) {
-    return new DebeziumChange(lineNumber, values, true, false, false);
+    return new DebeziumChange(lineNumber, values, true, false, false, null);
+  }
+
+  DebeziumChange withValues(@Nullable String[] newValues) {
+    return new DebeziumChange(lineNumber, newValues, isDelete, followsDelete, isRepeated, position);
+  }
+
+  DebeziumChange withPosition(@Nullable ImportPosition newPosition) {
+    return new DebeziumChange(lineNumber, values, isDelete, followsDelete, isRepeated, newPosition);
+  }
+
+  DebeziumChange markRepeated() {
+    return new DebeziumChange(lineNumber, values, isDelete, followsDelete, true, position);
+  }
+
+  BitSet findUnavailableColumns() {
+    BitSet columns = new BitSet();
+    for (int index = 0; index < values.length; index++) {
+      columns.set(index, DebeziumValues.isUnavailable(values[index]));
+    }
+    return columns;
+  }
+
+  /** Returns whether this is a key change that takes values from the row of its old key. */
+  boolean movesValues(boolean keepsArrays) {
+    return followsDelete
+        && Arrays.stream(values)
+            .anyMatch(value ->
+                DebeziumValues.isUnavailable(value)
+                    && (keepsArrays || !NullArrays.MARKER.equals(value)));
   }
 
   List<@Nullable String> getKey(int[] keyIndexes) {

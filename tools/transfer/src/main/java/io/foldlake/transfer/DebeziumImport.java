@@ -5,6 +5,8 @@ import io.foldlake.client.ScanRequest;
 import io.foldlake.client.Table;
 import io.foldlake.client.TableScanner;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
+import io.foldlake.transfer.ImportPosition.Kind;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -12,7 +14,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -21,8 +25,13 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
-/** Applies Debezium's change events to a table in order, one batch of events a commit. */
-final class DebeziumImport {
+/**
+ * Applies Debezium's change events to a table in order, one batch of events a commit. Once a key
+ * change has moved unavailable values, events up to the table's position are skipped and compared
+ * with the table. Before that they are applied again, so they need to be in order only for each
+ * key.
+ */
+final class DebeziumImport implements UnavailableValues.RowLookup {
   private static final int MAX_QUOTED_LENGTH = 60;
 
   private final Table table;
@@ -37,12 +46,23 @@ final class DebeziumImport {
   private final UnavailableValues unavailableValues;
   private final List<DebeziumChange> changes = new ArrayList<>();
   private final SourceRegistry sourceRegistry;
-  private final KeyChangeRegistry keyChanges;
+  private final DebeziumOptions debezium;
+  private final UnconfirmedValues unconfirmedValues;
+
+  /** Empty unless {@link #changes} is. */
+  private final List<DebeziumChange> skippedChanges = new ArrayList<>();
 
   /** The source tables of the upserts in {@link #changes}. */
   private final Set<String> sourceTables = new HashSet<>();
 
   private @Nullable DebeziumEvent previousEvent;
+  private @Nullable PositionRegistry positionRegistry;
+
+  /** Whether an event was repeated since the last one after the table's position. */
+  private boolean isReplaying;
+
+  /** Whether the input has had an event at or after the table's position. */
+  private boolean hasReachedPosition;
 
   DebeziumImport(
       Table table,
@@ -54,7 +74,7 @@ final class DebeziumImport {
     this.commits = commits;
     this.allocator = allocator;
     sourceRegistry = new SourceRegistry(table, commits, debezium.truncatesUnknownRows());
-    keyChanges = new KeyChangeRegistry(table);
+    this.debezium = debezium;
     converter =
         new TextConverter(
             table,
@@ -68,9 +88,8 @@ final class DebeziumImport {
         Stream.concat(columnNames.stream(), Stream.of(ColumnNames.OPERATION_COLUMN)).toList();
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
     decoders = fields.stream().map(field -> new DebeziumValues(field, debezium)).toList();
-    unavailableValues =
-        new UnavailableValues(
-            columnNames, keyIndexes, debezium.nullArrayAction(), this::lookUpRows);
+    unconfirmedValues = new UnconfirmedValues(columnNames, keyIndexes);
+    unavailableValues = new UnavailableValues(keyIndexes, debezium, this, unconfirmedValues);
   }
 
   /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
@@ -96,9 +115,11 @@ final class DebeziumImport {
         // A pipe cannot be read again, so the events before an invalid one are committed.
         commitChanges();
       }
+      compareSkippedChanges();
       commits.checkCommits();
       progress.reportProgress(commits.getRowCount(), reader.getFraction());
     }
+    unconfirmedValues.checkValues(hasReachedPosition);
   }
 
   /** Returns null for an invalid row, which is decoded again in order, when more is evident. */
@@ -111,49 +132,127 @@ final class DebeziumImport {
   }
 
   private void applyEvent(DebeziumEvent event, @Nullable String @Nullable [] newRow) {
-    if (event.operation() == 't') {
-      truncateTable(event);
-    } else if (event.operation() == 'd') {
-      changes.add(DebeziumChange.createDelete(event.lineNumber(), decodeRow(event, true)));
-    } else {
-      // PostgreSQL's connector sends a key change as a delete and an insert at one position.
-      boolean followsDelete =
-          event.operation() == 'c'
-              && previousEvent != null
-              && previousEvent.operation() == 'd'
-              && previousEvent.source().path("lsn").equals(event.source().path("lsn"));
-      DebeziumChange upsert =
-          new DebeziumChange(
-              event.lineNumber(),
-              newRow != null ? newRow : decodeRow(event, false),
-              false,
-              followsDelete,
-              keyChanges.canBeReplayed(event));
-      if (event.operation() == 'u' && event.before().isObject()) {
-        DebeziumChange delete =
-            DebeziumChange.createDelete(event.lineNumber(), decodeRow(event, true));
-        List<@Nullable String> oldKey = delete.getKey(keyIndexes);
-        if (!oldKey.contains(null) && !oldKey.equals(upsert.getKey(keyIndexes))) {
-          changes.add(delete);
-          upsert =
-              new DebeziumChange(
-                  event.lineNumber(), upsert.values(), false, true, upsert.canBeReplayed());
-        }
-      }
-      if (event.operation() == 'u' || upsert.followsDelete()) {
-        markNullArrays(event, upsert.values());
-      }
-      changes.add(upsert);
-      if (upsert.followsDelete() && upsert.hasUnavailableValue()) {
-        keyChanges.recordKeyChange(event);
-      }
+    PositionRegistry registry = openPositionRegistry(event);
+    EventPosition position = EventPosition.parsePosition(event);
+    ImportPosition last = debezium.reappliesEvents() ? null : registry.getPosition();
+    boolean isRepeated = position != null && last != null && trackReplay(event, position, last);
+    List<DebeziumChange> decoded = decodeChanges(event, newRow, registry.endsWithDelete(position));
+    if (isRepeated && last != null && last.hasMovedValues()) {
+      skipEvent(decoded);
+      return;
+    }
+    compareSkippedChanges();
+    if (decoded.isEmpty()) {
+      truncateTable(
+          event,
+          position == null || isRepeated
+              ? null
+              : registry.advancePosition(position, 't', Kind.INSERT, false));
+      return;
+    }
+    DebeziumChange change = decoded.getLast();
+    boolean movesValues = change.movesValues(debezium.nullArrayAction() == NullArrayAction.IGNORE);
+    if (isRepeated && !movesValues) {
+      change = change.markRepeated();
+    } else if (position != null) {
+      boolean isUpdate = event.operation() == 'u' || change.followsDelete();
+      Kind kind = change.isDelete() ? Kind.DELETE : isUpdate ? Kind.UPDATE : Kind.INSERT;
+      change =
+          change.withPosition(
+              registry.advancePosition(position, event.operation(), kind, movesValues));
+    }
+    changes.addAll(decoded.subList(0, decoded.size() - 1));
+    changes.add(change);
+    if (!change.isDelete()) {
       sourceTables.add(event.sourceTable());
     }
   }
 
-  private void markNullArrays(DebeziumEvent event, @Nullable String[] values) {
+  private PositionRegistry openPositionRegistry(DebeziumEvent event) {
+    if (positionRegistry == null) {
+      Set<String> names = new TreeSet<>(debezium.sourceTables());
+      positionRegistry =
+          new PositionRegistry(
+              table, names.size() > 1 ? String.join(",", names) : event.sourceTable());
+    }
+    return positionRegistry;
+  }
+
+  /** Returns whether an event is repeated. Throws INVALID_ARGUMENT if it ends a failed replay. */
+  private boolean trackReplay(DebeziumEvent event, EventPosition position, ImportPosition last) {
+    boolean isLater = last.hasDatabase(position) && last.isBefore(position);
+    hasReachedPosition |=
+        isLater
+            || (last.isAt(position) && (event.operation() != 'd' || last.kind() == Kind.DELETE));
+    if (isLater && isReplaying) {
+      commitChanges();
+      compareSkippedChanges();
+      unconfirmedValues.checkValues(true);
+      isReplaying = false;
+    }
+    boolean isRepeated = last.includesEvent(position, event.operation());
+    isReplaying |= isRepeated;
+    return isRepeated;
+  }
+
+  private void skipEvent(List<DebeziumChange> decoded) {
+    commitChanges();
+    commits.countSkippedEvent();
+    decoded.forEach(change -> skippedChanges.add(change.markRepeated()));
+    if (decoded.isEmpty()) {
+      skippedChanges.clear();
+      unconfirmedValues.removeAllValues();
+    }
+  }
+
+  private void compareSkippedChanges() {
+    if (!skippedChanges.isEmpty()) {
+      unavailableValues.compareSkippedChanges(skippedChanges);
+      skippedChanges.clear();
+    }
+  }
+
+  /** Returns no change for a truncate, and two for an update of the key. */
+  private List<DebeziumChange> decodeChanges(
+      DebeziumEvent event, @Nullable String @Nullable [] newRow, boolean followsRecordedDelete) {
+    if (event.operation() == 't') {
+      return List.of();
+    }
+    if (event.operation() == 'd') {
+      return List.of(DebeziumChange.createDelete(event.lineNumber(), decodeRow(event, true)));
+    }
+    // PostgreSQL's connector sends a key change as a delete and an insert at one position.
+    boolean followsDelete =
+        event.operation() == 'c'
+            && (followsRecordedDelete
+                || (previousEvent != null
+                    && previousEvent.operation() == 'd'
+                    && previousEvent.source().path("lsn").equals(event.source().path("lsn"))));
+    JsonNode before =
+        followsDelete && previousEvent != null ? previousEvent.before() : event.before();
+    @Nullable String[] values = newRow != null ? newRow : decodeRow(event, false);
+    List<DebeziumChange> decoded = new ArrayList<>();
+    if (event.operation() == 'u' && before.isObject()) {
+      @Nullable String[] oldValues = decodeRow(event, true);
+      if (Arrays.stream(keyIndexes).allMatch(index -> oldValues[index] != null)
+          && Arrays.stream(keyIndexes)
+              .anyMatch(index -> !Objects.equals(oldValues[index], values[index]))) {
+        decoded.add(DebeziumChange.createDelete(event.lineNumber(), oldValues));
+        followsDelete = true;
+      }
+    }
+    if (event.operation() == 'u' || followsDelete) {
+      markNullArrays(event, before, values);
+    }
+    decoded.add(new DebeziumChange(event.lineNumber(), values, false, followsDelete, false, null));
+    return decoded;
+  }
+
+  private void markNullArrays(DebeziumEvent event, JsonNode before, @Nullable String[] values) {
     for (Map.Entry<String, JsonNode> field : event.after().properties()) {
-      if (field.getValue().isNull() && NullArrays.canBeUnchanged(event, field.getKey())) {
+      if (field.getValue().isNull()
+          && !before.hasNonNull(field.getKey())
+          && NullArrays.canBeUnchanged(event, field.getKey())) {
         int index = findColumnIndex(field.getKey(), event.lineNumber());
         if (decoders.get(index).canHoldArray() && !isKeyColumn(index)) {
           values[index] = NullArrays.MARKER;
@@ -218,31 +317,59 @@ final class DebeziumImport {
     }
     List<DebeziumChange> taken = List.copyOf(changes);
     changes.clear();
-    try (VectorSchemaRoot batch =
-        convertChanges(unavailableValues.fillValues(taken, this::commitChange))) {
-      if (keyChanges.hasUncommittedPosition()) {
+    List<DebeziumChange> filled = unavailableValues.fillValues(taken);
+    // A last delete can be half of a key change. In a snapshot of its own, the next import finds
+    // the deleted row.
+    if (filled.size() > 1 && filled.getLast().isDelete() && filled.getLast().position() != null) {
+      List<DebeziumChange> prefix = filled.subList(0, filled.size() - 1);
+      commitBatch(prefix, prefix.getLast().lineNumber(), findLastPosition(prefix));
+      filled = List.of(filled.getLast());
+    }
+    commitBatch(filled, taken.getLast().lineNumber(), findLastPosition(filled));
+  }
+
+  private static @Nullable ImportPosition findLastPosition(List<DebeziumChange> batch) {
+    return batch.reversed().stream()
+        .map(DebeziumChange::position)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void commitBatch(
+      List<DebeziumChange> filled, long end, @Nullable ImportPosition position) {
+    try (VectorSchemaRoot batch = convertChanges(filled)) {
+      if (position != null) {
         sourceRegistry.registerSources(sourceTables, batch.getSchema(), allocator);
-        keyChanges.commitBatch(commits, batch, taken.getLast().lineNumber());
+        Objects.requireNonNull(positionRegistry).commitBatch(commits, batch, end, position);
       } else {
-        sourceRegistry.commitBatch(batch, taken.getLast().lineNumber(), sourceTables);
+        sourceRegistry.commitBatch(batch, end, sourceTables);
       }
     }
     sourceTables.clear();
   }
 
-  private void commitChange(DebeziumChange change) {
-    try (VectorSchemaRoot batch = convertChanges(List.of(change))) {
-      commits.commitPart(batch);
-    }
-  }
-
   private VectorSchemaRoot convertChanges(List<DebeziumChange> converted) {
-
     return converter.convertRecords(
         recordNames, converted.parallelStream().map(DebeziumChange::buildRecord).toList());
   }
 
-  private List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> requests) {
+  @Override
+  public List<@Nullable String[]> normalizeRows(List<DebeziumChange> upserts) {
+    try (VectorSchemaRoot batch = convertChanges(upserts)) {
+      return StoredRows.formatRows(table, batch);
+    }
+  }
+
+  @Override
+  public @Nullable String @Nullable [] readDeletedRow(DebeziumChange change) {
+    return change.position() == null
+        ? null
+        : Objects.requireNonNull(positionRegistry).readDeletedRow(change.position().event());
+  }
+
+  @Override
+  public List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> requests) {
     commits.awaitCommits();
     // Only the key of a delete is converted.
     try (VectorSchemaRoot deletes =
@@ -256,7 +383,7 @@ final class DebeziumImport {
     }
   }
 
-  private void truncateTable(DebeziumEvent event) {
+  private void truncateTable(DebeziumEvent event, @Nullable ImportPosition position) {
     commitChanges();
     commits.awaitCommits();
     try (TableScanner scanner =
@@ -265,6 +392,11 @@ final class DebeziumImport {
       // Read after the scan has begun, the registration covers every row of its snapshot.
       if (keys != null) {
         sourceRegistry.checkTruncate(event);
+      }
+      unconfirmedValues.removeAllValues();
+      // The position comes first, since a truncate at the table's position is applied again.
+      if (position != null) {
+        commitBatch(List.of(), commits.getSubmittedEnd(), position);
       }
       commits.beginStep(event.lineNumber());
       for (; keys != null; keys = scanner.readBatch()) {

@@ -170,6 +170,12 @@ public final class FileImport {
         columnTypes);
   }
 
+  /** Returns the number of change events that were skipped as repetitions. Thread-safe. */
+  public long getSkippedEventCount() {
+    ImportCommits current = commits;
+    return current == null ? 0 : current.getSkippedEventCount();
+  }
+
   /** Says what has and has not been committed so far. Thread-safe. */
   public String describeOutcome() {
     if (isTableDropped) {

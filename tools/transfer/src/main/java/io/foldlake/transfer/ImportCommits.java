@@ -27,6 +27,7 @@ final class ImportCommits {
   private volatile long stepEnd;
 
   private long submittedEnd;
+  private long skippedEventCount;
 
   /** A batch that ends at line or row {@code end} of the file. */
   private record Commit(int rowCount, long end, CompletableFuture<CommitResult> result) {}
@@ -117,6 +118,14 @@ final class ImportCommits {
       committedEnd = commit.end();
       snapshotId = commit.result().resultNow().snapshotId();
     }
+  }
+
+  synchronized void countSkippedEvent() {
+    skippedEventCount++;
+  }
+
+  synchronized long getSkippedEventCount() {
+    return skippedEventCount;
   }
 
   long getSubmittedEnd() {

@@ -1,18 +1,18 @@
 package io.foldlake.transfer;
 
-import io.foldlake.client.ArrowValues;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
-import java.nio.charset.StandardCharsets;
+import io.foldlake.transfer.UnconfirmedValues.Cause;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,119 +20,135 @@ import org.jspecify.annotations.Nullable;
  * state, which is in the same batch or in the table.
  */
 final class UnavailableValues {
-  private static final int MAX_REWRITTEN_KEY_COUNT = 1_000_000;
-
-  private final List<String> columnNames;
   private final int[] keyIndexes;
-  private final @Nullable NullArrayAction nullArrayAction;
+  private final DebeziumOptions options;
   private final RowLookup lookup;
+  private final UnconfirmedValues unconfirmedValues;
 
   /** The row that the last change deleted, if it was a delete. A key change inserts it again. */
   private @Nullable String @Nullable [] deletedRow;
 
-  /**
-   * The hashes of the keys whose rows come from this import's events alone. In a replay, any other
-   * row can be of a later time than the event.
-   */
-  private final Set<UUID> rewrittenKeys = new HashSet<>();
-
-  /**
-   * The rows that replayed key changes have deleted, and that can be of a later time. They return
-   * to the table only if a later event shows that, or if the import is refused.
-   */
-  private final Map<List<@Nullable String>, DebeziumChange> withheldRows = new HashMap<>();
-
-  private boolean isDeletedRowRewritten;
-
-  /** Returns the stored row of each change's key, or null. */
-  @FunctionalInterface
+  /** Reads rows as text by column index. */
   interface RowLookup {
+    /** Returns the stored row of each change's key, or null. */
     List<@Nullable String @Nullable []> lookUpRows(List<DebeziumChange> changes);
+
+    /** Returns the row of a key change whose delete an earlier import has committed, or null. */
+    @Nullable String @Nullable [] readDeletedRow(DebeziumChange change);
+
+    /** Returns the text that {@link #lookUpRows} would give for each change's values. */
+    List<@Nullable String[]> normalizeRows(List<DebeziumChange> changes);
   }
 
   UnavailableValues(
-      List<String> columnNames,
       int[] keyIndexes,
-      @Nullable NullArrayAction nullArrayAction,
-      RowLookup lookup) {
-    this.nullArrayAction = nullArrayAction;
-    this.columnNames = columnNames;
+      DebeziumOptions options,
+      RowLookup lookup,
+      UnconfirmedValues unconfirmedValues) {
     this.keyIndexes = keyIndexes;
+    this.options = options;
     this.lookup = lookup;
+    this.unconfirmedValues = unconfirmedValues;
   }
 
   /**
-   * Returns the next changes, completed for their commit. Throws INVALID_ARGUMENT, after giving
-   * {@code commitChange} the change that undoes the committed half of a refused key change.
+   * Returns the next changes, completed for their commit. Omits a repeated update of a row that is
+   * gone. Throws INVALID_ARGUMENT.
    */
-  List<DebeziumChange> fillValues(
-      List<DebeziumChange> changes, Consumer<DebeziumChange> commitChange) {
-    List<DebeziumChange> completed = new ArrayList<>();
-    if (changes.getLast().isDelete()
-        || changes.stream()
-            .anyMatch(change -> change.canBeReplayed() || change.hasUnavailableValue())) {
-      Map<List<@Nullable String>, @Nullable String @Nullable []> rows = readStoredRows(changes);
-      List<DebeziumChange> committedDeletions = List.copyOf(withheldRows.values());
-      for (DebeziumChange change : changes) {
-        @Nullable String[] oldRow =
-            rows.put(change.getKey(keyIndexes), change.isDelete() ? null : change.values());
-        DebeziumChange withheld = withheldRows.remove(change.getKey(keyIndexes));
-        if (withheld != null) {
-          oldRow = withheld.values();
-        }
-        boolean isRewritten = !rewrittenKeys.isEmpty() && rewrittenKeys.remove(hashKey(change));
-        if (change.isDelete()) {
-          isDeletedRowRewritten = isRewritten;
-        } else if (!change.hasUnavailableValue()) {
-          isRewritten = true;
-        } else if (change.followsDelete()) {
-          // In a replay, the old key's row is a later one, whose values no event may bring back.
-          DebeziumChange reinsertion =
-              change.canBeReplayed() && !isDeletedRowRewritten && deletedRow != null
-                  ? new DebeziumChange(change.lineNumber(), deletedRow, false, false, false)
-                  : null;
-          try {
-            copyValues(findMovedRow(change, oldRow), change);
-          } catch (FoldlakeException e) {
-            committedDeletions.forEach(commitChange);
-            if (reinsertion != null && completed.isEmpty()) {
-              commitChange.accept(reinsertion);
-            }
-            throw e;
-          }
-          if (reinsertion != null && oldRow != null) {
-            withheldRows.put(reinsertion.getKey(keyIndexes), reinsertion);
-          }
-          isRewritten = isDeletedRowRewritten;
-        } else {
-          copyValues(oldRow, change);
-        }
-        if (isRewritten
-            && change.canBeReplayed()
-            && rewrittenKeys.size() < MAX_REWRITTEN_KEY_COUNT) {
-          rewrittenKeys.add(hashKey(change));
-        }
-        deletedRow = change.isDelete() ? oldRow : null;
-        completed.add(change);
-      }
-      return completed;
+  List<DebeziumChange> fillValues(List<DebeziumChange> changes) {
+    if (!changes.getLast().isDelete()
+        && changes.stream().noneMatch(DebeziumChange::hasUnavailableValue)) {
+      changes.forEach(unconfirmedValues::removeReplacedValues);
+      deletedRow = null;
+      return changes;
     }
-    deletedRow = null;
-    return changes;
+    List<DebeziumChange> completed = new ArrayList<>();
+    Map<List<@Nullable String>, @Nullable String @Nullable []> rows = readStoredRows(changes);
+    for (DebeziumChange change : changes) {
+      unconfirmedValues.removeReplacedValues(change);
+      @Nullable String[] oldRow = rows.get(change.getKey(keyIndexes));
+      DebeziumChange filled =
+          change.hasUnavailableValue()
+              ? fillChange(change, change.followsDelete() ? findMovedRow(change, oldRow) : oldRow)
+              : change;
+      deletedRow = change.isDelete() ? oldRow : null;
+      if (filled != null) {
+        rows.put(change.getKey(keyIndexes), change.isDelete() ? null : filled.values());
+        completed.add(filled);
+      }
+    }
+    return completed;
+  }
+
+  /** Records where the table differs from changes that are skipped as repetitions. */
+  void compareSkippedChanges(List<DebeziumChange> changes) {
+    List<@Nullable String @Nullable []> storedRows = lookup.lookUpRows(changes);
+    List<DebeziumChange> upserts = new ArrayList<>();
+    for (int index = 0; index < changes.size(); index++) {
+      if (!changes.get(index).isDelete() && storedRows.get(index) != null) {
+        upserts.add(copyValues(storedRows.get(index), changes.get(index)));
+      }
+    }
+    var expectedRows = lookup.normalizeRows(upserts).iterator();
+    for (int index = 0; index < changes.size(); index++) {
+      DebeziumChange change = changes.get(index);
+      @Nullable String[] stored = storedRows.get(index);
+      BitSet differingColumns = new BitSet();
+      if (stored == null || change.isDelete()) {
+        differingColumns.set(keyIndexes[0], (stored == null) != change.isDelete());
+      } else {
+        @Nullable String[] expected = expectedRows.next();
+        for (int column = 0; column < stored.length; column++) {
+          differingColumns.set(column, !Objects.equals(stored[column], expected[column]));
+        }
+      }
+      unconfirmedValues.removeReplacedValues(change);
+      unconfirmedValues.addValues(change, differingColumns, Cause.SKIPPED_EVENT);
+    }
+  }
+
+  private @Nullable DebeziumChange fillChange(
+      DebeziumChange change, @Nullable String @Nullable [] oldRow) {
+    DebeziumChange filled = copyValues(oldRow, change);
+    if (oldRow == null && filled.hasUnavailableValue()) {
+      unconfirmedValues.addValues(change, filled.findUnavailableColumns(), Cause.MISSING_ROW);
+      return null;
+    }
+    if (options.nullArrayAction() == null) {
+      BitSet keptArrays = new BitSet();
+      for (int index = 0; index < change.values().length; index++) {
+        keptArrays.set(
+            index,
+            NullArrays.MARKER.equals(change.values()[index]) && filled.values()[index] != null);
+      }
+      unconfirmedValues.addValues(change, keptArrays, Cause.NULL_ARRAY);
+    }
+    return filled;
   }
 
   /**
-   * Returns the row that a key change moves. Its new key has {@code targetRow} only in a replay.
+   * Returns the row that a key change moves. Its new key has {@code targetRow} only in a replay
+   * that was not skipped, in which the deleted row can be another one.
    */
   private @Nullable String @Nullable [] findMovedRow(
       DebeziumChange change, @Nullable String @Nullable [] targetRow) {
-    boolean isReplay = change.canBeReplayed() || targetRow != null;
-    return isReplay && !isDeletedRowRewritten ? targetRow : deletedRow;
-  }
-
-  private UUID hashKey(DebeziumChange change) {
-    return UUID.nameUUIDFromBytes(
-        ArrowValues.formatValue(change.getKey(keyIndexes)).getBytes(StandardCharsets.UTF_8));
+    @Nullable String[] sourceRow = deletedRow != null ? deletedRow : lookup.readDeletedRow(change);
+    if (sourceRow == null || (targetRow != null && change.isRepeated())) {
+      return targetRow;
+    }
+    if (targetRow != null && !options.reappliesEvents()) {
+      List<@Nullable String[]> candidates =
+          lookup.normalizeRows(
+              List.of(copyValues(sourceRow, change), copyValues(targetRow, change)));
+      if (!Arrays.equals(candidates.getFirst(), candidates.getLast())) {
+        throw FoldlakeException.invalidArgument(
+            "line=%d repeats a key change whose position is not recorded, and its two keys have"
+                + " different TOAST values; continue after the last imported event, or repeat from"
+                + " a snapshot of the source table with --reapply-events",
+            change.lineNumber());
+      }
+    }
+    return sourceRow;
   }
 
   /** Looks up the keys whose first change in the batch needs their stored row. */
@@ -158,25 +174,19 @@ final class UnavailableValues {
     return rows;
   }
 
-  private void copyValues(@Nullable String @Nullable [] oldRow, DebeziumChange change) {
-    for (int index = 0; index < columnNames.size(); index++) {
-      if (NullArrays.MARKER.equals(change.values()[index])) {
-        String location = "line=" + change.lineNumber() + " column=" + columnNames.get(index);
-        // A repeated key change can lack the moved row, whose size the deleted row then stands for.
-        @Nullable String[] row = oldRow == null && change.followsDelete() ? deletedRow : oldRow;
-        if (row == null || !NullArrays.isUnchanged(row, index, nullArrayAction, location)) {
-          change.values()[index] = null;
-        }
-      }
-      if (DebeziumValues.isUnavailable(change.values()[index])) {
-        if (oldRow == null) {
-          throw FoldlakeException.invalidArgument(
-              "line=%d column=%s is an unchanged TOAST value, and the table has no row to take it from;"
-                  + " import from a snapshot of the source table, or give that REPLICA IDENTITY FULL",
-              change.lineNumber(), columnNames.get(index));
-        }
-        change.values()[index] = oldRow[index];
+  /** Returns {@code change} with the unavailable values that {@code oldRow} can provide. */
+  private DebeziumChange copyValues(@Nullable String @Nullable [] oldRow, DebeziumChange change) {
+    @Nullable String[] values = change.values().clone();
+    for (int index = 0; index < values.length; index++) {
+      if (NullArrays.MARKER.equals(values[index])
+          && (oldRow == null
+              || options.nullArrayAction() == NullArrayAction.STORE
+              || !NullArrays.canBeOutsideRow(oldRow[index]))) {
+        values[index] = null;
+      } else if (oldRow != null && DebeziumValues.isUnavailable(values[index])) {
+        values[index] = oldRow[index];
       }
     }
+    return change.withValues(values);
   }
 }

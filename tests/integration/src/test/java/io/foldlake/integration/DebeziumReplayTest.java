@@ -1,0 +1,345 @@
+package io.foldlake.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.foldlake.client.ArrowValues;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.client.TableChange;
+import io.foldlake.client.TableScanner;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.transfer.DebeziumOptions;
+import io.foldlake.transfer.FileFormat;
+import io.foldlake.transfer.FileImport;
+import io.foldlake.transfer.ImportOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Interrupts and repeats imports of PostgreSQL's events. An import commits a prefix of its input
+ * and stores nothing at its end, so an input that ends at an event stands for a kill after it.
+ */
+class DebeziumReplayTest extends RunningClusterTest {
+  private static final String UNAVAILABLE = "__debezium_unavailable_value";
+  private static final int KEY_COUNT = 3;
+
+  private Path directory;
+
+  /** A model of the source table, which emits each statement's events as one transaction. */
+  private static final class Source {
+    private record Row(String document, int revision, String weights) {}
+
+    final List<String> events = new ArrayList<>();
+    final Map<Integer, Row> rows = new HashMap<>();
+    private int lsn;
+    long timeMillis;
+
+    void addEvent(char operation, int id, Row row) {
+      events.add(
+          ("{'op':'%c','source':{'connector':'postgresql','ts_ms':%d,'txId':%d,'lsn':%3$d,"
+                  + "'sequence':'[\\'%d\\',\\'%3$d\\']'},"
+                  + "'%s':{'id':%d,'document':'%s','revision':%d,'weights':%s}}")
+              .formatted(
+                  operation,
+                  timeMillis + lsn,
+                  lsn,
+                  lsn - 5,
+                  operation == 'd' ? "before" : "after",
+                  id,
+                  row.document(),
+                  row.revision(),
+                  row.weights())
+              .replace('\'', '"'));
+    }
+
+    void insertRow(int id) {
+      lsn += 10;
+      Row row = new Row("text" + lsn, lsn, "null");
+      rows.put(id, row);
+      addEvent('c', id, row);
+    }
+
+    void updateRow(int id, Row oldRow, boolean changesDocument, boolean setsWeights) {
+      lsn += 10;
+      String document = changesDocument ? "text" + lsn : oldRow.document();
+      String weights = setsWeights ? "[" + lsn + "]" : oldRow.weights();
+      rows.put(id, new Row(document, lsn, weights));
+      addEvent('u', id, new Row(changesDocument ? document : UNAVAILABLE, lsn, weights));
+    }
+
+    Row deleteRow(int id) {
+      lsn += 10;
+      addEvent('d', id, new Row("", 0, "null"));
+      return Objects.requireNonNull(rows.remove(id));
+    }
+
+    void changeKey(int oldId, int newId) {
+      Row row = deleteRow(oldId);
+      rows.put(newId, row);
+      addEvent('c', newId, new Row(UNAVAILABLE, row.revision(), row.weights()));
+    }
+
+    void truncateTable() {
+      lsn += 10;
+      rows.clear();
+      addEvent('t', 0, new Row("", 0, "null"));
+    }
+
+    void runRandomStatement(Random random, boolean changesKeys) {
+      int id = random.nextInt(KEY_COUNT);
+      int newId = random.nextInt(KEY_COUNT);
+      int choice = random.nextInt(10);
+      Row row = rows.get(id);
+      if (row == null) {
+        insertRow(id);
+      } else if (changesKeys && !rows.containsKey(newId)) {
+        changeKey(id, newId);
+      } else if (choice == 0) {
+        truncateTable();
+      } else if (choice < 4) {
+        deleteRow(id);
+      } else {
+        updateRow(id, row, choice == 4, choice > 7);
+      }
+    }
+
+    List<String> listRows() {
+      return rows.entrySet().stream()
+          .map(entry -> {
+            Row row = entry.getValue();
+            return List.of(entry.getKey(), row.document(), row.revision(), row.weights())
+                .toString();
+          })
+          .toList();
+    }
+
+    List<String> listEventsFrom(int index) {
+      return events.subList(index, events.size());
+    }
+  }
+
+  @Override
+  int getNodeCount() {
+    return 1;
+  }
+
+  @BeforeAll
+  void setDirectory(@TempDir Path directory) {
+    this.directory = directory;
+  }
+
+  private Table createTable(String name) {
+    ArrowType integer = new ArrowType.Int(32, true);
+    List<Field> fields =
+        List.of(
+            Field.nullable("id", integer),
+            Field.nullable("document", ArrowType.Utf8.INSTANCE),
+            Field.nullable("revision", integer),
+            Field.nullable("weights", ArrowType.Utf8.INSTANCE));
+    return client.createTable(name, new Schema(fields), List.of("id"));
+  }
+
+  private Path writeEvents(List<String> events) throws IOException {
+    return Files.write(Files.createTempFile(directory, "events", ""), events);
+  }
+
+  private FileImport.Result importEvents(Table table, List<String> events) throws IOException {
+    var options =
+        new ImportOptions(
+            writeEvents(events),
+            FileFormat.JSONL,
+            UTF_8,
+            List.of("id"),
+            null,
+            null,
+            null,
+            Map.of(),
+            null,
+            new DebeziumOptions(List.of(), null));
+    return new FileImport(client, table.getName(), options, (_, _) -> {}).runImport();
+  }
+
+  private static void assertRows(Table table, Source source) {
+    List<String> rows = new ArrayList<>();
+    ScanRequest request =
+        ScanRequest.ALL_ROWS.withColumns(List.of("id", "document", "revision", "weights"));
+    try (TableScanner scanner = table.openScanner(request)) {
+      for (var batch = scanner.readBatch(); batch != null; batch = scanner.readBatch()) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          rows.add(ArrowValues.readRow(batch, row).values().toString());
+        }
+      }
+    }
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(source.listRows());
+  }
+
+  /** An odd seed changes keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 7})
+  void equalsTheSourceAfterInterruptedReplaysFromEveryEvent(int seed) throws IOException {
+    Table table = createTable("seed" + seed);
+    Random random = new Random(seed);
+    Source source = new Source();
+    while (source.events.size() < 30) {
+      source.runRandomStatement(random, seed % 2 == 1);
+    }
+    for (String event : source.events) {
+      importEvents(table, List.of(event));
+    }
+    assertRows(table, source);
+
+    for (int start = 0; start < source.events.size(); start++) {
+      int end = random.nextInt(start, source.events.size());
+      try {
+        importEvents(table, source.events.subList(start, end));
+      } catch (FoldlakeException e) {
+        // The input ends before the event that replaces an unavailable value.
+        assertThat(e).hasMessageFindingMatch("an unchanged TOAST value|--null-arrays");
+      }
+      importEvents(
+          table, source.listEventsFrom(random.nextBoolean() ? end : random.nextInt(end + 1)));
+      assertRows(table, source);
+      importEvents(table, source.listEventsFrom(start));
+      assertRows(table, source);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void equalsTheSourceAfterRedeliveriesInOneInput(int seed) throws IOException {
+    Table table = createTable("redelivered" + seed);
+    Random random = new Random(seed);
+    Source source = new Source();
+    List<String> input = new ArrayList<>();
+    while (source.events.size() < 100) {
+      int start = source.events.size();
+      source.runRandomStatement(random, seed % 2 == 1);
+      input.addAll(
+          source.listEventsFrom(random.nextInt(3) == 0 ? random.nextInt(start + 1) : start));
+    }
+    importEvents(table, input);
+    assertRows(table, source);
+  }
+
+  private static Source createSwappedRows() {
+    Source source = new Source();
+    source.insertRow(1);
+    source.insertRow(2);
+    source.changeKey(1, 9);
+    source.changeKey(2, 1);
+    source.changeKey(9, 2);
+    return source;
+  }
+
+  @Test
+  void refusesToSkipEventsThatARestoreHasUndone() throws IOException {
+    Table table = createTable("restored");
+    Source source = createSwappedRows();
+    long snapshotId = importEvents(table, source.events.subList(0, 2)).snapshotId();
+    importEvents(table, source.listEventsFrom(2));
+    String file = writeEvents(source.listEventsFrom(2)).toString();
+    assertThat(
+            cluster.tryCommand("import", "restored", file, "--format=debezium-json").errorOutput())
+        .contains("Skipped 6 events");
+    table.restoreTable(snapshotId);
+
+    assertThatThrownBy(() -> importEvents(table, source.listEventsFrom(2)))
+        .hasMessageContainingAll("line=4 column=revision", "--reapply-events");
+    cluster.runCommand("import", "restored", file, "--format=debezium-json", "--reapply-events");
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesToSkipAnEventThatArrivesLate() {
+    Table table = createTable("late");
+    Source source = createSwappedRows();
+    source.insertRow(3);
+    source.insertRow(4);
+    source.events.add(source.events.remove(8));
+    assertThatThrownBy(() -> importEvents(table, source.events))
+        .hasMessageContainingAll("line=10", "--reapply-events");
+  }
+
+  @Test
+  void appliesEventsOfSeveralPartitionsWithoutKeyChanges() throws IOException {
+    Table table = createTable("partitions");
+    Source source = new Source();
+    source.insertRow(1);
+    source.insertRow(2);
+    importEvents(table, source.listEventsFrom(1));
+    importEvents(table, source.events.subList(0, 1));
+    assertRows(table, source);
+  }
+
+  @Test
+  void appliesLaterEventsOfASourceWhoseLsnsStartAgain() throws IOException {
+    Table table = createTable("rebuilt");
+    Source source = createSwappedRows();
+    importEvents(table, source.events);
+    Source rebuilt = new Source();
+    rebuilt.timeMillis = 1000;
+    rebuilt.rows.putAll(source.rows);
+    rebuilt.changeKey(1, 3);
+    rebuilt.insertRow(1);
+    importEvents(table, rebuilt.events);
+    assertRows(table, rebuilt);
+  }
+
+  /** A restarted connector does not know the commit before its first transaction. */
+  @Test
+  void recognizesARepeatedTransactionWithoutItsPreviousCommit() throws IOException {
+    Table table = createTable("restarted");
+    Source source = createSwappedRows();
+    importEvents(table, source.events);
+    for (int start = 2; start < source.events.size(); start += 2) {
+      Stream<String> firstTransaction =
+          source.events.subList(start, start + 2).stream()
+              .map(event -> event.replaceFirst("\\[[^,]+,", "[null,"));
+      List<String> input =
+          Stream.concat(firstTransaction, source.listEventsFrom(start + 2).stream()).toList();
+      assertThat(importEvents(table, input).rowCount()).isZero();
+    }
+  }
+
+  @Test
+  void readsAPositionOfVersion1() throws IOException {
+    Table table = createTable("version1");
+    String position =
+        "{'version':1,'event':{'database':'.','previousCommitLsn':55,'lsn':60,'transactionId':60,"
+            + "'timeMillis':60},'kind':'UPDATE','maxTimeMillis':60,'hasMovedValues':true}";
+    try (var writer = table.openWriter("debezium-d41d8cd9-8f00-3204-a980-0998ecf8427e")) {
+      writer.commitPosition(position.replace('\'', '"'));
+    }
+    assertThat(importEvents(table, createSwappedRows().events).rowCount()).isZero();
+  }
+
+  @Test
+  void completesAKeyChangeAfterAColumnWasAdded() throws IOException {
+    Table table = createTable("altered");
+    Source source = createSwappedRows();
+    source.events.set(3, source.events.get(3).replace("\"id\"", "\"note\":null,\"id\""));
+    assertThatThrownBy(() -> importEvents(table, source.events))
+        .hasMessageContaining("line=4 has column=note");
+    table.alterTable(List.of(TableChange.addColumn("note", "string")));
+    importEvents(table, source.listEventsFrom(3));
+    assertRows(table, source);
+  }
+}

@@ -1,0 +1,55 @@
+package io.foldlake.transfer;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of an event in the log of a PostgreSQL database.
+ *
+ * @param previousCommitLsn null in the first transaction after a start of the connector
+ * @param timeMillis the time of the commit. Concurrent commits can have them in either order
+ */
+record EventPosition(
+    String database,
+    @Nullable Long previousCommitLsn,
+    long lsn,
+    long transactionId,
+    long timeMillis) {
+  private static final Pattern SEQUENCE =
+      Pattern.compile("\\[(?:null|\"(\\d{1,18})\"),\\s*\"(\\d{1,18})\"]");
+
+  /** Returns null for an event without PostgreSQL's {@code sequence}. */
+  static @Nullable EventPosition parsePosition(DebeziumEvent event) {
+    JsonNode source = event.source();
+    Matcher sequence = SEQUENCE.matcher(source.path("sequence").asText());
+    if (!sequence.matches()) {
+      return null;
+    }
+    // A snapshot follows every commit before its LSN.
+    String commitLsn =
+        sequence.group(1) == null && event.operation() == 'r'
+            ? sequence.group(2)
+            : sequence.group(1);
+    return new EventPosition(
+        source.path("name").asText() + "." + source.path("db").asText(),
+        commitLsn == null ? null : Long.valueOf(commitLsn),
+        Long.parseLong(sequence.group(2)),
+        source.path("txId").asLong(),
+        source.path("ts_ms").asLong());
+  }
+
+  /** Orders events of one database. The halves of a key change are equal, as are rows of a COPY. */
+  int compareOrder(EventPosition other) {
+    int transactionOrder;
+    if (transactionId != 0 && transactionId == other.transactionId) {
+      transactionOrder = 0;
+    } else if (previousCommitLsn != null && other.previousCommitLsn != null) {
+      transactionOrder = previousCommitLsn.compareTo(other.previousCommitLsn);
+    } else {
+      transactionOrder = Long.compare(timeMillis, other.timeMillis);
+    }
+    return transactionOrder != 0 ? transactionOrder : Long.compare(lsn, other.lsn);
+  }
+}
