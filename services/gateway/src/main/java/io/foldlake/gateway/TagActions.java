@@ -71,6 +71,7 @@ final class TagActions {
     TableRestore.Result result =
         TableRestore.restoreTable(
             context.openTable(request),
+            request.getName("table"),
             snapshotId,
             request.findSnapshotId("base_snapshot_id"),
             request.findName("writer_id"));

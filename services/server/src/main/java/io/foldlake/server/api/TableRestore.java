@@ -60,9 +60,18 @@ public final class TableRestore {
     commit.setWriteMode(WriteMode.RESTORE);
   }
 
+  /** Restores the table under any name. */
+  public static Result restoreTable(
+      TableHandle table,
+      long snapshotId,
+      @Nullable Long baseSnapshotId,
+      @Nullable String writerId) {
+    return restoreTable(table, null, snapshotId, baseSnapshotId, writerId);
+  }
+
   /**
-   * Blocks until the commit is published. Throws LIMIT_EXCEEDED if the difference is too large for
-   * one commit.
+   * Blocks until the commit is published, which needs the table to have {@code tableName}. Throws
+   * LIMIT_EXCEEDED if the difference is too large for one commit.
    *
    * <p>Without {@code baseSnapshotId}, the new snapshot has exactly the rows of the target. With
    * it, the difference is taken from that snapshot, and is applied on top of any later commits.
@@ -70,11 +79,12 @@ public final class TableRestore {
    */
   public static Result restoreTable(
       TableHandle table,
+      @Nullable String tableName,
       long snapshotId,
       @Nullable Long baseSnapshotId,
       @Nullable String writerId) {
     try {
-      return runAttempts(table, snapshotId, baseSnapshotId, writerId);
+      return runAttempts(table, tableName, snapshotId, baseSnapshotId, writerId);
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED || writerId == null) {
         throw e;
@@ -97,16 +107,17 @@ public final class TableRestore {
 
   private static Result runAttempts(
       TableHandle table,
+      @Nullable String tableName,
       long snapshotId,
       @Nullable Long baseSnapshotId,
       @Nullable String writerId) {
     if (baseSnapshotId != null) {
-      return commitDifference(table, snapshotId, baseSnapshotId, writerId, false);
+      return commitDifference(table, tableName, snapshotId, baseSnapshotId, writerId, false);
     }
     for (int attemptNumber = 1; ; attemptNumber++) {
       try {
         return commitDifference(
-            table, snapshotId, findBaseOfOriginal(table, writerId), writerId, true);
+            table, tableName, snapshotId, findBaseOfOriginal(table, writerId), writerId, true);
       } catch (FoldlakeException e) {
         if (e.getCode() != ErrorCode.TEMPORARILY_REFUSED || attemptNumber == MAX_ATTEMPT_COUNT) {
           throw e;
@@ -129,6 +140,7 @@ public final class TableRestore {
 
   private static Result commitDifference(
       TableHandle table,
+      @Nullable String tableName,
       long snapshotId,
       @Nullable Long baseSnapshotId,
       @Nullable String writerId,
@@ -138,6 +150,9 @@ public final class TableRestore {
         CommitBuilder commit =
             table.beginCommit(
                 getLaterDefinition(target, base), writerId, writerId == null ? 0 : 1)) {
+      if (tableName != null) {
+        commit.requireTableName(tableName);
+      }
       TableRestore restore = new TableRestore(table, getLaterDefinition(target, base), commit);
       for (BucketState bucket : base.getSnapshot().getBuckets()) {
         if (bucket.version() != target.getSnapshot().getBuckets().get(bucket.bucket()).version()) {
@@ -149,7 +164,8 @@ public final class TableRestore {
           Futures.join(isExact ? commit.submitRestore(snapshotId, baseId) : commit.submitCommit());
       if (result.isDuplicate() && baseSnapshotId == null) {
         // An earlier attempt was published meanwhile.
-        return commitDifference(table, snapshotId, result.snapshotId() - 1, writerId, true);
+        return commitDifference(
+            table, tableName, snapshotId, result.snapshotId() - 1, writerId, true);
       }
       return new Result(result.snapshotId(), baseId, restore.upsertCount, restore.deleteCount);
     }

@@ -12,6 +12,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
+import io.foldlake.server.api.TableRestore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,28 @@ class CommitOriginScenarioTest {
                   scenario.queryTable(
                       table -> Futures.join(table.importWriter(WRITER_ID, 100, null))));
           assertThat(scenario.commitSequence(2, put(2, "a")).isDuplicate()).isFalse();
+        });
+  }
+
+  @Test
+  void publishesNoRestoreOfAFormerName() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(1, "a"));
+          scenario.cluster.callGateway(
+              scenario.cluster.chooseNode(),
+              service -> {
+                TableHandle table = service.openTable(SimulatedTable.NAME, null);
+                service.getCoordinator().renameTable(table.getTableId(), "renamed", 0);
+                assertFailure(
+                    ErrorCode.COMMIT_UNKNOWN,
+                    () -> TableRestore.restoreTable(table, SimulatedTable.NAME, 0, 1L, null));
+                return service
+                    .getCoordinator()
+                    .renameTable(table.getTableId(), SimulatedTable.NAME, 1);
+              });
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
         });
   }
 
