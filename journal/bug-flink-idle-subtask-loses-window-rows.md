@@ -10,8 +10,8 @@ All subtasks were idle. The first to finish the next snapshot emitted its waterm
 
 ## Fix
 
-A source with an idle timeout runs in one subtask, which marks itself active before it emits changes. A subtask that has siblings
-all the same never reports idleness.
+One subtask reads all buckets of a source with an idle timeout, and marks itself active before it emits changes.
+The first version [lowered the parallelism](bug-flink-idle-timeout-reorders-changes.md) for that.
 
 | Rejected | Why |
 |---|---|

@@ -102,6 +102,34 @@ class FlinkUpsertStreamTest {
   }
 
   @Test
+  void needsHintForCopyIntoTableOfAnotherKey() {
+    createTable("other_key", "'merge_rule' = 'last_write'");
+    createView(
+        "upserts",
+        ChangelogMode.upsert(false),
+        List.of(Row.of(1, 10), Row.ofKind(RowKind.UPDATE_AFTER, 1, 11)));
+    tables.getConfig().set("table.exec.sink.upsert-materialize", "NONE");
+    assertThatThrownBy(
+            () -> tables.executeSql("INSERT INTO other_key SELECT f1, f0 FROM upserts").await())
+        .hasStackTraceContaining("needs the hint 'sink.before-images'");
+  }
+
+  @Test
+  void copiesOneProjectionIntoTwoTablesWithOperatorIds() throws Exception {
+    createView("upserts", ChangelogMode.upsert(false), List.of(Row.of(3, 10)));
+    tables.getConfig().set("table.exec.uid.generation", "ALWAYS");
+    var statements = tables.createStatementSet();
+    List<String> names = List.of("first_copy", "second_copy");
+    for (String name : names) {
+      createTable(name, "'merge_rule' = 'last_write'");
+      statements.addInsertSql("INSERT INTO %s SELECT f0, f1 + 1 FROM upserts".formatted(name));
+    }
+    statements.execute().await();
+    assertThat(names)
+        .allSatisfy(name -> assertThat(cluster.scanRows(name)).contains(List.of(3, 11)));
+  }
+
+  @Test
   void findsNormalizerBehindOtherOperators() {
     createTable("hidden_normalizer", "'merge_rule' = 'last_write'");
     createView("upserts", ChangelogMode.upsert(false), List.of(Row.ofKind(RowKind.DELETE, 1, 5)));

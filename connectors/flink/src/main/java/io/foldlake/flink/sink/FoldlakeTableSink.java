@@ -102,6 +102,10 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                 field.getType().isNullable() || description.primaryKey().contains(field.getName()));
   }
 
+  private List<Integer> listKeyIndexes() {
+    return description.primaryKey().stream().map(rowType::getFieldIndex).toList();
+  }
+
   private List<String> listWrittenColumns() {
     return Arrays.stream(fieldIndexes).mapToObj(rowType.getFieldNames()::get).toList();
   }
@@ -181,8 +185,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
           "sink.before-images=false needs an upsert stream, since table=%s has version_column=%s"
               .formatted(table.name(), getVersionColumn()));
     }
-    List<Integer> keyIndexes =
-        description.primaryKey().stream().map(rowType::getFieldIndex).toList();
+    List<Integer> keyIndexes = listKeyIndexes();
     new TopNCheck(table.name(), description.primaryKey()).checkNode(plan.input(), keyIndexes);
     new UpsertCheck(table.name())
         .checkNode(plan.input(), keyIndexes, !needsBeforeImages() && isUpdating);
@@ -206,7 +209,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> plannedInput) {
-        DataStream<RowData> input = simplifyUpsertCopy(plannedInput);
+        DataStream<RowData> input = simplifyUpsertCopy(provider, plannedInput);
         UpstreamPlan plan = new UpstreamPlan(new PlanNode(input.getTransformation()));
         if (!context.isBounded()) {
           checkCheckpointing(input);
@@ -222,11 +225,12 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     };
   }
 
-  private DataStream<RowData> simplifyUpsertCopy(DataStream<RowData> input) {
+  private DataStream<RowData> simplifyUpsertCopy(
+      ProviderContext provider, DataStream<RowData> input) {
     if (requestsBeforeImages != null || !acceptsKeyOnlyDeletes()) {
       return input;
     }
-    return UpsertCopy.removeNormalizer(input.getTransformation(), description.primaryKey().size())
+    return UpsertCopy.removeNormalizer(input.getTransformation(), listKeyIndexes(), provider)
         .map(copy -> new DataStream<>(input.getExecutionEnvironment(), copy))
         .orElse(input);
   }
@@ -286,15 +290,19 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             plan.hasNormalizer()
                 && description.rowCount() > 0
                 && !Boolean.TRUE.equals(requestsBeforeImages));
+    DataStream<RowData> rows = input;
+    if (plan.endsWithUnion() && needsBeforeImages() && canRetract) {
+      rows = StatementMergeOperator.addOperator(rows, settings);
+      provider.generateUid("foldlake-statement-merge").ifPresent(rows.getTransformation()::setUid);
+    }
     if (getMergeRule().equals("partial_update")
         && !getVersionColumn().isEmpty()
         && needsBeforeImages()
         && canRetract) {
-      SingleOutputStreamOperator<RowData> rows = VersionResetOperator.addOperator(input, settings);
-      provider.generateUid("foldlake-version-reset").ifPresent(rows::uid);
-      return addWriter(provider, rows, settings);
+      rows = VersionResetOperator.addOperator(rows, settings);
+      provider.generateUid("foldlake-version-reset").ifPresent(rows.getTransformation()::setUid);
     }
-    return addWriter(provider, input, settings);
+    return addWriter(provider, rows, settings);
   }
 
   private DataStreamSink<?> addWriter(

@@ -1,10 +1,15 @@
 package io.foldlake.flink.sink;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.data.RowData;
 
 /**
@@ -18,15 +23,19 @@ final class UpsertCopy {
   private UpsertCopy() {}
 
   /**
-   * Returns {@code step} without the normalizer, if only projections follow it and its key has
-   * {@code keyColumnCount} columns. A further column in the sink's key would need before-images.
+   * Returns {@code step} without the normalizer, if only projections follow it and its key is the
+   * columns {@code keyIndexes} of {@code step}. Any other key of the sink would need before-images.
    */
   static Optional<Transformation<RowData>> removeNormalizer(
-      Transformation<RowData> step, int keyColumnCount) {
+      Transformation<RowData> step, List<Integer> keyIndexes, ProviderContext provider) {
     PlanNode node = new PlanNode(step);
     Matcher normalizer = UNCONDITIONAL_NORMALIZER.matcher(node.getDescription());
     if (normalizer.matches()) {
-      return normalizer.group(1).split(", ", -1).length == keyColumnCount
+      return !keyIndexes.contains(PlanNode.DERIVED_COLUMN)
+              && Stream.of(normalizer.group(1).split(", ", -1))
+                  .map(node.getColumnNames()::indexOf)
+                  .collect(Collectors.toSet())
+                  .equals(Set.copyOf(keyIndexes))
               && node.getInputs().get(0).hasKind("Exchange")
           ? Optional.of(getInput(getInput(step)))
           : Optional.empty();
@@ -36,7 +45,9 @@ final class UpsertCopy {
             || node.hasKind("StreamRecordTimestampInserter")
             || (node.hasKind("ConstraintEnforcer") && !node.dropsNulls());
     return keepsEveryRow
-        ? removeNormalizer(getInput(step), keyColumnCount).map(input -> copyOperator(step, input))
+        ? removeNormalizer(
+                getInput(step), keyIndexes.stream().map(node::traceColumn).toList(), provider)
+            .map(input -> copyOperator(step, input, provider))
         : Optional.empty();
   }
 
@@ -46,7 +57,7 @@ final class UpsertCopy {
   }
 
   private static Transformation<RowData> copyOperator(
-      Transformation<RowData> step, Transformation<RowData> input) {
+      Transformation<RowData> step, Transformation<RowData> input, ProviderContext provider) {
     @SuppressWarnings("unchecked")
     var operator = (OneInputTransformation<RowData, RowData>) step;
     Transformation<RowData> copy =
@@ -58,7 +69,10 @@ final class UpsertCopy {
             input.getParallelism(),
             input.isParallelismConfigured());
     copy.setDescription(step.getDescription());
-    copy.setUid(step.getUid());
+    // Another sink can copy the same operator.
+    provider
+        .generateUid("foldlake-copy")
+        .ifPresent(uid -> copy.setUid(uid + "-" + copy.getTransitivePredecessors().size()));
     return copy;
   }
 }

@@ -25,6 +25,13 @@ record UpstreamPlan(PlanNode input) {
             .anyMatch(UpstreamPlan::hasAvoidableNormalizer);
   }
 
+  /** Returns whether the rows of a key can come from several inputs, without a materializer. */
+  boolean endsWithUnion() {
+    return input.hasKind("Union")
+        || ((input.isForwarding() || input.isCalc() || input.hasKind("ConstraintEnforcer"))
+            && new UpstreamPlan(input.getInputs().get(0)).endsWithUnion());
+  }
+
   /** Returns whether the plan computes updates, or reads a stream that has before-images. */
   boolean hasDerivedUpdates() {
     return input.containsNode(node ->

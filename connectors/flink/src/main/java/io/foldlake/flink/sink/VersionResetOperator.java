@@ -13,14 +13,10 @@ import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
-import org.apache.flink.table.connector.Projection;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.util.RowDataUtil;
-import org.apache.flink.table.data.utils.ProjectedRowData;
 import org.apache.flink.table.runtime.typeutils.InternalSerializers;
-import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
-import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
 
@@ -57,25 +53,11 @@ final class VersionResetOperator extends AbstractStreamOperator<RowData>
 
   static SingleOutputStreamOperator<RowData> addOperator(
       DataStream<RowData> input, SinkSettings settings) {
-    RowType rowType = settings.rowType();
-    int[] keyIndexes = settings.primaryKey().stream().mapToInt(rowType::getFieldIndex).toArray();
-    RowType keyType = (RowType) Projection.of(keyIndexes).project(rowType);
-    RowDataSerializer keySerializer = new RowDataSerializer(keyType);
-    return input
-        .<RowData>keyBy(
-            row -> {
-              RowData key =
-                  keySerializer
-                      .toBinaryRow(ProjectedRowData.from(keyIndexes).replaceRow(row))
-                      .copy();
-              key.setRowKind(RowKind.INSERT);
-              return key;
-            },
-            InternalTypeInfo.of(keyType))
+    return ChangeOrder.partitionByKey(input, settings)
         .transform(
             "VersionReset",
             input.getType(),
-            new VersionResetOperator(rowType, settings.versionFieldIndex()));
+            new VersionResetOperator(settings.rowType(), settings.versionFieldIndex()));
   }
 
   @Override

@@ -50,6 +50,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private volatile long checkpointedSnapshotId = -1;
 
   private long storedSnapshotId = -1;
+  private boolean hasSingleReaderAllSplits;
 
   BucketEnumerator(
       FoldlakeSource source,
@@ -171,10 +172,38 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
 
   @Override
   public void addReader(int subtaskId) {
-    List<BucketSplit> splits =
-        unassignedSplits.stream()
-            .filter(split -> split.bucket() % context.currentParallelism() == subtaskId)
-            .toList();
+    if (source.hasIdleTimeout()) {
+      collectSplitsForSingleReader(subtaskId);
+    } else {
+      assignSplits(
+          subtaskId,
+          unassignedSplits.stream()
+              .filter(split -> split.bucket() % context.currentParallelism() == subtaskId)
+              .toList());
+    }
+  }
+
+  /** A restored reader reports its splits, and does so again if it restarts before a checkpoint. */
+  private void collectSplitsForSingleReader(int subtaskId) {
+    if (hasSingleReaderAllSplits) {
+      return;
+    }
+    List<BucketSplit> reportedSplits =
+        requireNonNull(context.registeredReaders().get(subtaskId))
+            .getReportedSplitsOnRegistration();
+    for (BucketSplit split : reportedSplits) {
+      if (unassignedSplits.stream().noneMatch(known -> known.bucket() == split.bucket())) {
+        unassignedSplits.add(split);
+      }
+    }
+    if (unassignedSplits.size() == source.bucketCount()
+        && context.registeredReaders().containsKey(0)) {
+      hasSingleReaderAllSplits = true;
+      assignSplits(0, List.copyOf(unassignedSplits));
+    }
+  }
+
+  private void assignSplits(int subtaskId, List<BucketSplit> splits) {
     unassignedSplits.removeAll(splits);
     if (!splits.isEmpty()) {
       context.assignSplits(new SplitsAssignment<>(Map.of(subtaskId, splits)));
@@ -190,6 +219,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   @Override
   public void addSplitsBack(List<BucketSplit> splits, int subtaskId) {
     unassignedSplits.addAll(splits);
+    hasSingleReaderAllSplits &= subtaskId > 0;
   }
 
   @Override

@@ -55,11 +55,7 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     this.context = context;
     rowCounter = context.metricGroup().getIOMetricGroup().getNumRecordsInCounter();
     WatermarkStrategy<RowData> strategy = source.watermarkStrategy();
-    watermarks =
-        strategy == null
-            ? null
-            : new SnapshotWatermarks(
-                strategy, context.metricGroup(), context.currentParallelism() == 1);
+    watermarks = strategy == null ? null : new SnapshotWatermarks(strategy, context.metricGroup());
   }
 
   @Override
@@ -106,6 +102,11 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
 
   @Override
   public InputStatus pollNext(ReaderOutput<RowData> output) throws Exception {
+    if (source.hasIdleTimeout() && context.getIndexOfSubtask() > 0) {
+      // The watermark of a finished subtask would end event time whenever subtask 0 is idle.
+      output.markIdle();
+      return InputStatus.NOTHING_AVAILABLE;
+    }
     if (scanBatch != null) {
       emitScanStep(scanBatch, output);
       return InputStatus.MORE_AVAILABLE;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Reads a snapshot, and in streaming mode the changes after it, with one split for each bucket.
  *
  * @param fieldIds the field id of each column of {@code rowType}, by name
+ * @param hasIdleTimeout whether it runs as a {@link SingleReaderSource}
  * @param submissionSnapshot the start of a job without state, or null if the enumerator chooses it
  */
 record FoldlakeSource(
@@ -29,6 +30,7 @@ record FoldlakeSource(
     Map<String, Integer> fieldIds,
     List<ColumnFilter> filters,
     @Nullable WatermarkStrategy<RowData> watermarkStrategy,
+    boolean hasIdleTimeout,
     ScanSettings settings,
     @Nullable SubmissionSnapshot submissionSnapshot)
     implements Source<RowData, BucketSplit, EnumeratorState>, DynamicParallelismInference {

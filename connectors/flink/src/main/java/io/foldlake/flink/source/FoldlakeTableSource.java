@@ -98,14 +98,13 @@ public final class FoldlakeTableSource
             fieldIds,
             serverFilters,
             watermarkStrategy,
+            watermarkStrategy != null
+                && !SerializedFields.findValues(watermarkStrategy, "idlenessTimeout").isEmpty(),
             settings,
             settings.startsAtSubmission()
                 ? new SubmissionSnapshot(table, settings.isBatch())
                 : null);
-    boolean hasIdleTimeout =
-        watermarkStrategy != null
-            && !SerializedFields.findValues(watermarkStrategy, "idlenessTimeout").isEmpty();
-    return hasIdleTimeout ? new SingleReaderProvider(source) : SourceProvider.of(source);
+    return SourceProvider.of(source.hasIdleTimeout() ? new SingleReaderSource(source) : source);
   }
 
   @Override

@@ -18,7 +18,6 @@ import org.apache.flink.util.clock.SystemClock;
 final class SnapshotWatermarks {
   private final WatermarkGenerator<RowData> generator;
   private final DeferredOutput deferredOutput = new DeferredOutput();
-  private final boolean canBecomeIdle;
 
   /** Keeps what the generator reports until the end of a snapshot. */
   private static final class DeferredOutput implements WatermarkOutput {
@@ -41,12 +40,7 @@ final class SnapshotWatermarks {
     }
   }
 
-  /**
-   * @param canBecomeIdle false if the source has other subtasks; see {@link SingleReaderProvider}
-   */
-  SnapshotWatermarks(
-      WatermarkStrategy<RowData> strategy, MetricGroup metrics, boolean canBecomeIdle) {
-    this.canBecomeIdle = canBecomeIdle;
+  SnapshotWatermarks(WatermarkStrategy<RowData> strategy, MetricGroup metrics) {
     generator =
         strategy.createWatermarkGenerator(
             new WatermarkGeneratorSupplier.Context() {
@@ -71,7 +65,7 @@ final class SnapshotWatermarks {
   void emitWatermark(WatermarkOutput output) {
     generator.onPeriodicEmit(deferredOutput);
     output.emitWatermark(new Watermark(deferredOutput.timestamp));
-    if (deferredOutput.isIdle && canBecomeIdle) {
+    if (deferredOutput.isIdle) {
       output.markIdle();
     }
   }
