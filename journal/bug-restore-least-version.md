@@ -6,9 +6,9 @@
 a widened column has lower values.
 
 **Fix.** Such a tombstone has a null version, and `Tombstones` treats it as absent, also in `deleted_keys`. Data files could already hold nulls
-in any column. Reserving the least value was rejected, since a real delete at that version would then be forgotten.
+in any column, but d310476 would read this one as version 0, so they have format version 2. Reserving the least value was rejected, since a real delete at that version would then be forgotten.
 
 **Cost.** Tombstones that are already stored keep their version.
 
-**Tests.** `MergeRuleScenarioTest.appliesTheLeastVersionAfterARestoreUnlessTheTargetHadDeletedIt`, and
+**Tests.** `DataFileTest` with the fixture `data-file-v2.parquet`, `MergeRuleScenarioTest.appliesTheLeastVersionAfterARestoreUnlessTheTargetHadDeletedIt`, and
 `test_reads_a_required_version_column_after_a_restore` for Iceberg readers.

@@ -20,7 +20,7 @@ record FileDirectory(
     List<Integer> keyIndexes,
     int bloomSizeBytes,
     int[] blockOffsets) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /** "PAR1". */
   static final int PARQUET_MAGIC = 0x31524150;
@@ -109,7 +109,7 @@ record FileDirectory(
     int tailLength = getTailLength(tail, fileSizeBytes);
     int end = tail.arrayOffset() + tail.limit();
     ByteReader input = new ByteReader(tail.array(), end - tailLength, end);
-    input.readVarint("format_version", VERSION, VERSION);
+    input.readVarint("format_version", 1, VERSION);
     int rowCount = input.readVarint("row_count", 1, DataFileWriter.MAX_ROW_COUNT);
     long decodedSizeBytes = input.readVarint();
     int bloomSizeBytes =

@@ -36,10 +36,10 @@ class DataFileCorruptionTest {
     file.bytes[
             file.bytes.length
                 - FileDirectory.getTailLength(ByteBuffer.wrap(file.bytes), file.bytes.length)] =
-        2;
+        3;
     assertThatThrownBy(() -> file.openFile(new PageCache(0)))
         .hasMessage(
-            "DATA_UNAVAILABLE: corrupt data file=test.parquet: format_version=2 is outside [1, 1]");
+            "DATA_UNAVAILABLE: corrupt data file=test.parquet: format_version=3 is outside [1, 2]");
   }
 
   /**

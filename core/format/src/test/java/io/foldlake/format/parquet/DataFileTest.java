@@ -1,5 +1,6 @@
 package io.foldlake.format.parquet;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,8 @@ import io.foldlake.format.KeyColumn;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
+import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,6 +47,26 @@ class DataFileTest {
   @Test
   void storesShipmentsCompactlyDespiteTombstones() {
     assertThat(SHIPMENTS.sizeBytes() / ROW_COUNT).isLessThan(67);
+  }
+
+  /** The stored clusters of StoredClusterTest have files of version 1. */
+  @Test
+  void readsATombstoneWithoutAVersionFromAStoredFileOfVersion2() throws IOException {
+    DataFile file;
+    try (InputStream fixture =
+        requireNonNull(getClass().getResourceAsStream("/data-file-v2.parquet"))) {
+      file = new MemoryFile(fixture.readAllBytes()).openFile(cache);
+    }
+    List<ColumnDefinition> columns =
+        List.of(
+            KEY,
+            new ColumnDefinition(2, "version", ColumnType.of(Kind.INT64), false),
+            DataFile.TOMBSTONE_COLUMN);
+    assertThat(ColumnValues.getRows(columns, file.createReader(columns, 3, true).readRows(0, 3)))
+        .containsExactly(
+            Arrays.asList(1L, 5L, false),
+            Arrays.asList(2L, Long.MIN_VALUE, true),
+            Arrays.asList(3L, null, true));
   }
 
   @Test
