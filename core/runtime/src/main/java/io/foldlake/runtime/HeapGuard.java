@@ -59,16 +59,23 @@ public final class HeapGuard {
    * wait for a task that reserves memory; a nested call on its own thread is part of it.
    */
   public static <T extends @Nullable Object> T callWithMemory(long peakBytes, Supplier<T> work) {
-    if (peakBytes < MIN_GUARDED_BYTES) {
-      return work.get();
-    }
-    NonBlocking.checkBlockingAllowed();
-    Runnable release = admission.reserveMemory(peakBytes);
+    Runnable release = reserveMemory(peakBytes);
     try {
       return work.get();
     } finally {
       release.run();
     }
+  }
+
+  /**
+   * Makes the reservation of {@link #callWithMemory}. The same thread runs the result to end it.
+   */
+  public static Runnable reserveMemory(long peakBytes) {
+    if (peakBytes < MIN_GUARDED_BYTES) {
+      return () -> {};
+    }
+    NonBlocking.checkBlockingAllowed();
+    return admission.reserveMemory(peakBytes);
   }
 
   /** As {@link #callWithMemory}, without a result. */

@@ -28,6 +28,7 @@ import io.foldlake.table.positions.PositionStore;
 import io.foldlake.table.prepare.BucketAssembler;
 import io.foldlake.table.prepare.ChunkOutput;
 import io.foldlake.table.prepare.ChunkPreparer;
+import io.foldlake.table.prepare.CommitFailureException;
 import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
@@ -35,6 +36,7 @@ import io.foldlake.table.prepare.MergedChunkPreparer;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
+import io.foldlake.table.read.KeyFailureException;
 import io.foldlake.table.read.PointLookup;
 import io.foldlake.table.read.Tombstones;
 import java.nio.ByteBuffer;
@@ -175,16 +177,20 @@ public final class TableEngine {
     }
     TableDefinition definition = internDefinition(base.definition());
     SortedChanges incoming = sortChanges(definition, rows);
-    if (definition.options().merge().rule() != MergeOptions.Rule.LAST_WRITE) {
-      Map<Integer, WriteMode> writeModes = new HashMap<>();
-      rows.forEach(batch -> writeModes.putAll(batch.writeModes()));
+    try {
+      if (definition.options().merge().rule() != MergeOptions.Rule.LAST_WRITE) {
+        Map<Integer, WriteMode> writeModes = new HashMap<>();
+        rows.forEach(batch -> writeModes.putAll(batch.writeModes()));
+        return new Chunk(
+            new MergedChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
+                .prepareChunk(base.snapshotId(), writeModes));
+      }
       return new Chunk(
-          new MergedChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
-              .prepareChunk(base.snapshotId(), writeModes));
+          new ChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
+              .prepareChunk(base.snapshotId()));
+    } catch (KeyFailureException e) {
+      throw new CommitFailureException(e, incoming);
     }
-    return new Chunk(
-        new ChunkPreparer(sliceStore, definition, base.epoch(), base.buckets(), incoming)
-            .prepareChunk(base.snapshotId()));
   }
 
   /**

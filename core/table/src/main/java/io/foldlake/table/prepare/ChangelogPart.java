@@ -1,6 +1,7 @@
 package io.foldlake.table.prepare;
 
 import io.foldlake.changelog.ChangelogWriter;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.HeapGuard;
 import io.foldlake.table.files.SizeLimits;
@@ -9,10 +10,14 @@ import io.foldlake.table.files.UploadQueue;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.read.FetchedRows;
+import io.foldlake.table.read.KeyFailureException;
 import io.foldlake.table.read.SliceMatches;
 import io.foldlake.table.read.SortedKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Resolves a range of a chunk's keys and writes its changes, holding a bounded size of old rows at
@@ -49,6 +54,9 @@ final class ChangelogPart {
 
   /** A size that the old rows of a step were found to reach, in spite of their estimate. */
   private long measuredBytes;
+
+  /** The first key of that step. */
+  private int measuredKey;
 
   ChangelogPart(
       SliceStore store,
@@ -120,14 +128,54 @@ final class ChangelogPart {
               Math.min(estimate.totalBytes() + limits.getBatchBytes(), limits.getChangelogBytes()));
       long copiedBytes = estimateCopiedBytes(allowedBytes, estimate.maxRowBytes(), repeatedCount);
       // The old and merged rows, and both images gathered, encoded and in the file.
-      HeapGuard.runWithMemory(
-          allowedBytes + copiedBytes + 3 * (allowedBytes + Math.max(newImageBytes, copiedBytes)),
-          () -> {
-            resolveSteps(toKey, matches, resolver, allowedBytes);
-            flushFile();
-            uploads.awaitUploads();
-          });
+      long peakBytes =
+          allowedBytes + copiedBytes + 3 * (allowedBytes + Math.max(newImageBytes, copiedBytes));
+      Runnable release;
+      try {
+        release = HeapGuard.reserveMemory(peakBytes);
+      } catch (FoldlakeException e) {
+        throw attributeRefusal(e, toKey, matches);
+      }
+      try {
+        resolveSteps(toKey, matches, resolver, allowedBytes);
+        flushFile();
+        uploads.awaitUploads();
+      } finally {
+        release.run();
+      }
     }
+  }
+
+  /**
+   * Attributes a refused reservation to the keys whose rows have at least half the size of the
+   * largest key's, if that exceeds a batch.
+   */
+  private FoldlakeException attributeRefusal(
+      FoldlakeException refusal, int toKey, List<SliceMatches> matches) {
+    long[] keyBytes = new long[toKey];
+    for (int key = nextKey; key < toKey; key++) {
+      keyBytes[key] =
+          incoming.rows().rows().getSizeBytes(keys.groupStarts()[key], keys.groupStarts()[key + 1]);
+    }
+    for (SliceMatches match : matches) {
+      long rowBytes = FetchedRows.estimateRowBytes(schema, match.slice());
+      Arrays.stream(match.keyIndexes())
+          .filter(key -> key >= nextKey && key < toKey)
+          .forEach(key -> keyBytes[key] += rowBytes);
+    }
+    // Only a step of one key measures more than this, so it is the exact size of that key's row.
+    if (measuredBytes > store.getLimits().getChangelogBytes() && measuredKey == nextKey) {
+      keyBytes[nextKey] += measuredBytes;
+    }
+    long maxBytes = Arrays.stream(keyBytes).max().orElseThrow();
+    if (maxBytes <= store.getLimits().getBatchBytes()) {
+      return refusal;
+    }
+    BitSet largeKeys = new BitSet();
+    IntStream.range(nextKey, toKey)
+        .filter(key -> 2 * keyBytes[key] >= maxBytes)
+        .forEach(largeKeys::set);
+    return new KeyFailureException(refusal, largeKeys);
   }
 
   /** Stops early once the file exceeds {@code allowedBytes} of old rows, or a step needs more. */
@@ -152,6 +200,7 @@ final class ChangelogPart {
             store, schema, matches, nextKey, endKey, Math.min(allowedBytes, maxBytes));
     if (oldRows == null ? allowedBytes < maxBytes : oldRows.sizeBytes() > allowedBytes) {
       measuredBytes = oldRows == null ? maxBytes : oldRows.sizeBytes();
+      measuredKey = nextKey;
       return false;
     }
     int stepChangeCount = oldRows == null ? STEP_TOO_LARGE : resolver.resolveKeys(oldRows, writer);

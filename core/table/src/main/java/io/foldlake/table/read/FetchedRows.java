@@ -2,6 +2,7 @@ package io.foldlake.table.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.table.files.ParallelLoop;
@@ -62,7 +63,7 @@ public record FetchedRows(
   }
 
   /** Columns that were added after the slice was written take memory too. */
-  private static long estimateRowBytes(TableSchema schema, Slice slice) {
+  public static long estimateRowBytes(TableSchema schema, Slice slice) {
     return Math.max(
         (long) Integer.BYTES * schema.columns().size(),
         Math.ceilDiv(slice.decodedBytes(), slice.rowCount()));
@@ -118,7 +119,12 @@ public record FetchedRows(
     Consumer<Read> reader =
         read -> {
           if (sizeBytes.get() <= byteLimit) {
-            RowBatch rows = readRows(store, schema, read);
+            RowBatch rows;
+            try {
+              rows = readRows(store, schema, read);
+            } catch (FoldlakeException e) {
+              throw KeyFailureException.createForFile(e, read.matches().slice().file(), allMatches);
+            }
             sources[read.sourceIndex()] = rows;
             sizeBytes.addAndGet(rows.getSizeBytes());
           }

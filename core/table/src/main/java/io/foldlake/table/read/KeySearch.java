@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.KeyColumn;
 import io.foldlake.format.LongColumn;
@@ -42,13 +43,21 @@ public final class KeySearch {
   private final int[] foundKeyIndexes;
   private final int[] foundRows;
   private final List<SliceMatches> matches = new ArrayList<>();
+  private final SearchFailures failures;
   private @Nullable List<SliceMatches> tombstoneMatches;
   private int pendingCount;
   private boolean hasPrefetched;
 
   /** Prepares a search for the keys {@code [from, to)}. */
   private KeySearch(
-      SliceStore store, TableSchema schema, KeyColumn keys, long[] hashes, int from, int to) {
+      SliceStore store,
+      TableSchema schema,
+      KeyColumn keys,
+      long[] hashes,
+      int from,
+      int to,
+      SearchFailures failures) {
+    this.failures = failures;
     this.store = store;
     this.schema = schema;
     this.keys = keys;
@@ -64,7 +73,10 @@ public final class KeySearch {
     }
   }
 
-  /** Returns the current rows of {@code keys}, for each bucket that occurs in them. */
+  /**
+   * Returns the current rows of {@code keys}, for each bucket that occurs in them. Throws {@link
+   * KeyFailureException}.
+   */
   public static List<List<SliceMatches>> findRows(
       SliceStore store, TableSchema schema, SortedKeys keys, IntFunction<BucketState> buckets) {
     return findRows(store, schema, keys, buckets, null);
@@ -85,6 +97,7 @@ public final class KeySearch {
     }
     List<List<SliceMatches>> matches =
         new ArrayList<>(Collections.nCopies(states.size(), List.of()));
+    SearchFailures failures = new SearchFailures();
     ParallelLoop.runIterations(
         store.getScheduler(),
         states.size(),
@@ -96,11 +109,13 @@ public final class KeySearch {
                   keys.keys(),
                   keys.hashes(),
                   keys.bucketStarts()[index],
-                  keys.bucketStarts()[index + 1]);
+                  keys.bucketStarts()[index + 1],
+                  failures);
           search.tombstoneMatches = sharedTombstones;
           search.searchRuns(states.get(index).runs());
           matches.set(index, search.matches);
         });
+    failures.throwFailure();
     return matches;
   }
 
@@ -110,8 +125,11 @@ public final class KeySearch {
    */
   public static boolean[] findStoredKeys(
       SliceStore store, TableSchema schema, KeyColumn keys, List<SortedRun> runs) {
-    KeySearch search = new KeySearch(store, schema, keys, keys.computeHashes(), 0, keys.rowCount());
+    KeySearch search =
+        new KeySearch(
+            store, schema, keys, keys.computeHashes(), 0, keys.rowCount(), new SearchFailures());
     search.searchRuns(runs);
+    search.failures.throwFailure();
     return search.isFound;
   }
 
@@ -200,10 +218,24 @@ public final class KeySearch {
       return foundCount;
     }
     DataFile file = store.findOpenFile(slice.file());
-    if (file == null) {
+    if (file == null && !failures.hasError(slice.file())) {
       prefetchRuns(runs.subList(0, runIndex + 1));
-      file = store.openFile(slice.file());
     }
+    if (!failures.hasError(slice.file())) {
+      try {
+        return searchFile(file == null ? store.openFile(slice.file()) : file, slice, from, to);
+      } catch (FoldlakeException e) {
+        failures.recordError(slice.file(), e);
+      }
+    }
+    // The keys count as found, since no older run can decide them.
+    int[] failedKeyIndexes = Arrays.copyOfRange(pendingKeyIndexes, from, to);
+    Arrays.stream(failedKeyIndexes).forEach(key -> isFound[key - firstKeyIndex] = true);
+    failures.addKeys(slice.file(), failedKeyIndexes);
+    return failedKeyIndexes.length;
+  }
+
+  private int searchFile(DataFile file, Slice slice, int from, int to) {
     int foundCount = findKeysInFile(file, slice, from, to, foundKeyIndexes, foundRows);
     long[] tombstoneFlags = null;
     if (foundCount > 0 && slice.tombstoneCount() > 0) {
@@ -308,15 +340,21 @@ public final class KeySearch {
         int to = KeyBounds.findRangeEnd(slice, keys, pendingKeyIndexes, from, pendingCount);
         if (from < to
             && store.findResidentFile(schema, slice) == null
-            && store.findOpenFile(slice.file()) == null) {
-          probes.add(() ->
+            && store.findOpenFile(slice.file()) == null
+            && !failures.hasError(slice.file())) {
+          probes.add(() -> {
+            try {
               findKeysInFile(
                   store.openFile(slice.file()),
                   slice,
                   from,
                   to,
                   new int[to - from],
-                  new int[to - from]));
+                  new int[to - from]);
+            } catch (FoldlakeException e) {
+              failures.recordError(slice.file(), e);
+            }
+          });
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.foldlake.table.read;
 
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Column;
 import io.foldlake.format.LongColumn;
 import io.foldlake.format.RowBatch;
@@ -41,15 +42,20 @@ public final class Tombstones {
       Slice slice = matches.slice();
       int[] rows = Arrays.stream(matches.rows()).map(row -> slice.firstRow() + row).toArray();
       ResidentFile resident = matches.resident();
-      RowBatch versions =
-          resident != null
-              ? resident
-                  .getRows()
-                  .selectColumns(List.of(versionIndex))
-                  .selectRows(rows, 0, rows.length)
-              : store
-                  .openFile(slice.file())
-                  .gatherRows(List.of(schema.columns().get(versionIndex)), rows, 0, rows.length);
+      RowBatch versions;
+      try {
+        versions =
+            resident != null
+                ? resident
+                    .getRows()
+                    .selectColumns(List.of(versionIndex))
+                    .selectRows(rows, 0, rows.length)
+                : store
+                    .openFile(slice.file())
+                    .gatherRows(List.of(schema.columns().get(versionIndex)), rows, 0, rows.length);
+      } catch (FoldlakeException e) {
+        throw KeyFailureException.createForFile(e, slice.file(), tombstones);
+      }
       var column = (LongColumn) versions.columns().getFirst();
       for (int index = 0; index < rows.length; index++) {
         found.keys().set(matches.keyIndexes()[index], !column.isNull(index));

@@ -13,6 +13,7 @@ import io.foldlake.server.ServerCounters;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
+import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.MergeOptions;
@@ -21,9 +22,12 @@ import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.prepare.CommitRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -85,6 +89,12 @@ final class Committer {
   private boolean areOwnersChosen;
   private boolean hasBacklog;
   private boolean isTermCopied;
+
+  /**
+   * Whether the next group omits new arrivals, which can be retries of the commits that failed the
+   * last attempt.
+   */
+  private boolean shouldDeferArrivals;
 
   /** The table's rename count when the names of the pending commits were last checked. */
   private long checkedRenameCount;
@@ -486,7 +496,10 @@ final class Committer {
 
   private void runGroupAttempt(Snapshot head) {
     long closeNanos = scheduler.getNanoTime();
-    pendingCommits.addAll(queue.takeArrivals(closeNanos));
+    if (!shouldDeferArrivals) {
+      pendingCommits.addAll(queue.takeArrivals(closeNanos));
+    }
+    shouldDeferArrivals = false;
     refuseCommitsToFormerNames();
     long largeCommitBytes =
         head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
@@ -572,15 +585,7 @@ final class Committer {
       isolateOrRefuseCommit(commits, e);
       return;
     } catch (FoldlakeException e) {
-      ErrorCode code =
-          e.getCode() == ErrorCode.BACKPRESSURE
-              ? ErrorCode.BACKPRESSURE
-              : ErrorCode.TEMPORARILY_REFUSED;
-      commits.forEach(commit ->
-          commit.failCommit(
-              code,
-              "table=%s could not write the commit: %s"
-                  .formatted(table.tableName(), e.getDetail())));
+      commits.forEach(commit -> commit.failWrite(table.tableName(), e.getCode(), e.getDetail()));
       retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
       return;
     }
@@ -624,8 +629,42 @@ final class Committer {
   }
 
   /**
+   * Fails the commits that {@code failures} name, and their writers' later ones. The others stay
+   * pending, until the backpressure timeout if further attempts fail too.
+   */
+  private void failCommits(
+      List<PendingCommit> commits, List<OwnerProtocol.CommitFailure> failures) {
+    Map<Integer, OwnerProtocol.CommitFailure> failuresByIndex = new HashMap<>();
+    failures.forEach(failure ->
+        Arrays.stream(failure.commitIndexes())
+            .forEach(index -> failuresByIndex.put(index, failure)));
+    Map<String, OwnerProtocol.CommitFailure> failuresByWriter = new HashMap<>();
+    for (int index = 0; index < commits.size(); index++) {
+      PendingCommit commit = commits.get(index);
+      String writerId = commit.getDescriptor().writerId();
+      OwnerProtocol.CommitFailure failure =
+          failuresByIndex.getOrDefault(index, failuresByWriter.get(writerId));
+      if (failure == null) {
+        commit.recordDelay(
+            table.tableName(),
+            scheduler.getNanoTime(),
+            "other commits of its group failed: " + failures.getFirst().detail());
+      } else {
+        commit.failWrite(table.tableName(), failure.code(), failure.detail());
+        if (writerId != null) {
+          failuresByWriter.put(writerId, failure);
+        }
+      }
+    }
+    shouldDeferArrivals = !commits.stream().allMatch(PendingCommit::isResolved);
+    if (!shouldDeferArrivals) {
+      retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
+    }
+  }
+
+  /**
    * Writes the manifest of prepared commits. Returns null if there is nothing to publish, or a
-   * commit was lost.
+   * commit was lost or failed.
    */
   private SnapshotLog.@Nullable WrittenSnapshot writeSnapshot(
       Snapshot head, CommitGroup group, PrepareRound.Result result) {
@@ -634,6 +673,10 @@ final class Committer {
       refuseCommits(
           commit -> lostStageIds.contains(commit.getDescriptor().stageId()),
           "an owner could not fetch its rows from the gateway");
+      return null;
+    }
+    if (!result.failures().isEmpty()) {
+      failCommits(group.getCommits(), result.failures());
       return null;
     }
     if (group.getCommits().isEmpty() && result.buckets().isEmpty()) {

@@ -79,7 +79,7 @@ final class LargeCommit {
     List<Long> lost = Futures.join(lostStageIds);
     return lost.isEmpty()
         ? runRound(base, true, isStopping)
-        : new PrepareRound.Result(List.of(), List.of(), lost, null);
+        : new PrepareRound.Result(List.of(), List.of(), lost, List.of(), null);
   }
 
   private List<Long> runEarlyRounds(Supplier<Snapshot> head) {

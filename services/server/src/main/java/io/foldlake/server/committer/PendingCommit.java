@@ -114,6 +114,15 @@ final class PendingCommit {
             descriptor.stageId(), null, canHaveManifest ? ErrorCode.COMMIT_UNKNOWN : code, detail));
   }
 
+  /** Fails the commit with a retryable code, after an error in its prepare or its manifest. */
+  void failWrite(String tableName, ErrorCode causeCode, String causeDetail) {
+    failCommit(
+        causeCode == ErrorCode.BACKPRESSURE
+            ? ErrorCode.BACKPRESSURE
+            : ErrorCode.TEMPORARILY_REFUSED,
+        "table=%s could not write the commit: %s".formatted(tableName, causeDetail));
+  }
+
   void failSequence(String tableName, ErrorCode code, String reason) {
     failCommit(
         code,

@@ -67,13 +67,14 @@ final class PrepareRound {
   /** The unanswered calls whose buckets were given to other workers. */
   private final List<OwnerCall> replacedCalls = new ArrayList<>();
 
-  /** The combined results of the owners, or the commits whose rows are lost. */
+  /** The combined results of the owners, or the commits that failed or whose rows are lost. */
   record Result(
       List<BucketDelta> buckets,
       List<ChangelogFile> changelogFiles,
       List<Long> lostStageIds,
+      List<OwnerProtocol.CommitFailure> failures,
       @Nullable OwnerTimes slowestOwner) {
-    static final Result EMPTY = new Result(List.of(), List.of(), List.of(), null);
+    static final Result EMPTY = new Result(List.of(), List.of(), List.of(), List.of(), null);
   }
 
   record OwnerTimes(String nodeId, OwnerProtocol.StageTimes times) {}
@@ -106,6 +107,11 @@ final class PrepareRound {
       this.requestId = requestId;
       this.reassignmentCount = reassignmentCount;
       this.response = response;
+    }
+
+    /** Requires a completed {@code response}. */
+    boolean hasError() {
+      return response.isCompletedExceptionally() || response.resultNow().failure() != null;
     }
   }
 
@@ -159,13 +165,21 @@ final class PrepareRound {
           if (response.isGatewayUnreachable() && repeatOnAnotherWorker(call)) {
             continue;
           }
+          OwnerProtocol.CommitFailure failure = response.failure();
+          if (failure != null) {
+            logFailure(call, failure.detail());
+            if (!repeatAfterError(call, failure.code())) {
+              finishedCalls.add(call);
+            }
+            continue;
+          }
           delays.addOwner(
               call.nodeId,
               context.scheduler().getNanoTime() - call.startNanos,
               response.times(),
               response.fetchMicrosByGateway());
           if (!response.lostStageIds().isEmpty()) {
-            return new Result(List.of(), List.of(), response.lostStageIds(), null);
+            return new Result(List.of(), List.of(), response.lostStageIds(), List.of(), null);
           }
 
           OwnerProtocol.Refusal refusal = response.refusal();
@@ -183,6 +197,13 @@ final class PrepareRound {
         }
       }
     }
+    List<OwnerProtocol.CommitFailure> failures =
+        finishedCalls.stream()
+            .flatMap(call -> Stream.ofNullable(call.response.resultNow().failure()))
+            .toList();
+    if (!failures.isEmpty()) {
+      return new Result(List.of(), List.of(), List.of(), failures, null);
+    }
     assignment.recordDelays(delays);
     chargeFailedOwners();
     List<BucketDelta> deltas = new ArrayList<>();
@@ -198,7 +219,12 @@ final class PrepareRound {
         deltas,
         changelogFiles,
         List.of(),
+        List.of(),
         last == null ? null : new OwnerTimes(last.nodeId, last.response.resultNow().times()));
+  }
+
+  private boolean repeatAfterError(OwnerCall call, ErrorCode code) {
+    return code != ErrorCode.BACKPRESSURE && repeatOnAnotherWorker(call);
   }
 
   /** Returns whether a worker was asked. The assignment is unchanged. */
@@ -217,7 +243,7 @@ final class PrepareRound {
     List<String> unconnectedIds = new ArrayList<>();
     for (OwnerCall call : finishedCalls) {
       OwnerCall failed = call.failedCall;
-      if (failed != null && failed.response.isCompletedExceptionally()) {
+      if (failed != null && failed.hasError()) {
         assignment.excludeWorker(failed.nodeId);
         assignment.updateAssignment(base);
       } else if (failed != null) {
@@ -236,7 +262,7 @@ final class PrepareRound {
     for (OwnerCall call : List.copyOf(replacedCalls)) {
       if (call.response.isDone()
           && replacedCalls.remove(call)
-          && !call.response.isCompletedExceptionally()
+          && !call.hasError()
           && call.response.resultNow().lostStageIds().isEmpty()) {
         // The buckets of a replacement are a subset of those of the call that it replaces.
         Predicate<OwnerCall> isReplacement =
@@ -286,16 +312,20 @@ final class PrepareRound {
         >= LARGE_OWNER_ROW_COUNT;
   }
 
-  private void reassignBuckets(OwnerCall call, Throwable failure) {
-    calls.remove(call);
+  private void logFailure(OwnerCall call, @Nullable String message) {
     LOG.info(
         "owner={} did not prepare snapshotId={} of table={}: {}",
         call.nodeId,
         base.getSnapshotId() + 1,
         state.tableName(),
-        failure.getMessage());
+        message);
+  }
+
+  private void reassignBuckets(OwnerCall call, Throwable failure) {
+    calls.remove(call);
+    logFailure(call, failure.getMessage());
     if (failure instanceof FoldlakeException refusal) {
-      if (refusal.getCode() == ErrorCode.BACKPRESSURE || !repeatOnAnotherWorker(call)) {
+      if (!repeatAfterError(call, refusal.getCode())) {
         throw refusal;
       }
       return;

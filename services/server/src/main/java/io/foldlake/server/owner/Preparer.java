@@ -21,6 +21,7 @@ import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketDelta;
 import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.WriteMode;
+import io.foldlake.table.prepare.CommitFailureException;
 import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import java.time.Duration;
@@ -80,6 +81,7 @@ final class Preparer {
               stageIds,
               isGatewayUnreachable,
               null,
+              null,
               OwnerProtocol.StageTimes.NONE,
               Map.of());
     }
@@ -125,6 +127,17 @@ final class Preparer {
           List.of(),
           false,
           new OwnerProtocol.Refusal(e.getCommitIndex(), e.getCode(), e.getDetail()),
+          null,
+          OwnerProtocol.StageTimes.NONE,
+          Map.of());
+    } catch (CommitFailureException e) {
+      return new OwnerProtocol.PrepareResponse(
+          List.of(),
+          List.of(),
+          List.of(),
+          false,
+          null,
+          new OwnerProtocol.CommitFailure(e.getCommitIndexes(), e.getCode(), e.getDetail()),
           OwnerProtocol.StageTimes.NONE,
           Map.of());
     }
@@ -139,6 +152,7 @@ final class Preparer {
         result.changelogFiles(),
         List.of(),
         false,
+        null,
         null,
         timer.finishStages(),
         timer.getFetchMicrosByGateway());

@@ -76,7 +76,7 @@ public final class OwnerProtocol {
   public record LargeCommitRound(long preparationId, boolean isLast) {}
 
   /**
-   * The owner's result, which is empty if any commit could not be fetched or was refused.
+   * The owner's result, which is empty if any commit could not be fetched, was refused or failed.
    *
    * @param isGatewayUnreachable whether a commit was lost because this owner could not reach its
    *     gateway, which is not suspected
@@ -87,6 +87,7 @@ public final class OwnerProtocol {
       List<Long> lostStageIds,
       boolean isGatewayUnreachable,
       @Nullable Refusal refusal,
+      @Nullable CommitFailure failure,
       StageTimes times,
       Map<String, Long> fetchMicrosByGateway) {}
 
@@ -103,6 +104,9 @@ public final class OwnerProtocol {
 
   /** A commit that the merge rule cannot apply; see {@code CommitRefusedException}. */
   public record Refusal(int commitIndex, ErrorCode code, String detail) {}
+
+  /** An error that only some commits cause; see {@code CommitFailureException}. */
+  public record CommitFailure(int[] commitIndexes, ErrorCode code, String detail) {}
 
   /** Asks whether a prepare request is still being served. */
   public record ProbeRequest(long requestId) {}

@@ -23,7 +23,7 @@ class RoundTimerTest {
     runRound(
         tableId,
         new PrepareRound.Result(
-            List.of(), List.of(), List.of(), new PrepareRound.OwnerTimes("n7", times)),
+            List.of(), List.of(), List.of(), List.of(), new PrepareRound.OwnerTimes("n7", times)),
         stageMillis[0] + stageMillis[1] + stageMillis[2] + stageMillis[3],
         stageMillis[4],
         stageMillis[5]);

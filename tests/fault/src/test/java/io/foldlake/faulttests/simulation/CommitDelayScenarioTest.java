@@ -120,9 +120,6 @@ class CommitDelayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K18: an unreadable file fails its whole group",
-      withExceptions = AssertionError.class)
   void publishesACommitWhoseGroupHasOneThatNeedsAnUnreadableFile() {
     List<Boolean> outcomes = new ArrayList<>();
     runScenario(

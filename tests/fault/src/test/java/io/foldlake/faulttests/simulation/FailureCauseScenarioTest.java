@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +57,58 @@ class FailureCauseScenarioTest {
 
           scenario.sleepSeconds(1);
           assertThat(readOwners(scenario)).doesNotContain(owner);
+        });
+  }
+
+  /** Each failed attempt takes 6 s, and further commits that need the file arrive during it. */
+  @Test
+  void publishesOtherCommitsWhileThoseThatNeedAnUnreadableFileKeepArriving() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(putRange(0, 20, "a"));
+          scenario.cluster.cutPower();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().startsWith("read")
+                && call.arguments[0].toString().endsWith(".parquet")) {
+              call.node.getProcess().sleep(Duration.ofSeconds(3));
+              throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no holder answers");
+            }
+            return call.invokeMethod();
+          });
+          scenario.cluster.awaitStart();
+          scenario.sleepSeconds(30);
+          SimulatedNode committer = scenario.findCommitter();
+          List<CompletableFuture<CommitResult>> results = new ArrayList<>();
+          for (int second = 0; second < 20; second++) {
+            List<History.Operation> rows = List.of(put(second, "b"));
+            var _ =
+                scenario.callTable(
+                    committer, table -> Scenario.TABLE.submitCommit(table, null, 0, rows));
+            if (second == 2) {
+              results.addAll(
+                  scenario.callTable(
+                      committer,
+                      table ->
+                          List.of(
+                              Scenario.TABLE.submitCommit(
+                                  table, "first", 1, List.of(put(1000, "b"))),
+                              Scenario.TABLE.submitCommit(table, "first", 2, List.of(put(1, "b"))),
+                              Scenario.TABLE.submitCommit(
+                                  table, "first", 3, List.of(put(1001, "b"))),
+                              Scenario.TABLE.submitCommit(
+                                  table, "second", 1, List.of(put(1002, "b"))))));
+            }
+            scenario.sleepSeconds(1);
+          }
+          assertThat(Futures.join(results.get(0)).snapshotId())
+              .isEqualTo(Futures.join(results.get(3)).snapshotId());
+          results
+              .subList(1, 3)
+              .forEach(result ->
+                  Scenario.assertFailure(
+                      ErrorCode.TEMPORARILY_REFUSED, () -> Futures.join(result)));
+          scenario.sleepSeconds(20);
         });
   }
 
