@@ -17,7 +17,9 @@ the same step as the change. `admin` on the table overrides the owner, and can a
 
 **Cost.** Jobs that shared a consumer between token names are refused. A consumer from an earlier release is unprotected until its next update.
 
-**Open (K26).** A reader can renew a pin without limit, and so keep files until the disks are full. Not attempted.
+**Open (K26).** A reader can renew a pin without limit, and so keep files until the disks are full. The expected failure bounds a pin by `consumer_max_lag`. That was not built, since any
+bound breaks a released promise: a pin "can be renewed", and a Flink job relies on it for as long as its scan takes. A bound on one pin would not help either,
+because a second name can pin the same snapshot. An operator ends the pins by revoking the token.
 
 **Tests.** `AccessControlTest.letsOnlyItsTokenNameOrAnAdministratorChangeAConsumerOrPin`; expected to fail:
 `UnboundedRetentionScenarioTest.limitsARenewedPinByConsumerMaxLag`.

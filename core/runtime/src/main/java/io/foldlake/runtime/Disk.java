@@ -1,7 +1,9 @@
 package io.foldlake.runtime;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -31,6 +33,15 @@ public interface Disk {
   }
 
   InputFile openFile(String path) throws IOException;
+
+  /**
+   * Returns how many files one cache may keep open, which leaves most descriptors to other uses.
+   */
+  default long getMaxCachedFileCount() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount()
+        / 8;
+  }
 
   /** Opens a file for small reads at random offsets, which read-ahead would only slow down. */
   default InputFile openRandomAccessFile(String path) throws IOException {

@@ -48,7 +48,7 @@ final class LocalObjects {
   private final Disk disk;
   private final Listeners listeners;
   private final TransferBuffers buffers = new TransferBuffers();
-  private final OpenFileCache openFiles = new OpenFileCache();
+  private final OpenFileCache openFiles;
   private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
 
   /** The most recently deleted names, oldest first. Guarded by itself. */
@@ -61,6 +61,7 @@ final class LocalObjects {
   /** Recovers the copies on {@code disk}. */
   LocalObjects(Scheduler scheduler, Disk disk, Listeners listeners) {
     this.disk = disk;
+    openFiles = new OpenFileCache(disk);
     this.listeners = listeners;
     files = new ObjectFiles(disk, buffers, scheduler.generateRandomLong());
     try {

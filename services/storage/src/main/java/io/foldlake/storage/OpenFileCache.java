@@ -1,8 +1,7 @@
 package io.foldlake.storage;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.foldlake.runtime.Disk;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class OpenFileCache {
-  /** Leaves most of the process's descriptors to sockets, uploads and the coordinator's log. */
-  private static final long MAX_FILE_COUNT =
-      Math.min(
-          1024,
-          ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-                  .getMaxFileDescriptorCount()
-              / 8);
+  private static final int MAX_FILE_COUNT = 1024;
+
+  private final long maxFileCount;
+
+  OpenFileCache(Disk disk) {
+    maxFileCount = Math.min(MAX_FILE_COUNT, disk.getMaxCachedFileCount());
+  }
 
   interface ReaderFactory {
     ObjectFileReader openReader(String name) throws IOException;
@@ -50,7 +49,7 @@ final class OpenFileCache {
       if (invalidationCount == initialInvalidationCount
           && readers.putIfAbsent(name, reader) == null) {
         reader.addReference();
-        if (readers.size() > MAX_FILE_COUNT) {
+        if (readers.size() > maxFileCount) {
           evicted = readers.pollFirstEntry().getValue();
         }
       }

@@ -52,6 +52,7 @@ final class RowFileCache {
   private final HeldBlocks heldBlocks;
   private final RowFileDirectory files;
   private final long startNanos;
+  private final long maxFileCount;
   private final LinkedHashSet<Entry> requestedEntries = new LinkedHashSet<>();
   private final LinkedHashSet<Entry> builtEntries = new LinkedHashSet<>();
   private final LongAdder hitCount = new LongAdder();
@@ -181,6 +182,7 @@ final class RowFileCache {
     this.scheduler = scheduler;
     heldBlocks = new HeldBlocks(disk, pages.getCapacityBytes() / 4);
     files = new RowFileDirectory(disk);
+    maxFileCount = Math.min(MAX_FILE_COUNT, disk.getMaxCachedFileCount());
     startNanos = scheduler.getNanoTime();
     if (files.hasUnclaimedFiles()) {
       isSweepScheduled = true;
@@ -218,7 +220,7 @@ final class RowFileCache {
   private void buildEntry(Entry entry) {
     boolean isBelowFileLimit;
     synchronized (this) {
-      isBelowFileLimit = builtEntries.size() < MAX_FILE_COUNT;
+      isBelowFileLimit = builtEntries.size() < maxFileCount;
     }
     if (readSpareBytes(1.1) <= entry.store.directory.decodedSizeBytes()) {
       files.deleteUnclaimedFiles();
@@ -283,7 +285,10 @@ final class RowFileCache {
     if (entry.file != null) {
       return false;
     }
-    if (file == null || entry.isReleased || !pages.pinBytes(file.index.getSizeBytes())) {
+    if (file == null
+        || entry.isReleased
+        || builtEntries.size() >= maxFileCount
+        || !pages.pinBytes(file.index.getSizeBytes())) {
       entry.removeFile();
       return false;
     }
@@ -339,7 +344,7 @@ final class RowFileCache {
   }
 
   private boolean isNearFileLimit() {
-    return builtEntries.size() > MAX_FILE_COUNT - MAX_FILE_COUNT / 32;
+    return builtEntries.size() > maxFileCount - maxFileCount / 32;
   }
 
   /** Returns the emptiest volume's free bytes above {@code reserveFactor} times its reserve. */

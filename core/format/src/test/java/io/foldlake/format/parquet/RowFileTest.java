@@ -43,6 +43,7 @@ class RowFileTest {
   private final MemoryFile stored = new MemoryFile(SHIPMENTS);
   private Path directory = Path.of("");
   private long freeBytes = 1L << 40;
+  private long maxCachedFileCount = Long.MAX_VALUE;
 
   @BeforeEach
   void setDirectory(@TempDir Path temporaryDirectory) {
@@ -62,6 +63,7 @@ class RowFileTest {
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "getFreeBytes" -> freeBytes;
+                      case "getMaxCachedFileCount" -> maxCachedFileCount;
                       case "selectVolume" -> proxy;
                       default -> method.invoke(disk, arguments);
                     });
@@ -161,6 +163,16 @@ class RowFileTest {
     return IntStream.range(0, column.rowCount())
         .mapToObj(row -> RandomTable.getBits(column, row))
         .toList();
+  }
+
+  @Test
+  void keepsNoMoreFilesThanItsShareOfTheDescriptors() {
+    maxCachedFileCount = 1;
+    PageCache cache = createCache();
+    var expectedRows = readRows(openCopiedFile(cache));
+    long fileBytes = cache.getCounters().get("row_file_bytes");
+    assertThat(readRows(openCopiedFile(cache))).isEqualTo(expectedRows);
+    assertThat(cache.getCounters().get("row_file_bytes")).isPositive().isEqualTo(fileBytes);
   }
 
   @Test
