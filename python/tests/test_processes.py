@@ -121,3 +121,41 @@ table.upsert_rows(ROWS)
 buffer = Buffer()
 """)
     assert totals.get_row(1)["total"] == 2
+
+
+def test_publishes_no_interrupted_commit(run_program, totals):
+    output = run_program("""
+import threading
+is_interrupted = threading.Event()
+
+def split_batches(rows):
+    global sender
+    sender = threading.current_thread()
+    yield from rows.to_batches()
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+    is_interrupted.wait()
+
+foldlake.writer.split_batches = split_batches
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    table.upsert_rows(ROWS)
+except KeyboardInterrupt:
+    is_interrupted.set()
+    sender.join()
+    print("interrupted")
+""")
+    assert (output, totals.get_row(1)) == ("interrupted\n", None)
+
+
+def test_forks_during_a_health_check(run_program, totals):
+    output = run_program("""
+import socket, threading
+server = socket.create_server(("127.0.0.1", 0))
+threading.Thread(target=table.pool.check_health, args=[f"grpc://127.0.0.1:{server.getsockname()[1]}"]).start()
+connection = server.accept()[0]
+server.close()
+threading.Timer(0.5, connection.close).start()
+run_children(lambda: table.upsert_rows(ROWS))
+""")
+    assert output == ""
+    assert totals.get_row(1)["total"] == 3

@@ -164,7 +164,9 @@ class GatewayPool:
     def _request_hint(
         self, name: str, body: bytes, endpoint: str, ping_timeout_seconds: int
     ) -> dict[str, Any]:
-        with self.use_connection(endpoint, ping_timeout_seconds) as connection:
+        with self._connections.use_connection(
+            endpoint, ping_timeout_seconds, has_deadline=True
+        ) as connection:
             results = list(connection.do_action(flight.Action(name, body), _HINT_OPTIONS))
         reply: dict[str, Any] = json.loads(results[0].body.to_pybytes())
         return reply

@@ -6,6 +6,7 @@ import json
 import os
 import threading
 import uuid
+from concurrent.futures import CancelledError
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -139,11 +140,20 @@ class Writer:
             schema_snapshot_id=self.schema_version.snapshot_id,
         )
 
+        has_call_ended = threading.Event()
+
+        def check_call() -> None:
+            """End an attempt, which has a thread of its own, after an exception such as KeyboardInterrupt."""
+            if has_call_ended.is_set():
+                raise CancelledError
+
         def run_attempt(connection: flight.FlightClient) -> CommitResult:
             writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
             with writer:
                 for batch in batches:
+                    check_call()
                     writer.write_batch(batch)
+                check_call()
                 writer.write_metadata(pa.py_buffer(marker))
                 writer.done_writing()
                 reply = replies.read()
@@ -151,4 +161,7 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        return self._table.pool.run_request(run_attempt, has_effect=True)
+        try:
+            return self._table.pool.run_request(run_attempt, has_effect=True)
+        finally:
+            has_call_ended.set()
