@@ -148,10 +148,11 @@ final class RatisServer implements AutoCloseable {
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // A commit-index entry would add a second fsync to each write.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+    // It also bounds one entry. The state of a recovered table has up to 4.2 MB.
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("5MB"));
     RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
         properties, SizeInBytes.valueOf("1MB"));
-    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("2049KB"));
+    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5121KB"));
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("2MB"));
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);

@@ -8,12 +8,15 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ReplicatedLog;
+import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TestNetwork;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,47 @@ class RatisGroupTest {
       group.addresses.forEach(group::startMember);
       group.assertNoCommitLost();
       group.commitSnapshots(1);
+    }
+  }
+
+  @Test
+  void importsTheLargestTableState() {
+    SortedMap<String, TableState.ConsumerPosition> consumers = new TreeMap<>();
+    SortedMap<String, Long> tags = new TreeMap<>();
+    for (int index = 0; index < 1000; index++) {
+      String name = Character.toString(0x20000 + index).repeat(255);
+      consumers.put(name, new TableState.ConsumerPosition(0, 0, 0, false, name));
+      tags.put(name, 0L);
+    }
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group
+          .getClient()
+          .importTable(
+              new TableState(
+                  "00000000000000ab",
+                  "large",
+                  new byte[1 << 20],
+                  0,
+                  null,
+                  0,
+                  0,
+                  null,
+                  0,
+                  0,
+                  0,
+                  0,
+                  consumers,
+                  tags,
+                  0,
+                  0,
+                  0,
+                  0,
+                  List.of(),
+                  null));
+      group.stopAllMembers();
+      group.addresses.forEach(group::startMember);
+      group.awaitRecovery();
+      assertThat(group.getClient().getTableByName("large").tags()).isEqualTo(tags);
     }
   }
 
