@@ -1,5 +1,6 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.Bytes;
 import io.foldlake.format.RangeReader;
@@ -250,5 +251,15 @@ final class BlockStore {
     pageSection.evictSection();
     filterSection.evictSection();
     indexSection.evictSection();
+  }
+
+  /** Returns whether the store lacks the file, whatever is cached. */
+  boolean isFileUnavailable() {
+    try {
+      var _ = reader.readRange(0, 1);
+      return false;
+    } catch (FoldlakeException e) {
+      return e.getCode() == ErrorCode.DATA_UNAVAILABLE;
+    }
   }
 }

@@ -38,6 +38,7 @@ final class RowFileCache {
   private static final Duration UNCLAIMED_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofMinutes(1);
   private static final int HELD_SWEEP_COUNT = 3;
   private static final int MAX_BUILDER_COUNT = 2;
   private static final int MAX_FILE_COUNT = 8192;
@@ -62,6 +63,7 @@ final class RowFileCache {
   private int builderCount;
 
   private boolean isSweepScheduled;
+  private boolean isSourceCheckScheduled;
 
   /** The state of one data file, guarded by the cache. */
   final class Entry {
@@ -298,6 +300,7 @@ final class RowFileCache {
     entry.location = location;
     builtEntries.add(entry);
     fileBytes += file.index.getFileBytes();
+    scheduleSourceCheck();
 
     if (!isSweepScheduled) {
       isSweepScheduled = true;
@@ -339,6 +342,38 @@ final class RowFileCache {
       heldBlocks.sweepBlocks(isSweepScheduled ? HELD_SWEEP_COUNT : 0);
       if (isSweepScheduled) {
         scheduler.schedule(SWEEP_INTERVAL, this::sweepFiles);
+      }
+    }
+  }
+
+  private synchronized void scheduleSourceCheck() {
+    if (!isSourceCheckScheduled && !builtEntries.isEmpty()) {
+      isSourceCheckScheduled = true;
+      scheduler.schedule(SOURCE_CHECK_INTERVAL, this::deleteCopiesWithoutSource);
+    }
+  }
+
+  /**
+   * No message tells a node that a data file has expired, and its values must be erased with it.
+   */
+  private void deleteCopiesWithoutSource() {
+    List<Entry> entries;
+    synchronized (this) {
+      entries = List.copyOf(builtEntries);
+    }
+    try {
+      for (Entry entry : entries) {
+        if (scheduler.getNanoTime() - entry.lastUseNanos > REQUEST_TIMEOUT.toNanos()
+            && entry.store.isFileUnavailable()) {
+          synchronized (this) {
+            entry.removeFile();
+          }
+        }
+      }
+    } finally {
+      synchronized (this) {
+        isSourceCheckScheduled = false;
+        scheduleSourceCheck();
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.foldlake.format.parquet;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.RangeReader;
 import java.nio.ByteBuffer;
 
@@ -8,6 +10,7 @@ final class MemoryFile implements RangeReader {
   final byte[] bytes;
   int readCount;
   long readBytes;
+  boolean isDeleted;
 
   MemoryFile(byte[] bytes) {
     this.bytes = bytes;
@@ -21,6 +24,9 @@ final class MemoryFile implements RangeReader {
 
   @Override
   public ByteBuffer readRange(long offset, int length) {
+    if (isDeleted) {
+      throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no copy");
+    }
     readCount++;
     readBytes += length;
     return ByteBuffer.allocate(length + 3)

@@ -176,6 +176,16 @@ class RowFileTest {
   }
 
   @Test
+  void deletesTheCopyOfADeletedDataFile() {
+    openCopiedFile(createCache());
+    scheduler.advanceTime(Duration.ofSeconds(130));
+    assertThat(directory).isNotEmptyDirectory();
+    stored.isDeleted = true;
+    scheduler.advanceTime(Duration.ofSeconds(61));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void servesRowsWithoutReadingTheDataFile() {
     DataFile file = openCopiedFile(createCache());
     int readCount = stored.readCount;
