@@ -7,4 +7,6 @@ An independent test of the operator's tools followed the documented erasure on a
 **Fix.** Each minute, a node reads one byte of the data file of each row file that is not in use, and deletes the row file if the store lacks it.
 Deleting idle row files instead would have made lookups slow after every pause. **Cost.** Up to 8,192 small reads a minute.
 
-**Test:** `RowFileTest.deletesTheCopyOfADeletedDataFile`.
+The cache of S3 objects had the same mistake: only the deleting node emptied its own. Its segments now expire after an hour, so a hot one is downloaded that often.
+
+**Tests:** `RowFileTest.deletesTheCopyOfADeletedDataFile`, `RemoteObjectStoreTest.erasesAnObjectThatAnotherNodeHasDeleted`.

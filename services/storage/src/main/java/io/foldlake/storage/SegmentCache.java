@@ -1,5 +1,7 @@
 package io.foldlake.storage;
 
+import static com.github.benmanes.caffeine.cache.Scheduler.systemScheduler;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.foldlake.runtime.Disk;
@@ -8,6 +10,7 @@ import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +32,11 @@ final class SegmentCache {
   private static final int MAX_SEGMENT_COUNT = 100_000;
   private static final int MAX_DOWNLOAD_COUNT = 32;
   private static final int PREFETCH_TASK_COUNT = 8;
+
+  /**
+   * Bounds how long the values of an object stay on this disk after another node has deleted it.
+   */
+  private static final Duration MAX_SEGMENT_AGE = Duration.ofHours(1);
 
   /** The service failed or lacks the file, as opposed to damage in bytes that were read. */
   static final class DownloadException extends IOException {
@@ -64,6 +72,9 @@ final class SegmentCache {
     segments =
         Caffeine.newBuilder()
             .executor(Runnable::run)
+            .ticker(scheduler::getNanoTime)
+            .scheduler(systemScheduler())
+            .expireAfterWrite(MAX_SEGMENT_AGE)
             .maximumWeight(capacityBytes)
             .weigher(
                 (SegmentKey _, LocalSegment segment) -> Math.max(segment.sizeBytes(), minWeight))

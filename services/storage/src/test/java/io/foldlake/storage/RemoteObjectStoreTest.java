@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +57,27 @@ class RemoteObjectStoreTest implements RemoteFiles {
     store.delete(List.of(NAME));
     assertThat(listCacheFiles()).isEmpty();
     assertThatThrownBy(() -> store.readObject(NAME)).hasMessageStartingWith("DATA_UNAVAILABLE");
+  }
+
+  @Test
+  void erasesAnObjectThatAnotherNodeHasDeleted() throws IOException {
+    var nowNanos = new AtomicLong();
+    var clock =
+        (Scheduler)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getNanoTime")
+                        ? nowNanos.get()
+                        : method.invoke(scheduler, arguments));
+    store = new RemoteObjectStore(this, clock, new LocalDisk(directory));
+    store.put(NAME, List.of(ByteBuffer.wrap(content)));
+    remoteBytes.remove(NAME);
+    nowNanos.addAndGet(Duration.ofMinutes(62).toNanos());
+    assertThatThrownBy(() -> store.readRange(NAME, 0, 1))
+        .hasMessageStartingWith("DATA_UNAVAILABLE");
+    assertThat(listCacheFiles()).isEmpty();
   }
 
   @Test
