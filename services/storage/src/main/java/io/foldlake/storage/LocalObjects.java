@@ -16,8 +16,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +50,8 @@ final class LocalObjects {
   private final Listeners listeners;
   private final TransferBuffers buffers = new TransferBuffers();
   private final OpenFileCache openFiles;
-  private final NavigableSet<String> damagedNames = new ConcurrentSkipListSet<>();
+  private final NavigableMap<String, Boolean> isCorruptByDamagedName =
+      new ConcurrentSkipListMap<>();
 
   /** The most recently deleted names, oldest first. Guarded by itself. */
   private final LinkedHashSet<String> tombstones = new LinkedHashSet<>();
@@ -131,7 +133,7 @@ final class LocalObjects {
     try (ObjectFileReader reader = openFiles.acquireReader(name)) {
       return reader == null ? null : reader.readRange(offset, maxLength);
     } catch (IOException e) {
-      markDamaged(name, e.toString());
+      markDamaged(name, e);
       return null;
     }
   }
@@ -149,7 +151,7 @@ final class LocalObjects {
     } catch (MissingCopyException e) {
       throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "no copy");
     } catch (IOException e) {
-      markDamaged(name, e.toString());
+      markDamaged(name, e);
       throw new FoldlakeException(ErrorCode.DATA_UNAVAILABLE, "damaged copy: " + e.getMessage(), e);
     }
   }
@@ -158,12 +160,12 @@ final class LocalObjects {
   boolean verifyCopy(String name, RateLimiter rateLimiter) {
     try (ObjectFileReader reader = openCopy(name)) {
       reader.verifyContent(rateLimiter);
-      damagedNames.remove(name);
+      isCorruptByDamagedName.remove(name);
       return true;
     } catch (MissingCopyException e) {
-      damagedNames.remove(name);
+      isCorruptByDamagedName.remove(name);
     } catch (IOException e) {
-      markDamaged(name, e.toString());
+      markDamaged(name, e);
     }
     return false;
   }
@@ -194,7 +196,12 @@ final class LocalObjects {
 
   /** Returns a live view of the names whose copies failed a read. */
   NavigableSet<String> getDamagedNames() {
-    return Collections.unmodifiableNavigableSet(damagedNames);
+    return Collections.unmodifiableNavigableSet(isCorruptByDamagedName.navigableKeySet());
+  }
+
+  /** Returns whether the last read of a copy gave wrong bytes. An I/O error can end. */
+  boolean isCorrupt(String name) {
+    return isCorruptByDamagedName.getOrDefault(name, false);
   }
 
   /**
@@ -324,14 +331,16 @@ final class LocalObjects {
 
   private void forgetCopyState(String name) {
     openFiles.invalidateReader(name);
-    damagedNames.remove(name);
+    isCorruptByDamagedName.remove(name);
   }
 
-  private void markDamaged(String name, String cause) {
+  private void markDamaged(String name, IOException cause) {
     openFiles.invalidateReader(name);
     // A read that overlaps a deletion can find the file emptied or recycled.
-    if (!isDeleted(name) && damagedNames.add(name)) {
-      LOG.warn("The local copy of object {} is damaged: {}", name, cause);
+    if (!isDeleted(name)
+        && isCorruptByDamagedName.put(name, cause instanceof ObjectFormat.CorruptFileException)
+            == null) {
+      LOG.warn("The local copy of object {} is damaged: {}", name, cause.toString());
       listeners.onDamage.run();
     }
   }
@@ -354,7 +363,9 @@ final class LocalObjects {
 
     @Override
     public void handleDamagedBody(String name) {
-      markDamaged(name, "its record is truncated or has a wrong checksum");
+      markDamaged(
+          name,
+          new ObjectFormat.CorruptFileException("its record is truncated or has a wrong checksum"));
     }
 
     @Override

@@ -93,17 +93,18 @@ final class ObjectFormat {
   /** Validates the first block of a file, which starts at index 0, and returns the content size. */
   int decodeHeader(ByteBuffer block) throws IOException {
     if (block.limit() < getHeaderBytes() || block.getInt(0) != MAGIC) {
-      throw new IOException("the header is truncated or lacks the magic number");
+      throw new CorruptFileException("the header is truncated or lacks the magic number");
     }
     if (block.getShort(Integer.BYTES) != VERSION) {
-      throw new IOException(
+      throw new CorruptFileException(
           "format version=%d, expected %d".formatted(block.getShort(Integer.BYTES), VERSION));
     }
     long sizeBytes = block.getLong(SIZE_OFFSET);
     if (sizeBytes < 0
         || sizeBytes > ObjectStore.MAX_OBJECT_BYTES
         || !block.slice(0, getHeaderBytes()).equals(encodeHeader((int) sizeBytes))) {
-      throw new IOException("the header has another name, or an invalid sizeBytes=" + sizeBytes);
+      throw new CorruptFileException(
+          "the header has another name, or an invalid sizeBytes=" + sizeBytes);
     }
     int payloadBytes = (int) Math.min(BLOCK_PAYLOAD_BYTES, getHeaderBytes() + sizeBytes);
     verifyBlock(block, 0, payloadBytes, 0, new CRC32C());
@@ -129,19 +130,28 @@ final class ObjectFormat {
       throws IOException {
     int limit = blocks.limit();
     if (offset + payloadBytes + CHECKSUM_BYTES > limit) {
-      throw new IOException("the file is truncated in blockIndex=" + blockIndex);
+      throw new CorruptFileException("the file is truncated in blockIndex=" + blockIndex);
     }
     crc.reset();
     crc.update(blocks.position(offset).limit(offset + payloadBytes));
     int expected = blocks.limit(limit).getInt(offset + payloadBytes);
     int actual = maskChecksum(crc, blockIndex);
     if (actual != expected) {
-      throw new IOException(
+      throw new CorruptFileException(
           "blockIndex=%d has checksum=%08x, expected %08x".formatted(blockIndex, actual, expected));
     }
   }
 
   private int maskChecksum(CRC32C crc, int blockIndex) {
     return (int) crc.getValue() + nameChecksum + blockIndex;
+  }
+
+  /** The bytes were read and are wrong, as opposed to a read that failed. */
+  static final class CorruptFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CorruptFileException(String message) {
+      super(message);
+    }
   }
 }

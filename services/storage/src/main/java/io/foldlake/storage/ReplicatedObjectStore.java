@@ -29,6 +29,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +178,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     Set<String> listedNodeIds =
         visitNodes(
             namespace,
+            ListResponse::corruptNames,
             page -> {
               for (String name : page.names().stream().filter(isSelected).toList()) {
                 boolean isDamaged = page.damagedNames().contains(name);
@@ -193,11 +195,14 @@ public final class ReplicatedObjectStore implements ObjectStore {
 
   @Override
   public void visitPages(String namespace, Consumer<Page> visitor) {
-    var _ = visitNodes(namespace, visitor);
+    var _ = visitNodes(namespace, ListResponse::damagedNames, visitor);
   }
 
   /** Returns the ids of the nodes that sent all their pages. */
-  private Set<String> visitNodes(String namespace, Consumer<Page> visitor) {
+  private Set<String> visitNodes(
+      String namespace,
+      Function<ListResponse, List<String>> selectDamagedNames,
+      Consumer<Page> visitor) {
     ObjectName.checkNamespace(namespace);
     ReentrantLock visitorLock = new ReentrantLock();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
@@ -218,7 +223,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
             names = response.names();
             visitorLock.lock();
             try {
-              visitor.accept(new Page(names, new HashSet<>(response.damagedNames())));
+              visitor.accept(new Page(names, new HashSet<>(selectDamagedNames.apply(response))));
             } finally {
               visitorLock.unlock();
             }

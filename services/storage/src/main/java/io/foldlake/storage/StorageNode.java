@@ -269,7 +269,9 @@ public final class StorageNode implements AutoCloseable {
             .getListings()
             .listPage(request.listingId(), request.namespace(), request.previousName());
     return new ListResponse(
-        names, names.stream().filter(objects.getDamagedNames()::contains).toList());
+        names,
+        names.stream().filter(objects.getDamagedNames()::contains).toList(),
+        names.stream().filter(objects::isCorrupt).toList());
   }
 
   private ProbeResponse handleProbe(ProbeRequest request) throws IOException {

@@ -94,8 +94,11 @@ final class StorageProtocol {
   /** Requests the sorted names after {@code previousName}. The pages of a listing share an id. */
   record ListRequest(long listingId, String namespace, String previousName) {}
 
-  /** {@code damagedNames} are those of {@code names} whose copies have failed a read. */
-  record ListResponse(List<String> names, List<String> damagedNames) {}
+  /**
+   * {@code damagedNames} are those of {@code names} whose copies have failed a read, and {@code
+   * corruptNames} those of them with wrong bytes.
+   */
+  record ListResponse(List<String> names, List<String> damagedNames, List<String> corruptNames) {}
 
   /** With {@code testsWrite}, the node writes and syncs a file before it answers. */
   record ProbeRequest(boolean testsWrite) {}

@@ -3,6 +3,7 @@ package io.foldlake.storage;
 import static io.foldlake.storage.StorageTestCluster.createContent;
 import static io.foldlake.storage.StorageTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,18 @@ class FailedDiskTest {
                 .allMatch(node -> names.stream().allMatch(node::hasCopy));
           });
       assertThat(failed.storage.getStatus().hasFailedDisk()).isTrue();
+    }
+  }
+
+  @Test
+  void readErrorDoesNotShowThatAnObjectIsLost() {
+    try (var cluster = new StorageTestCluster(directory, 1, 1)) {
+      String name = cluster.putObjects("n0", "a", 1, SIZE_BYTES).getFirst();
+      TestNode node = cluster.getNode("n0");
+      node.disk.failsReads = true;
+      assertThatThrownBy(() -> node.store.readObject(name))
+          .hasMessageStartingWith("DATA_UNAVAILABLE");
+      assertThat(node.store.isLost(name)).isFalse();
     }
   }
 

@@ -103,6 +103,8 @@ final class CatalogComparison {
         acceptsLoss
             ? CatalogCopy.filterReadable(context.store(), listLaterCopies())
             : listLaterCopies();
+    CatalogCopy.reportLostCopies(listLaterCopies(), laterNames)
+        .ifPresent(report -> reports.put("", report));
     boolean resumesTable =
         acceptsLoss
             && catalog.tables().stream().anyMatch(table -> table.unconfirmedReason() != null);

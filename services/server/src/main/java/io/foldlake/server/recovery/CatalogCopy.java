@@ -3,6 +3,7 @@ package io.foldlake.server.recovery;
 import static java.util.Objects.requireNonNullElse;
 
 import io.foldlake.common.ChangelogPosition;
+import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.PinSummary;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -120,6 +122,31 @@ record CatalogCopy(
           }
         })
         .toList();
+  }
+
+  /** Reports those of {@code names} that are unreadable and not included in a readable copy. */
+  static Optional<RecoveryReport> reportLostCopies(List<Name> names, List<Name> readableNames) {
+    long includedVersion =
+        readableNames.stream()
+            .filter(name -> name.kind() != Kind.TABLE)
+            .mapToLong(Name::getVersion)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    List<String> lostNames =
+        names.stream()
+            .filter(name -> name.getVersion() > includedVersion && !readableNames.contains(name))
+            .map(Name::getObjectName)
+            .toList();
+    return lostNames.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            RecoveryReport.createFailure(
+                "the latest catalog changes",
+                new FoldlakeException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "the catalog copies %s are damaged, so changes of tables, tags, consumers and tokens can be lost"
+                        .formatted(lostNames)),
+                0));
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the tables that lost coordinators left in the object store to a new cluster's catalog. */
@@ -38,7 +39,8 @@ public final class CatalogRecovery {
       StorageSurvey survey,
       List<String> clusterIds,
       List<LostCluster> clusters,
-      List<RecoveredTable> tables) {}
+      List<RecoveredTable> tables,
+      List<RecoveryReport> lostCopyReports) {}
 
   private final ServerContext context;
 
@@ -59,7 +61,9 @@ public final class CatalogRecovery {
     }
     Plan plan = planRecovery(status, allowsMissingNodes);
     if (isDryRun) {
-      return plan.tables().stream().map(RecoveredTable::report).toList();
+      return Stream.concat(
+              plan.lostCopyReports().stream(), plan.tables().stream().map(RecoveredTable::report))
+          .toList();
     }
     writeMarkers(plan, false);
     if (plan.survey().getListing().nodeIds() == null) {
@@ -112,7 +116,12 @@ public final class CatalogRecovery {
               ? tables.getFirst().cluster().newestCopy().getClockSteps()
               : status.view().clockSteps());
     }
-    return new Plan(survey, lostClusters.listReadClusterIds(), clusters, tables);
+    return new Plan(
+        survey,
+        lostClusters.listReadClusterIds(),
+        clusters,
+        tables,
+        lostClusters.getLostCopyReports());
   }
 
   private List<RecoveryReport> applyPlan(Plan plan, boolean acceptsLoss) {
@@ -121,7 +130,7 @@ public final class CatalogRecovery {
       context.coordinator().importDroppedNames(cluster.catalog().droppedNames());
       importRevocations(cluster.catalog());
     }
-    List<RecoveryReport> reports = new ArrayList<>();
+    List<RecoveryReport> reports = new ArrayList<>(plan.lostCopyReports());
     Set<String> servedNames =
         context.coordinator().listTables().stream()
             .map(TableState::tableName)

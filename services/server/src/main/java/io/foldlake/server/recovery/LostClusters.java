@@ -26,6 +26,8 @@ final class LostClusters {
   /** Why the catalog of a cluster that can have had tables was not read, by cluster id. */
   private final NavigableMap<String, String> unreadCauses = new TreeMap<>();
 
+  private final List<RecoveryReport> lostCopyReports = new ArrayList<>();
+
   LostClusters(ServerContext context, StorageSurvey survey) {
     this.context = context;
     this.survey = survey;
@@ -47,6 +49,11 @@ final class LostClusters {
     }
   }
 
+  /** Returns the damaged copies that {@link #readClusters} has left out. */
+  List<RecoveryReport> getLostCopyReports() {
+    return lostCopyReports;
+  }
+
   private List<String> listClusterIds() {
     return survey.listClusterIds().stream()
         .filter(id ->
@@ -61,6 +68,8 @@ final class LostClusters {
       List<CatalogCopy.Name> names = survey.listCopies(clusterId);
       if (allowsMissingNodes) {
         names = CatalogCopy.filterReadable(context.store(), names);
+        CatalogCopy.reportLostCopies(survey.listCopies(clusterId), names)
+            .ifPresent(lostCopyReports::add);
       }
       CatalogCopy.Merged merged =
           names.isEmpty()

@@ -80,6 +80,36 @@ class RecoveryGuardScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsADamagedCatalogCopyThatItLeavesOut(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          SimulatedNode node = scenario.cluster.chooseNode();
+          List<String> earlierNames =
+              scenario.cluster.callGateway(node, _ -> node.getStore().list("catalog"));
+          scenario.callCoordinator(
+              (coordinator, tableId) -> coordinator.createTag(tableId, "lost", 0));
+          String name =
+              scenario.cluster.callGateway(node, _ -> node.getStore().list("catalog")).stream()
+                  .filter(each -> !earlierNames.contains(each))
+                  .findFirst()
+                  .orElseThrow();
+          scenario.cluster.getNodes().forEach(each -> each.damageCopy(name));
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+          }
+
+          assertThat(recoverTables(scenario, true))
+              .anySatisfy(report -> assertThat(report.error()).contains(name));
+        });
+  }
+
   @Test
   void operatorCanGiveUpATableWithoutItsFiles() {
     runScenario(
