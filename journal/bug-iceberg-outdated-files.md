@@ -19,6 +19,9 @@ Compacting at each alteration would cost tables that no engine reads.
 It costs one rewrite of the table after such a change, during which loads of a large table get status 503. Spark read widened files correctly, but it
 shares its library with Trino and waits too. We did not run Trino.
 
+A `read` token can start that compaction, although `run_maintenance` needs `admin`. That breaks no promise: `read` includes the catalog, and the token
+changes no row and cannot repeat the work. Only an alteration, which needs `admin`, makes files outdated again.
+
 ## Tests
 
 `test_filters_widened_column_in_its_new_type` and `test_filters_added_column_as_null` in `test_iceberg.py`. The test of altered tables no longer compacts before its filter on a float.

@@ -447,11 +447,6 @@ def test_filters_added_column_as_null(cluster, client):
     assert scan_table(cluster, table, "note != 'old'")["id"].to_pylist() == [2]
 
 
-@pytest.mark.xfail(
-    reason="OTHER-iceberg-tombstone: a deleted row's version outside Iceberg's range stays in its file",
-    raises=BadRequestError,
-    strict=True,
-)
 def test_reads_table_after_delete_at_greatest_timestamp(cluster, client):
     schema = pa.schema({"id": pa.int64(), "version": pa.timestamp("ms")})
     options = {"merge_rule": "version", "version_column": "version"}
@@ -460,3 +455,21 @@ def test_reads_table_after_delete_at_greatest_timestamp(cluster, client):
     table.delete_rows(pa.table({"id": [1], "version": [2**63 - 1]}, schema))
     run_maintenance(table, "compact")
     assert scan_table(cluster, table)["id"].to_pylist() == [2]
+
+
+@pytest.mark.parametrize("data_type", [pa.timestamp("s"), pa.timestamp("ms", "UTC")])
+def test_reads_rows_beside_deleted_timestamps_that_overflow(client, engine, data_type):
+    schema = pa.schema({"version": data_type, "id": pa.int64(), "time": data_type, "value": pa.string()})
+    options = {"merge_rule": "version", "version_column": "version"}
+    table = create_table(client, schema, bucket_count=2, options=options)
+    keys = range(20_001)
+    times = [2**62] + [None if key % 3 == 0 else -key for key in keys[1:]]
+    table.upsert_rows(pa.table([keys, keys, times, [str(key % 5) for key in keys]], schema))
+    table.delete_rows(pa.table({"id": [0, 9000], "version": pa.array([2**63 - 1] * 2, data_type)}))
+
+    for _ in ("with the superseded row", "with the tombstones"):
+        expected = table.scan_rows().to_arrow()
+        assert_same_rows(engine.read_table(table.name, table.schema)[1], expected)
+        assert engine.read_table(table.name, table.schema, "id = 8")[1]["value"].to_pylist() == ["3"]
+        assert len(engine.read_table(table.name, table.schema, "time IS NULL")[1]) == 6665
+        run_maintenance(table, "compact")

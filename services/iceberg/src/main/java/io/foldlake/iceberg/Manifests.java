@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -82,10 +83,13 @@ final class Manifests {
 
   /** Returns the content of each object by name. */
   static Map<String, byte[]> writeManifests(
-      ExportedSnapshot snapshot, Function<ExportedFile, PuffinFile> vectors, Scheduler scheduler) {
+      ExportedSnapshot snapshot,
+      ToLongFunction<ExportedFile> fileSizes,
+      Function<ExportedFile, PuffinFile> vectors,
+      Scheduler scheduler) {
     var writer = new Manifests(snapshot);
     try {
-      writer.writeDataManifest();
+      writer.writeDataManifest(fileSizes);
       writer.writeDeleteManifest(writer.describeVectors(vectors, scheduler));
       writer.writeManifestList();
     } catch (IOException e) {
@@ -94,14 +98,14 @@ final class Manifests {
     return writer.contentByName;
   }
 
-  private void writeDataManifest() throws IOException {
+  private void writeDataManifest(ToLongFunction<ExportedFile> fileSizes) throws IOException {
     List<DataFile> files =
         snapshot.getFiles().stream()
             .map(file ->
                 DataFiles.builder(spec)
                     .withPath(location.getUri(file.getDataName()))
                     .withFormat(FileFormat.PARQUET)
-                    .withFileSizeInBytes(file.object().sizeBytes())
+                    .withFileSizeInBytes(fileSizes.applyAsLong(file))
                     .withRecordCount(file.rowCount())
                     .withSplitOffsets(SPLIT_OFFSETS)
                     .build())

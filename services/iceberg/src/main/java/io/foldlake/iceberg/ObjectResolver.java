@@ -6,6 +6,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.RangeReader;
+import io.foldlake.format.parquet.RescaledFile;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
@@ -41,13 +42,14 @@ final class ObjectResolver {
   /** The content of an object, and the time of its snapshot. */
   record ResolvedObject(long sizeBytes, RangeReader content, long timestampMillis) {}
 
-  private record VectorKey(SnapshotLocation location, long fileId) {}
+  private record FileKey(SnapshotLocation location, long fileId) {}
 
   private final TableService tables;
   private final Scheduler scheduler;
   private final Cache<SnapshotLocation, ExportedSnapshot> snapshots;
   private final Cache<SnapshotLocation, Map<String, byte[]>> manifests;
-  private final Cache<VectorKey, PuffinFile> vectors;
+  private final Cache<FileKey, PuffinFile> vectors;
+  private final Cache<FileKey, RescaledFile> rescaledFiles;
 
   ObjectResolver(TableService tables, Scheduler scheduler, long cacheBytes) {
     this.tables = tables;
@@ -66,7 +68,12 @@ final class ObjectResolver {
                 (Map<String, byte[]> objects) ->
                     objects.values().stream().mapToLong(content -> content.length).sum())
             .build();
-    vectors = configureCache(cacheBytes / 4, (PuffinFile file) -> file.content().length).build();
+    vectors = configureCache(cacheBytes / 5, (PuffinFile file) -> file.content().length).build();
+    // An entry refers to its snapshot's reader, so it expires as the snapshot does.
+    rescaledFiles =
+        configureCache(cacheBytes / 20, RescaledFile::getResidentSizeBytes)
+            .expireAfterWrite(VALIDATION_INTERVAL)
+            .build();
   }
 
   private static <V> Caffeine<Object, V> configureCache(
@@ -137,24 +144,41 @@ final class ObjectResolver {
         snapshot.location(),
         _ -> {
           SchemaMapping.checkTimestamps(snapshot, scheduler);
-          return Manifests.writeManifests(snapshot, file -> loadVector(snapshot, file), scheduler);
+          return Manifests.writeManifests(
+              snapshot,
+              file -> openDataFile(snapshot, file).sizeBytes(),
+              file -> loadVector(snapshot, file),
+              scheduler);
         });
   }
 
   private PuffinFile loadVector(ExportedSnapshot snapshot, ExportedFile file) {
     return vectors.get(
-        new VectorKey(snapshot.location(), file.object().id()),
+        new FileKey(snapshot.location(), file.object().id()),
         _ ->
             PuffinFile.encodeFile(
                 snapshot.location().getUri(file.getDataName()),
                 file.computeMaskedRows(snapshot.reader())));
   }
 
-  private static ResolvedObject openDataFile(ExportedSnapshot snapshot, ExportedFile file) {
-    return new ResolvedObject(
-        file.object().sizeBytes(),
-        (offset, length) -> snapshot.reader().readFileRange(file.object(), offset, length),
-        snapshot.timestampMillis());
+  private ResolvedObject openDataFile(ExportedSnapshot snapshot, ExportedFile file) {
+    SnapshotReader reader = snapshot.reader();
+    RangeReader stored = (offset, length) -> reader.readFileRange(file.object(), offset, length);
+    long storedBytes = file.object().sizeBytes();
+    var unscaledColumns = SchemaMapping.findUnscaledColumns(snapshot, file);
+    if (unscaledColumns.isEmpty()) {
+      return new ResolvedObject(storedBytes, stored, snapshot.timestampMillis());
+    }
+    RescaledFile rescaled =
+        rescaledFiles.get(
+            new FileKey(snapshot.location(), file.object().id()),
+            _ ->
+                new RescaledFile(
+                    () -> reader.openDataFile(file.object()),
+                    unscaledColumns,
+                    stored,
+                    storedBytes));
+    return new ResolvedObject(rescaled.getSizeBytes(), rescaled, snapshot.timestampMillis());
   }
 
   private static ResolvedObject wrapContent(ExportedSnapshot snapshot, byte[] content) {

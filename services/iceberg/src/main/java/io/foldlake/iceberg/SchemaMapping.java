@@ -5,6 +5,7 @@ import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
 import io.foldlake.format.TableSchema;
 import io.foldlake.format.parquet.DataFile;
+import io.foldlake.format.parquet.RescaledFile;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.table.files.ParallelLoop;
 import java.util.ArrayList;
@@ -96,27 +97,35 @@ final class SchemaMapping {
   }
 
   /**
-   * Throws INVALID_ARGUMENT if a file stores timestamps in seconds or milliseconds, which engines
-   * would take for microseconds. Opens the files only if the table has such a column.
+   * Returns the columns that {@code file} stores in seconds or milliseconds, which engines would
+   * take for microseconds. Opens the file only if the table has a column of such a unit.
+   */
+  static List<ColumnDefinition> findUnscaledColumns(ExportedSnapshot snapshot, ExportedFile file) {
+    return snapshot.getSchema().columns().stream()
+        .filter(column ->
+            column.type().kind() == ColumnType.Kind.TIMESTAMP
+                && column.type().scale() < MICROSECOND_SCALE
+                && snapshot.reader().openDataFile(file.object()).hasUnscaledTimestamps(column))
+        .toList();
+  }
+
+  /**
+   * Throws INVALID_ARGUMENT if a row of the snapshot has a timestamp that overflows microseconds.
    */
   static void checkTimestamps(ExportedSnapshot snapshot, Scheduler scheduler) {
-    List<ColumnDefinition> scaledColumns =
-        snapshot.getSchema().columns().stream()
-            .filter(column ->
-                column.type().kind() == ColumnType.Kind.TIMESTAMP
-                    && column.type().scale() < MICROSECOND_SCALE)
-            .toList();
-    List<ExportedFile> files = scaledColumns.isEmpty() ? List.of() : snapshot.getFiles();
+    List<ExportedFile> files = snapshot.getFiles();
     ParallelLoop.runIterations(
         scheduler,
         files.size(),
         index -> {
-          DataFile file = snapshot.reader().openDataFile(files.get(index).object());
-          for (ColumnDefinition column : scaledColumns) {
-            if (file.hasUnscaledTimestamps(column)) {
+          ExportedFile file = files.get(index);
+          for (ColumnDefinition column : findUnscaledColumns(snapshot, file)) {
+            DataFile data = snapshot.reader().openDataFile(file.object());
+            var maskedRows = file.computeMaskedRows(snapshot.reader());
+            if (RescaledFile.hasOverflow(data, column, row -> !maskedRows.contains(row))) {
               throw FoldlakeException.invalidArgument(
                   "column=%s has a timestamp outside Iceberg's range of 292,000 years around 1970;"
-                      + " update or delete that row, and compact the table",
+                      + " update or delete that row",
                   column.name());
             }
           }

@@ -10,8 +10,8 @@ final class ThriftWriter {
   static final int INT64 = 6;
   static final int BINARY = 8;
   static final int STRUCT = 12;
-  private static final int INT8 = 3;
-  private static final int LIST = 9;
+  static final int INT8 = 3;
+  static final int LIST = 9;
 
   private final ByteWriter output;
 
