@@ -10,10 +10,15 @@ not be restored after a column was widened. A stop at `scan.stop-snapshot-id` le
 The protocol's type notation could not express such a name. `TypeName` now reads a name in double quotes, and the catalog writes
 it so. The test is `FlinkSinkTest.addsRowColumnWithAnyFieldNames`.
 
+## Pending lookups
+
+Flink's asynchronous operators put pending rows into the checkpoint, and the source's consumer cannot see them. Behind a source with a stop snapshot, the sink now replaces
+them with subclasses that finish those rows before each barrier. Their state is unchanged. Checkpoints of such a job wait for its slowest lookup, retries included.
+The test is `FlinkStopResultTest.writesRowThatWaitsInAsyncOperatorAtStop`.
+
 ## Still open
 
-No fix was built for the other two. Their tests in `FlinkKnownIssueTest` are expected to fail.
-
-- A widening removes a cast from the plan, which changes Flink's operator ids, and changes the types in an aggregate's state. Fixed ids
-  would help only a copy, and would make every existing savepoint unusable. The error is explicit, and the manual now says to rebuild.
-- Flink's asynchronous operator puts pending lookups into the savepoint, and the source's consumer cannot see them.
+A widening removes a cast from the plan, which changes Flink's operator ids, and changes the types in an aggregate's state. Fixed ids
+would help only a copy, and would make every existing savepoint unusable. Flink refuses the savepoint before any code of the connector runs in the job, and a
+sum that it has kept in 32 bits can have overflowed. No fix was built. The error is explicit, and the manual says to rebuild.
+`FlinkKnownIssueTest.restoresSumOfWidenedColumn` is expected to fail.

@@ -27,7 +27,15 @@ Every updating job into such a table has one more exchange, and state for each k
 ## Still open
 
 The row has one version for all writers, and the job has overwritten the other's. So the other writer's rows below the retracted
-version are still ignored, and the job's row can return below the other's version. That needs a stored version for each writer.
+version are still ignored, and the job's row can return below the other's version. No rule on the stored row can correct that, since these
+two histories leave the same row, (version 10, the other's value):
+
+| The other writer | The job | The other's next row, at version 2 |
+|---|---|---|
+| Writes version 1 | Writes version 10, and retracts it | Must apply |
+| Writes version 3 | The same | Is late, and must be ignored |
+
+A fix needs a stored version for each writer, which is a new file format and merge rule. It was not built. The job cannot keep the other's version in its state either: it would have to read it atomically with its own commit.
 
 ## Tests
 

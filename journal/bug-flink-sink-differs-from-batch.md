@@ -36,10 +36,12 @@ would gain it need the hint. `FlinkUpsertStreamTest` covers both.
 Each update is two rows. A plan that had `DropUpdateBefore` loses that operator,
 so the state of such a job restores only with `sink.before-images=false`.
 
-## Still open
+## Upsert sources of other connectors
 
-A plan does not show whether another connector's source emits before-images. So a plan that an earlier release compiled is
-accepted if upserts come directly from such a source. Compiling it again corrects it.
+A plan does not show whether a source emits before-images, so a plan that an earlier release compiled was accepted if upserts came directly from one.
+The source's lineage has its table, though. `UpsertSources` creates the source again from it and asks for its changelog mode.
+
+That fails for a table that needs its catalog's factory or the options of a hint. Such a plan is still accepted; compiling it again corrects it.
 
 ## Tests
 

@@ -4,58 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.TableChange;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableException;
-import org.apache.flink.table.functions.AsyncScalarFunction;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The right behaviour in the cases that the README lists as known issues. */
-@ExtendWith(FlinkTestCluster.Resolver.class)
-@Timeout(300)
-public class FlinkKnownIssueTest {
-  /** Waits in the operator of asynchronous lookups. A LOOKUP retry would block the common pool. */
-  public static final class DelayFunction extends AsyncScalarFunction {
-    private static final long serialVersionUID = 1;
-
-    public void eval(CompletableFuture<Integer> result, Integer value) {
-      var _ = result.completeOnTimeout(value, 170, TimeUnit.SECONDS);
-    }
-  }
-
-  private final FlinkTestCluster cluster;
-  private final TableEnvironment tables;
-  private final String sourceName = "k" + UUID.randomUUID().toString().substring(0, 8);
-  private final String sinkName = sourceName + "_sink";
-
+class FlinkKnownIssueTest extends StoppedJobFixture {
   FlinkKnownIssueTest(FlinkTestCluster cluster) {
-    this.cluster = cluster;
-    tables =
-        cluster.createEnvironment(
-            "streaming",
-            Map.of("execution.checkpointing.interval", "100 ms", "restart-strategy.type", "none"));
-    tables.executeSql(
-        "CREATE TABLE " + sourceName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
-    tables.executeSql(
-        "CREATE TABLE " + sinkName + " (id INT PRIMARY KEY NOT ENFORCED, weight BIGINT)");
-    cluster.commitRows(sourceName, List.of(1, 10));
+    super(cluster);
   }
 
-  /** Runs an insert up to the source's latest snapshot. The next job restores its savepoint. */
-  private void runJob(String insert) throws InterruptedException {
-    tables.dropTemporaryTable("consumed");
-    tables.executeSql(
-        "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);
-    JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
-    cluster.awaitConsumer(job, sourceName, "job");
-    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-2: a division could fail on the row of no input",
+      withExceptions = AssertionError.class)
+  void writesQuotientOfEmptyInput() throws Exception {
+    runJob(
+        "INSERT INTO "
+            + sinkName
+            + " SELECT 1, COUNT(*) / 2 FROM consumed WHERE weight > 10 ON CONFLICT DO DEDUPLICATE");
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 0L));
   }
 
   @Test
@@ -75,28 +43,6 @@ public class FlinkKnownIssueTest {
     cluster.commitRows(sourceName, List.of(1, 11));
     runJob(insert);
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 11L));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "OTHER-10: a stop keeps pending lookups in the savepoint",
-      withExceptions = AssertionError.class)
-  void writesRowThatWaitsInAsyncOperatorAtStop() throws Exception {
-    tables.createTemporarySystemFunction("delay_value", DelayFunction.class);
-    runJob(
-        "INSERT INTO "
-            + sinkName
-            + " SELECT id, delay_value(weight) FROM consumed /*+ OPTIONS('scan.stop-snapshot-id' = '1') */");
-    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 10L));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "WRONG-2: Flink emits no row for an aggregate of no rows",
-      withExceptions = AssertionError.class)
-  void writesCountOfEmptyInput() throws Exception {
-    runJob("INSERT INTO " + sinkName + " SELECT 1, COUNT(*) FROM consumed WHERE weight > 10");
-    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 0L));
   }
 
   @Test

@@ -170,14 +170,25 @@ class FlinkPlanCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K11: a plan does not show that a source omits before-images",
-      withExceptions = AssertionError.class)
   void refusesJoinOfUpsertSourceThatEarlierReleaseCompiled() {
     tables.executeSql(
         "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
             + " WITH ('connector' = 'test-upserts')");
     String insert = UPSERT_INSERT + JOIN.formatted("LEFT").replace("offers", "upserts");
+    String json = compilePlan(insert).replace("sink.before-images", "sink.allow-replay");
+    assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: a source's lineage lacks the options of its hint",
+      withExceptions = AssertionError.class)
+  void refusesCompiledJoinOfUpsertSourceThatNeedsAHint() {
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+            + " WITH ('connector' = 'test-upserts', 'rows-per-second' = 'invalid')");
+    String source = "upserts /*+ OPTIONS('rows-per-second' = '1') */";
+    String insert = UPSERT_INSERT + JOIN.formatted("LEFT").replace("offers", source);
     String json = compilePlan(insert).replace("sink.before-images", "sink.allow-replay");
     assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
   }

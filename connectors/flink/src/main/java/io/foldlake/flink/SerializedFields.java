@@ -38,6 +38,19 @@ public final class SerializedFields {
     return values;
   }
 
+  /** Returns a field that the class of {@code object} declares. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  public static <T> T getValue(Object object, String fieldName) {
+    try {
+      Field field = object.getClass().getDeclaredField(fieldName);
+      field.setAccessible(true);
+      return (T) field.get(object);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "Could not read field=" + fieldName + " of " + object.getClass(), e);
+    }
+  }
+
   private static void collectValues(Object object, String fieldName, List<Object> values)
       throws IOException {
     for (Class<?> type = object.getClass();

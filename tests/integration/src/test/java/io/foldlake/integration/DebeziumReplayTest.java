@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Interrupts and repeats imports of PostgreSQL's events. An import commits a prefix of its input
@@ -276,6 +277,21 @@ class DebeziumReplayTest extends RunningClusterTest {
     source.events.add(source.events.remove(8));
     assertThatThrownBy(() -> importEvents(table, source.events))
         .hasMessageContainingAll("line=10", "--reapply-events");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: an input that ends before the position looks like an interrupted replay",
+      withExceptions = AssertionError.class)
+  void appliesALateInputAfterAKeyChange() throws IOException {
+    Table table = createTable("late_input");
+    Source source = createSwappedRows();
+    source.insertRow(3);
+    String lateEvent = source.events.removeLast();
+    source.insertRow(4);
+    importEvents(table, source.events);
+    importEvents(table, List.of(lateEvent));
+    assertRows(table, source);
   }
 
   @Test

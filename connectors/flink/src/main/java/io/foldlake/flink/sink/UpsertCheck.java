@@ -34,7 +34,7 @@ final class UpsertCheck {
       return true;
     }
     if (node.isSource()) {
-      return areUpsertsRequested;
+      return areUpsertsRequested || UpsertSources.isUpsertSource(node);
     }
     boolean choosesChangelogMode = node.computesUpdates() || node.hasKind("ChangelogNormalize");
     List<Integer> inputKeyIndexes =

@@ -1,0 +1,42 @@
+package io.foldlake.integration;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.table.api.TableEnvironment;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A source with the row (1, 10), a sink, and jobs that are stopped with a savepoint. */
+@ExtendWith(FlinkTestCluster.Resolver.class)
+@Timeout(300)
+abstract class StoppedJobFixture {
+  final FlinkTestCluster cluster;
+  final TableEnvironment tables;
+  final String sourceName = "k" + UUID.randomUUID().toString().substring(0, 8);
+  final String sinkName = sourceName + "_sink";
+
+  StoppedJobFixture(FlinkTestCluster cluster) {
+    this.cluster = cluster;
+    tables =
+        cluster.createEnvironment(
+            "streaming",
+            Map.of("execution.checkpointing.interval", "100 ms", "restart-strategy.type", "none"));
+    tables.executeSql(
+        "CREATE TABLE " + sourceName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    tables.executeSql(
+        "CREATE TABLE " + sinkName + " (id INT PRIMARY KEY NOT ENFORCED, weight BIGINT)");
+    cluster.commitRows(sourceName, List.of(1, 10));
+  }
+
+  /** Runs an insert up to the source's latest snapshot. The next job restores its savepoint. */
+  void runJob(String insert) throws InterruptedException {
+    tables.dropTemporaryTable("consumed");
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);
+    JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
+    cluster.awaitConsumer(job, sourceName, "job");
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+  }
+}
