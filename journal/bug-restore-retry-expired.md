@@ -4,8 +4,11 @@
 
 **Cause.** A repetition computes its row counts from the original's base, which nothing keeps.
 
-**Fix.** If the writer's history has that restore, the reply has its snapshot ids, and the counts -1. With `base_snapshot_id` the rows cannot be
-compared, so it is `COMMIT_UNKNOWN`. Storing the counts would need a new manifest format.
+**Fix.** The writer's history keeps a restore's target, base and row counts, and answers the repetition once a snapshot has expired.
+A first fix stored nothing. It gave the counts as -1, and `COMMIT_UNKNOWN` with `base_snapshot_id`.
 
-**Test.** `RestoreScenarioTest.answersARepetitionAfterItsSnapshotsHaveExpired`. The counts are open, and
-`repeatsTheRowCountsAfterItsSnapshotsHaveExpired` is expected to fail.
+**Cost.** Manifest format version 3, and one byte for each commit of a writer. A restore that an earlier release published has no
+such record, so its late repetition gets `COMMIT_UNKNOWN`, with the id of the published snapshot.
+
+**Tests.** `RestoreScenarioTest.repeatsTheRowCountsAfterItsSnapshotsHaveExpired` and `repeatsOnlyTheSameRestoreWithABaseAfterExpiryAndARestart`.
+`ManifestTest` reads the fixture.

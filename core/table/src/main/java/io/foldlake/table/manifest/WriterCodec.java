@@ -1,8 +1,10 @@
 package io.foldlake.table.manifest;
 
 import io.foldlake.table.metadata.ColumnChecksums;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.WriterCommit;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The last fields of a writer's commit, which manifests and writer segments encode alike. */
@@ -20,6 +22,14 @@ final class WriterCodec {
       sums.asIntBuffer().put(checksums.powerSums());
       output.writeBytes(sums.array());
     }
+    output.writeList(
+        commit.restore() == null ? List.<RestoreSummary>of() : List.of(commit.restore()),
+        restore -> {
+          output.writeVarint(restore.targetSnapshotId());
+          output.writeVarint(restore.baseSnapshotId());
+          output.writeVarint(restore.upsertCount());
+          output.writeVarint(restore.deleteCount());
+        });
   }
 
   static WriterCommit readDetails(
@@ -33,7 +43,15 @@ final class WriterCodec {
         input.readInt(),
         input.readOptionalString(),
         isVersion1 ? 0 : input.readVarint(),
-        isVersion1 ? null : readChecksums(input));
+        isVersion1 ? null : readChecksums(input),
+        input.getVersion() < 3 ? null : readRestore(input));
+  }
+
+  private static @Nullable RestoreSummary readRestore(MetadataInput input) {
+    return input.readInt() == 0
+        ? null
+        : new RestoreSummary(
+            input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint());
   }
 
   private static @Nullable ColumnChecksums readChecksums(MetadataInput input) {

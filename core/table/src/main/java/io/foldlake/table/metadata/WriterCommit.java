@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourcePosition how far the writer had read its input, in the writer's own notation
  * @param writerEpoch the snapshot id of the writer's last takeover up to this commit, or 0
  * @param columnChecksums null for a takeover, an alteration, and a commit of format version 1
+ * @param restore null except for a restore of format version 3 or later
  */
 public record WriterCommit(
     String writerId,
@@ -17,7 +18,8 @@ public record WriterCommit(
     int commitIndex,
     @Nullable String sourcePosition,
     long writerEpoch,
-    @Nullable ColumnChecksums columnChecksums) {
+    @Nullable ColumnChecksums columnChecksums,
+    @Nullable RestoreSummary restore) {
   /** Returns whether this is the commit without rows by which an instance took over the writer. */
   public boolean isTakeover() {
     return writerEpoch == snapshotId;

@@ -11,6 +11,7 @@ import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ColumnChecksums;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.metadata.PositionList;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
@@ -216,7 +217,10 @@ final class TableModel {
               random.nextBoolean()
                   ? null
                   : ColumnChecksums.computeChecksums(
-                      random.nextInt(3), Map.of(1, random.nextLong()))));
+                      random.nextInt(3), Map.of(1, random.nextLong())),
+              lastSequence % 4 == 0
+                  ? new RestoreSummary(0, head.getSnapshotId(), lastSequence, commits.size())
+                  : null));
     }
     return commits;
   }

@@ -11,6 +11,7 @@ import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.staging.StagedCommit;
 import io.foldlake.server.staging.StagingArea;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
@@ -112,13 +113,17 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   @Override
-  public CompletableFuture<CommitResult> submitRestore(long targetSnapshotId, long baseSnapshotId) {
+  public CompletableFuture<CommitResult> submitRestore(RestoreSummary summary, boolean isExact) {
+    staged.setRestoreSummary(summary);
+    if (!isExact) {
+      return submitCommit();
+    }
     CommitterProtocol.CommitDescriptor sealed = sealRows();
     long elapsedMillis = Duration.ofNanos(target.scheduler().getNanoTime() - beginNanos).toMillis();
     return submitDescriptor(
         sealed.withRestore(
-            targetSnapshotId,
-            new CommitterProtocol.RestoreCondition(baseSnapshotId, elapsedMillis)));
+            summary.targetSnapshotId(),
+            new CommitterProtocol.RestoreCondition(summary.baseSnapshotId(), elapsedMillis)));
   }
 
   private CommitterProtocol.CommitDescriptor sealRows() {

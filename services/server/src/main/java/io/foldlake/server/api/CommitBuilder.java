@@ -2,6 +2,7 @@ package io.foldlake.server.api;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.format.ChangeBatch;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.WriteMode;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
@@ -60,11 +61,11 @@ public interface CommitBuilder extends AutoCloseable {
   CompletableFuture<CommitResult> submitCommit();
 
   /**
-   * As {@link #submitCommit}, for the difference from {@code baseSnapshotId} to {@code
-   * targetSnapshotId}. If rows were written after the base, it fails with TEMPORARILY_REFUSED, and
+   * As {@link #submitCommit}, for a restore, whose {@code summary} its writer's history keeps. If
+   * {@code isExact} and rows were written after the base, it fails with TEMPORARILY_REFUSED, and
    * other commits wait for a new attempt; or with LIMIT_EXCEEDED if that would take too long.
    */
-  CompletableFuture<CommitResult> submitRestore(long targetSnapshotId, long baseSnapshotId);
+  CompletableFuture<CommitResult> submitRestore(RestoreSummary summary, boolean isExact);
 
   /**
    * Begins the same writer's next sequence, after {@link #submitCommit}. It is published only if

@@ -13,6 +13,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.metadata.BucketState;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import io.foldlake.table.metadata.WriterCommit;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +40,6 @@ public final class TableRestore {
    * The first attempt finds that the table is being written, and the second can begin too early.
    */
   private static final int MAX_ATTEMPT_COUNT = 3;
-
-  /** A row count in the reply to a repetition, once the snapshots that it compares have expired. */
-  private static final long UNKNOWN_COUNT = -1;
 
   private final TableHandle table;
   private final TableSchema schema;
@@ -91,11 +90,18 @@ public final class TableRestore {
       }
       WriterCommit original =
           table.readHead().snapshot().getLastWriterCommit(writerId).orElseThrow(() -> e);
-      if (baseSnapshotId == null
-          && original.contentHash()
-              == CommitterProtocol.CommitDescriptor.computeRestoreHash(snapshotId)) {
+      RestoreSummary summary = original.restore();
+      boolean wasExact =
+          original.contentHash()
+              == CommitterProtocol.CommitDescriptor.computeRestoreHash(snapshotId);
+      if (summary != null
+          && summary.targetSnapshotId() == snapshotId
+          && Objects.equals(baseSnapshotId, wasExact ? null : summary.baseSnapshotId())) {
         return new Result(
-            original.snapshotId(), original.snapshotId() - 1, UNKNOWN_COUNT, UNKNOWN_COUNT);
+            original.snapshotId(),
+            summary.baseSnapshotId(),
+            summary.upsertCount(),
+            summary.deleteCount());
       }
       throw new FoldlakeException(
           ErrorCode.COMMIT_UNKNOWN,
@@ -161,7 +167,10 @@ public final class TableRestore {
       }
       long baseId = base.getSnapshot().getSnapshotId();
       CommitResult result =
-          Futures.join(isExact ? commit.submitRestore(snapshotId, baseId) : commit.submitCommit());
+          Futures.join(
+              commit.submitRestore(
+                  new RestoreSummary(snapshotId, baseId, restore.upsertCount, restore.deleteCount),
+                  isExact));
       if (result.isDuplicate() && baseSnapshotId == null) {
         // An earlier attempt was published meanwhile.
         return commitDifference(

@@ -110,7 +110,8 @@ final class CommitGroup {
                 index,
                 continuesHistory ? last.orElseThrow().sourcePosition() : commit.sourcePosition(),
                 isTakeover ? snapshotId : getBaseEpoch(writerId),
-                commit.columnChecksums()));
+                commit.columnChecksums(),
+                commit.restoreSummary()));
       }
     }
     return writerCommits;

@@ -7,6 +7,7 @@ import io.foldlake.runtime.WorkClass;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableAudit;
 import io.foldlake.table.metadata.ColumnChecksums;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableAlteration;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +81,8 @@ public final class CommitterProtocol {
       Map<Integer, Long> reusedNameHashes,
       @Nullable Long writerEpoch,
       boolean isTakeover,
-      @Nullable RestoreCondition restore) {
+      @Nullable RestoreCondition restore,
+      @Nullable RestoreSummary restoreSummary) {
     /** Differs from the hash of a commit without rows, so that none repeats a takeover. */
     private static final long TAKEOVER_HASH = 0x8EBC6AF09C88C6E3L;
 
@@ -139,7 +141,8 @@ public final class CommitterProtocol {
           Map.of(),
           writerEpoch,
           carriesTakeover,
-          condition);
+          condition,
+          restoreSummary);
     }
   }
 

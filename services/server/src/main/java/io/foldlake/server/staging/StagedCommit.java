@@ -9,6 +9,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.SizeSample;
+import io.foldlake.table.metadata.RestoreSummary;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.WriteMode;
 import java.io.IOException;
@@ -51,6 +52,7 @@ public final class StagedCommit {
   private boolean isArriving;
   private boolean hasSpillSpace;
   private WriteMode writeMode = WriteMode.DEFAULT;
+  private @Nullable RestoreSummary restoreSummary;
   private long sizeBytes;
   private long rowCount;
   private long reservedBytes;
@@ -68,6 +70,10 @@ public final class StagedCommit {
   public void setWriteMode(WriteMode mode) {
     writeMode = mode;
     hasher.setWriteMode(mode);
+  }
+
+  public void setRestoreSummary(RestoreSummary summary) {
+    restoreSummary = summary;
   }
 
   WriteMode getWriteMode() {
@@ -290,7 +296,8 @@ public final class StagedCommit {
         hasher.getReusedNameHashes(),
         writerEpoch,
         false,
-        null);
+        null,
+        restoreSummary);
   }
 
   /** Returns the distribution of the spilled rows, coarse enough to keep the descriptor small. */

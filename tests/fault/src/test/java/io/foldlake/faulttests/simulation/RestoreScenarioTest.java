@@ -5,6 +5,7 @@ import static io.foldlake.faulttests.simulation.Scenario.putRange;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.foldlake.common.ErrorCode;
 import io.foldlake.server.api.TableRestore;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore while a writer commits without a pause. */
 class RestoreScenarioTest {
@@ -68,12 +68,40 @@ class RestoreScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "restore-retry: the row counts of a restore are not stored",
-      withExceptions = AssertionError.class)
   void repeatsTheRowCountsAfterItsSnapshotsHaveExpired() {
     List<TableRestore.Result> results = repeatRestoreAfterExpiry();
     assertThat(results.getLast()).isEqualTo(results.getFirst());
+  }
+
+  @Test
+  void repeatsOnlyTheSameRestoreWithABaseAfterExpiryAndARestart() {
+    runScenario(
+        Scenario.SHORT_RETENTION,
+        scenario -> {
+          long targetId = scenario.commitRows(put(1, "a"));
+          long baseId = scenario.commitRows(put(1, "b"), put(2, "b"), put(3, "b"));
+          var expected =
+              new TableRestore.Result(
+                  sendRestore(scenario, targetId, baseId).snapshotId(), baseId, 1, 2);
+          scenario.readChanges();
+          scenario.cluster.waitUntil(
+              "the base has expired", () -> scenario.readState().snapshotFloor() > baseId);
+          scenario.cluster.cutPower();
+          scenario.cluster.awaitStart();
+          scenario.sleepSeconds(10);
+          assertThat(sendRestore(scenario, targetId, baseId)).isEqualTo(expected);
+          Scenario.assertFailure(ErrorCode.COMMIT_UNKNOWN, () -> sendRestore(scenario, 0L, baseId));
+          Scenario.assertFailure(
+              ErrorCode.COMMIT_UNKNOWN, () -> sendRestore(scenario, targetId, targetId));
+          Scenario.assertFailure(
+              ErrorCode.COMMIT_UNKNOWN, () -> sendRestore(scenario, targetId, null));
+        });
+  }
+
+  private static TableRestore.Result sendRestore(Scenario scenario, long targetId, Long baseId) {
+    return scenario.callTable(
+        scenario.findCommitter(),
+        table -> TableRestore.restoreTable(table, targetId, baseId, "restore"));
   }
 
   private static List<TableRestore.Result> repeatRestoreAfterExpiry() {

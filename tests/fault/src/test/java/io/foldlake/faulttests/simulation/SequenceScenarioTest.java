@@ -62,6 +62,7 @@ class SequenceScenarioTest {
                   Map.of(),
                   null,
                   false,
+                  null,
                   null);
           scenario.deposeCommitter(deposed);
           // Through the deposed node, this commit would stop its committer before the one below.
