@@ -97,6 +97,18 @@ public class FlinkStartSnapshotTest {
     assertThatThrownBy(() -> tables.explainSql(query)).hasStackTraceContaining("TABLE_NOT_FOUND");
   }
 
+  @Test
+  void refusesSnapshotIdThatADroppedTableIssued() {
+    TableEnvironment tables = cluster.createEnvironment("batch", Map.of());
+    createTable(tables, "reissued");
+    cluster.commitRows("reissued", List.of(1, 1));
+    String query = "SELECT * FROM reissued /*+ OPTIONS('scan.snapshot-id' = '1') */";
+    assertThat(tables.explainSql(query)).contains("TableSourceScan");
+    tables.executeSql("DROP TABLE reissued");
+    createTable(tables, "reissued");
+    assertThatThrownBy(() -> tables.explainSql(query)).hasStackTraceContaining("TABLE_NOT_FOUND");
+  }
+
   /** The adaptive scheduler creates a new enumerator at each restart. */
   @Test
   void keepsStartOfChangesAcrossRestartBeforeFirstCheckpoint() throws Exception {

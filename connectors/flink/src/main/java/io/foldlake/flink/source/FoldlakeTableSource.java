@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toMap;
 import io.foldlake.client.TableDescription;
 import io.foldlake.client.TableDescription.ColumnDescription;
 import io.foldlake.common.ChangelogPosition;
+import io.foldlake.flink.ConnectorOptions.ScanMode;
 import io.foldlake.flink.SerializedFields;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.lookup.KeyLookupFunction;
@@ -71,7 +72,8 @@ public final class FoldlakeTableSource
         ScanSettings.parseOptions(
             options,
             jobConfiguration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH);
-    if (settings.tableId() != null) {
+    if (settings.tableId() != null
+        || (settings.snapshotId() != null && settings.mode() != ScanMode.CHANGES)) {
       new ChangelogPosition(
               settings.tableId(),
               requireNonNullElse(settings.snapshotId(), description.snapshotId()))

@@ -112,7 +112,9 @@ public final class BillingCommand implements Callable<Integer> {
       outcome.get();
       targetSnapshotId = target.describeTable().snapshotId();
     }
-    Row counts = job.compareTables(sourceSnapshotId, targetSnapshotId);
+    Row counts =
+        job.compareTables(
+            source.createPosition(sourceSnapshotId), target.createPosition(targetSnapshotId));
     source.unpinSnapshot(pin);
     boolean isEqual = counts.getField(2) == null;
     System.out.printf(

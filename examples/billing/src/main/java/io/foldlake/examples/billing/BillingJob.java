@@ -3,6 +3,7 @@ package io.foldlake.examples.billing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.foldlake.common.ChangelogPosition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -56,9 +57,9 @@ record BillingJob(String endpoint, int parallelism) {
   }
 
   /** Returns the number of customers, of those that differ, and the lowest id that differs. */
-  Row compareTables(long sourceSnapshotId, long targetSnapshotId) throws IOException {
+  Row compareTables(ChangelogPosition source, ChangelogPosition target) throws IOException {
     TableResult result =
-        createEnvironment("batch", "'scan.snapshot-id' = '" + sourceSnapshotId + "'")
+        createEnvironment("batch", formatScanOptions(source))
             .executeSql(
                 """
                 SELECT COUNT(*), COUNT(differing_id), MIN(differing_id) FROM (
@@ -68,12 +69,17 @@ record BillingJob(String endpoint, int parallelism) {
                       OR expected.customer_id IS NULL
                     THEN COALESCE(expected.customer_id, actual.customer_id) END AS differing_id
                   FROM charges AS expected
-                  FULL JOIN customer_charges /*+ OPTIONS('scan.snapshot-id' = '%d') */ AS actual
+                  FULL JOIN customer_charges /*+ OPTIONS(%s) */ AS actual
                   ON expected.customer_id = actual.customer_id)
                 """
-                    .formatted(targetSnapshotId));
+                    .formatted(formatScanOptions(target)));
     List<Row> rows = CollectionUtil.iteratorToList(result.collect());
     return rows.get(0);
+  }
+
+  private static String formatScanOptions(ChangelogPosition position) {
+    return "'scan.table-id' = '%s', 'scan.snapshot-id' = '%d'"
+        .formatted(position.tableId(), position.snapshotId());
   }
 
   private TableEnvironment createEnvironment(String mode, String scanOptions) throws IOException {
