@@ -12,13 +12,14 @@ Sums treated unreported values as 0. The heat map had a fixed number of columns.
 ## Fix
 
 Unknown figures say so, and a refusal is named as one. Cells are as wide as the longest count. An update replaces only the part of a text
-between its first and last change, and restores the selection after a move.
+between its first and last change. It then restores the selection, whose ends it maps through the words and numbers that the old and new texts share.
 
 ## Alternatives and cost
 
-A selection inside the replaced part still ends.
+The first fix restored a selection only in unchanged text, so one between two changing numbers still ended. A replacement of each changed word alone would not
+survive a move in the same update. A selection ends if its element is removed.
 
 ## Test
 
-The browser tests "shows neither clipped run counts nor figures that are not known yet" and "keeps a selection while the text around it
-changes and its row moves".
+The browser tests "shows neither clipped run counts nor figures that are not known yet", "keeps a selection while the text around it
+changes and its row moves" and "keeps a selection between changing numbers, also while its row moves".

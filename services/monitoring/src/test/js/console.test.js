@@ -318,6 +318,39 @@ test("keeps a selection while the text around it changes and its row moves", () 
     assert.equal(await page.evaluate(() => String(getSelection())), "n2");
   }));
 
+test("keeps a selection between changing numbers, also while its row moves", () =>
+  checkPage("selection-between-numbers", {}, async (page) => {
+    const reply = await serveFixedReply(page);
+    reply.problems = ["n0", "n2"].map(createNodeDownProblem);
+    const problem = reply.problems[1];
+    const formatMessage = (count, lag) => `${count} snapshots of table orders are ${lag} old.`;
+    const expectedText = " snapshots of table orders are ";
+    problem.message = formatMessage("9", "59 s");
+    await page.goto("/");
+    await page
+      .getByText(problem.message)
+      .evaluate(
+        ({ firstChild }, length) =>
+          getSelection().setBaseAndExtent(firstChild, 1 + length, firstChild, 1),
+        expectedText.length,
+      );
+    for (const [count, lag, movesRow] of [
+      ["1,010", "1 min 2 s", false],
+      ["12", "3 h", true],
+      ["7", "4.5 d", true],
+    ]) {
+      problem.message = formatMessage(count, lag);
+      if (movesRow) {
+        reply.problems.reverse();
+      }
+      await waitForText(page, "#problems", problem.message);
+      assert.deepEqual(
+        await page.evaluate(() => [String(getSelection()), getSelection().focusOffset]),
+        [expectedText, count.length],
+      );
+    }
+  }));
+
 test("shows neither clipped run counts nor figures that are not known yet", () =>
   checkPage("unknown-figures", {}, async (page) => {
     const { cluster: report } = await serveFixedReply(page);

@@ -1,4 +1,5 @@
 // Changes only what differs, so that selections, the focus and clicks in progress survive an update.
+import { saveSelection } from "./selection.js";
 
 /** Nodes of one kind can take each other's content. */
 function getKind(node) {
@@ -77,20 +78,9 @@ export function updateContent(container, ...children) {
   const source = document.createDocumentFragment();
   source.append(...children.flat());
   const focused = document.activeElement;
-  const selection = getSelection();
-  const { anchorNode, anchorOffset, focusNode, focusOffset, isCollapsed } = selection;
-  const getBoundaryText = () => `${anchorNode?.textContent} ${focusNode?.textContent}`;
-  const boundaryText = isCollapsed ? undefined : getBoundaryText();
+  const restoreSelection = saveSelection(container);
   updateChildren(container, source);
-  // Text loses its selection when its row moves.
-  if (
-    !isCollapsed &&
-    container.contains(anchorNode) &&
-    container.contains(focusNode) &&
-    boundaryText === getBoundaryText()
-  ) {
-    selection.setBaseAndExtent(anchorNode, anchorOffset, focusNode, focusOffset);
-  }
+  restoreSelection();
   // An element loses the focus when its row moves.
   if (focused !== document.activeElement && container.contains(focused)) {
     focused.focus({ preventScroll: true });
