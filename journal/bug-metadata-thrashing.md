@@ -4,5 +4,15 @@
 
 **Cause.** Each commit decodes its table's evicted head again, up to 80,000 runs, and such rounds run in turn.
 
-**Not reached.** A fix needs heads that load by bucket. The run was not repeated. It has no test: the effect is CPU and collection time over minutes of load,
-which the simulation does not model and which no quick, deterministic test can assert.
+**Reproduced** twice with `many_tables.py ENDPOINT buckets 40 40` on three shared cores. The slowest commits took 29 and 32 s with their retries.
+Single attempts got `BACKPRESSURE` after 5 to 10 s. In the first run, collections paused the node for 158 s, and all row counts were right.
+
+**A second defect** showed beside that load. A table of 4 buckets reached 32 runs and got `BACKPRESSURE`, in 2 of 2 probes. The large tables always
+had pending merges, so they kept the whole `PendingMergeBudget`, and the small one could plan none.
+
+**Its fix.** Tables with at most 4,096 runs on the node have a further quarter of that budget. An exemption without a bound would let thousands of small tables fill the heap.
+In the same two probes, all 172 commits of the small table then succeeded, the slowest in 1.7 s.
+The test is `PendingMergeBudgetTest.admitsABoundedNumberOfSmallTablesWhileLargeOnesExceedTheBudget`.
+
+**Still open.** The large tables stay slow; a fix needs heads that load by bucket. That has no test: the effect is CPU and collection time over minutes of load,
+which the simulation does not model.

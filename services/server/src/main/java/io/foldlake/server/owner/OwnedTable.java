@@ -69,10 +69,13 @@ final class OwnedTable {
         latestRequest = request;
         BucketStateCache.OwnedBuckets owned =
             table.bucketStates().resolveOwnedBuckets(request.buckets());
-        isPlanDeferred = !budget.allowsPlan(table.tableId());
+        long ownedRunCount =
+            owned.states().values().stream().mapToLong(state -> state.runs().size()).sum();
+        isPlanDeferred = !budget.allowsPlan(table.tableId(), ownedRunCount);
         if (!isPlanDeferred) {
           planCompactions(request, owned);
-          budget.recordRunCount(table.tableId(), table.engine().countPendingInputRuns());
+          budget.recordRunCount(
+              table.tableId(), table.engine().countPendingInputRuns(), ownedRunCount);
         }
         // A table that nobody writes to is not worth the memory and the disk.
         if (previous != null
@@ -103,7 +106,7 @@ final class OwnedTable {
       boolean isIdle = context.scheduler().getNanoTime() - lastRequestNanos > timeout.toNanos();
       if (isIdle) {
         table.engine().forgetCompactions();
-        budget.recordRunCount(table.tableId(), 0);
+        budget.recordRunCount(table.tableId(), 0, 0);
       }
       return isIdle;
     } finally {

@@ -157,6 +157,6 @@ public final class OwnerService {
 
   public void releaseTable(String tableId) {
     ownedTables.remove(tableId);
-    mergeBudget.recordRunCount(tableId, 0);
+    mergeBudget.recordRunCount(tableId, 0, 0);
   }
 }
