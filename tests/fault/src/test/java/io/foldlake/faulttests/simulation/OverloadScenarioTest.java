@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More work than the nodes' disks, links or memory can take at once. */
 class OverloadScenarioTest {
@@ -69,6 +70,37 @@ class OverloadScenarioTest {
 
           assertThat(goodput).isEqualTo(1);
           assertThat(sentBatchCount.get()).isLessThan(45 * 40 * 12 / 10);
+        });
+  }
+
+  @Test
+  void keepsGoodputOfLargeRowsWhileEachGroupWaitsForCompaction() {
+    assertGoodputOfLargeRows(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K20: a group takes only one row of a key that fills a chunk",
+      withExceptions = AssertionError.class)
+  void keepsGoodputOfOneLargeRowWhileEachGroupWaitsForCompaction() {
+    assertGoodputOfLargeRows(1);
+  }
+
+  private static void assertGoodputOfLargeRows(int keyCount) {
+    runScenario(
+        Map.of("max_sorted_runs", "4"),
+        Duration.ofMillis(800),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          String value = "x".repeat((int) cluster.getSettings().maxChunkBytes());
+          var load =
+              new OpenLoopLoad(
+                  cluster,
+                  Duration.ofMillis(200),
+                  index ->
+                      scenario.tryCommit(
+                          cluster.chooseNode(), put(index % keyCount, value + index)));
+          assertThat(load.measureGoodput(100)).isGreaterThanOrEqualTo(0.9);
         });
   }
 

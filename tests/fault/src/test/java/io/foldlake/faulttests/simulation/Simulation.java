@@ -46,6 +46,14 @@ final class Simulation {
   private final SimulatedTable simulatedTable;
   private final History history = new History();
   private boolean isStopping;
+
+  /**
+   * With chunks of about one row and a compaction before each group, random commits exceed the
+   * table's capacity without any fault. {@link OverloadScenarioTest} has that expected failure
+   * (K20).
+   */
+  private boolean hasMinimumCapacity;
+
   private Duration recoveryTime;
   private long coordinatorLossCount;
   private long coordinatorRevertCount;
@@ -190,18 +198,7 @@ final class Simulation {
                 RECOVERY_TIMEOUT,
                 progressWriter::commitRandomRows));
     recoveryTime =
-        new OpenLoopLoad(
-                cluster,
-                GOODPUT_INTERVAL,
-                index ->
-                    new SimulatedWriter(
-                            cluster,
-                            simulatedTable,
-                            history,
-                            WRITER_COUNT + 1 + index,
-                            false,
-                            keyCount)
-                        .commitSingleRow())
+        new OpenLoopLoad(cluster, GOODPUT_INTERVAL, index -> sendGoodputCommit(index, keyCount))
             .measureRecoveryTime(GOODPUT_COMMIT_COUNT, RECOVERY_TIMEOUT);
     progressCheck.join();
     cluster.waitUntil(
@@ -212,6 +209,13 @@ final class Simulation {
     storage.checkTable(SimulatedTable.NAME);
     storage.checkDroppedTables(recreator.getDroppedTableIds());
     checkReads(readers);
+  }
+
+  private boolean sendGoodputCommit(int index, int keyCount) {
+    var writer =
+        new SimulatedWriter(
+            cluster, simulatedTable, history, WRITER_COUNT + 1 + index, false, keyCount);
+    return hasMinimumCapacity ? writer.commitSingleRow() : writer.commitRandomRows();
   }
 
   /** Leaves the open files but few of their pages in memory, so that row files serve the reads. */
@@ -252,6 +256,8 @@ final class Simulation {
                 chooseValue("1s", "3s", "1h"),
                 "max_sorted_runs",
                 chooseValue("4", "8", "32")));
+    hasMinimumCapacity =
+        cluster.getSettings().maxChunkBytes() == 64 && definition.options().maxSortedRuns() == 4;
     if (seed % 3 == 0) {
       history.latestDefinition = simulatedTable.prependExtraColumn(definition);
     }
