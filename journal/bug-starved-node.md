@@ -23,4 +23,6 @@ reported.
 ## Test
 
 `SlowNodeScenarioTest.movesAllWorkFromAStarvedNode`, for each combination of leader and committer. It also passed with seeds 1 to 8.
-With seed 1 it passes without the fix too, so it is no regression test of it.
+With seed 1 it passes without the fix too. The regression test is `keepsSuspectingAStarvedNodeThatSendsHeartbeats`. If late answers count as prompt,
+a node that is 2,300 to 2,700 times slower is suspected only until its heartbeat timeout has grown. With the fix it stays suspected.
+At 6,000 times and more, a suspicion is still lifted for about one second in seven.

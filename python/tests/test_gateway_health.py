@@ -4,14 +4,14 @@ import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pyarrow as pa
 import pytest
+from ping_proxy import PingProxy
 from pyarrow import flight
 
 import foldlake
-from foldlake import connections
 from foldlake.credentials import Credentials
 from foldlake.gateways import GatewayPool, RetryPolicy
 from foldlake.streams import read_sections
@@ -27,6 +27,7 @@ class ScriptedGateway(flight.FlightServerBase):
         self.generate_batches = generate_batches
         self.is_connected = is_connected
         self.call_count = 0
+        self.proxy = PingProxy(self.port)
 
     def do_action(self, context, action):
         if action.type != "check_health":
@@ -42,17 +43,19 @@ class ScriptedGateway(flight.FlightServerBase):
 
 
 @pytest.fixture
-def start_gateway(monkeypatch):
-    # pyarrow's server closes a connection that sends a ping every second.
-    monkeypatch.setattr(connections, "_CHANNEL_OPTIONS", [])
+def start_gateway():
     with ExitStack() as stack:
-        yield lambda generate_batches, is_connected=True: stack.enter_context(
-            ScriptedGateway(generate_batches, is_connected)
-        )
+
+        def start_server(generate_batches, is_connected=True):
+            gateway = stack.enter_context(ScriptedGateway(generate_batches, is_connected))
+            stack.enter_context(closing(gateway.proxy))
+            return gateway
+
+        yield start_server
 
 
 def create_pool(retry_timeout_seconds, *gateways):
-    endpoints = [f"grpc://127.0.0.1:{gateway.port}" for gateway in gateways]
+    endpoints = [gateway.proxy.endpoint for gateway in gateways]
     return GatewayPool(endpoints, retry_timeout_seconds, Credentials())
 
 
@@ -89,6 +92,19 @@ def test_keeps_a_slow_call_on_a_healthy_gateway(start_gateway):
 
     assert count_rows(create_pool(60, start_gateway(delay_snapshot), alternative)) == 1
     assert alternative.call_count == 0
+
+
+def test_sends_pings_throughout_a_silent_call(start_gateway):
+    def wait_for_pings(_):
+        for _ in range(6):
+            assert gateway.proxy.ping_semaphore.acquire(timeout=TIMEOUT_SECONDS)
+        yield END_OF_SNAPSHOT
+
+    gateway = start_gateway(wait_for_pings)
+
+    # This call has no health checks, whose replies would cause pings that measure the bandwidth.
+    with create_pool(60, gateway).use_connection(gateway.proxy.endpoint) as connection:
+        assert len(connection.do_get(flight.Ticket(b"{}")).read_all()) == 1
 
 
 def test_counts_the_retry_timeout_of_an_idle_stream_from_each_outage(start_gateway):

@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
@@ -42,6 +43,7 @@ class FlinkGeneratedQueryTest {
   private final String prefix = "q" + UUID.randomUUID().toString().substring(0, 8);
   private final Table source;
   private int consumerCount;
+  private String sinkHint = "";
 
   FlinkGeneratedQueryTest(FlinkTestCluster cluster) {
     this.cluster = cluster;
@@ -115,9 +117,10 @@ class FlinkGeneratedQueryTest {
 
   /** Gives each reference to the source a consumer, which shows its progress. */
   private String formatStreamingInsert(String sink, GeneratedQuery query) {
-    return "INSERT INTO %s (id, label, version, amount) %s %s"
+    return "INSERT INTO %s %s (id, label, version, amount) %s %s"
         .formatted(
             sink,
+            sinkHint,
             SOURCE_REFERENCE
                 .matcher(query.sql())
                 .replaceAll(_ ->
@@ -147,12 +150,37 @@ class FlinkGeneratedQueryTest {
         "'merge_rule' = 'partial_update', " + VERSION_OPTION
       })
   void writesBatchResultOfEachQuery(String options) throws Exception {
+    assertBatchResults(generateQueries(options), options);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last_write", "partial_update"})
+  void writesBatchResultOfEachQueryThatNeedsNoBeforeImages(String rule) throws Exception {
+    String options = "'merge_rule' = '%s'".formatted(rule);
+    sinkHint = "/*+ OPTIONS('sink.before-images' = 'false') */";
+    List<GeneratedQuery> queries = generateQueries(options);
+    List<GeneratedQuery> acceptedQueries = new ArrayList<>();
+    for (int index = 0; index < queries.size(); index++) {
+      GeneratedQuery query = queries.get(index);
+      try {
+        streaming.explainSql(
+            formatStreamingInsert(createSink(prefix + index, query, options), query));
+        acceptedQueries.add(query);
+      } catch (RuntimeException e) {
+        assertThat(e).hasStackTraceContaining("needs before-images");
+        assertThat(query.sql()).containsAnyOf(" JOIN ", " IN (SELECT ", "CAST(row_index");
+      }
+    }
+    consumerCount = 0;
+
+    assertBatchResults(acceptedQueries, options);
+  }
+
+  private List<GeneratedQuery> generateQueries(String options) {
     random.setSeed(random.nextLong() + options.hashCode());
-    List<GeneratedQuery> queries =
-        GeneratedQuery.generateQueries(random).stream()
-            .filter(query -> !query.needsConflictClause() || !options.contains(VERSION_OPTION))
-            .toList();
-    assertBatchResults(queries, options);
+    return GeneratedQuery.generateQueries(random).stream()
+        .filter(query -> !query.needsConflictClause() || !options.contains(VERSION_OPTION))
+        .toList();
   }
 
   static Stream<Map<String, String>> listPlannerSettings() {

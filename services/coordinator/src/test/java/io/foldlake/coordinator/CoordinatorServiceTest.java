@@ -85,11 +85,12 @@ class CoordinatorServiceTest {
     assertThat(client.updateConsumer(tableId, "billing", 0L, 0L)).isEqualTo(refusal);
     assertThat(client.updateConsumer(tableId, "billing", 0L, first)).isEqualTo(refusal);
     assertThat(client.updateConsumer(tableId, "billing", null, first)).isEqualTo(refusal);
-    TableState.ConsumerUpdate deletion = client.updateConsumer(tableId, "billing", null, second);
-    assertThat(deletion.isApplied()).isTrue();
-    assertThat(deletion.version()).isGreaterThan(second);
+    // A version counts log entries: three refusals, and then the deletion.
+    long deletionVersion = second + 4;
+    assertThat(client.updateConsumer(tableId, "billing", null, second))
+        .isEqualTo(new TableState.ConsumerUpdate(true, deletionVersion));
     assertThat(client.updateConsumer(tableId, "billing", 0L, 0L))
-        .isEqualTo(new TableState.ConsumerUpdate(false, deletion.version()));
+        .isEqualTo(new TableState.ConsumerUpdate(false, deletionVersion));
     assertThat(client.getTable(tableId).consumers()).isEmpty();
   }
 

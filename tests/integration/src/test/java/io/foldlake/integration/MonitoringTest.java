@@ -270,13 +270,36 @@ class MonitoringTest extends RunningClusterTest {
         .toList();
   }
 
+  /**
+   * Returns whether n2 is reported as down. Its removal is advised exactly if no file is at risk.
+   */
+  private boolean checkRemovalAdvice() {
+    JsonNode reply = fetchJson(0, "/console/api/cluster");
+    String problems = reply.required("problems").toString();
+    if (!problems.contains("Node n2 is down")) {
+      return false;
+    }
+    boolean areFilesComplete = reply.requiredAt("/cluster/file_state").asText().equals("complete");
+    assertThat(problems.contains("foldlake cluster remove n2"))
+        .as("%s", reply)
+        .isEqualTo(areFilesComplete);
+    assertThat(problems.contains("Remove no node")).as("%s", reply).isEqualTo(!areFilesComplete);
+    return true;
+  }
+
   @Test
   @Order(Integer.MAX_VALUE)
   void statusAndReadinessFollowTheLossOfNodes() throws Exception {
     waitUntil(() -> getStatusCode("/ready") == 200);
     commitRows(CounterTable.createTable(client, "replicated", Map.of()), List.of(1, 10));
     cluster.sendSignal(2, "KILL");
+    waitUntil(this::checkRemovalAdvice);
     waitUntil(() -> client.diagnoseCluster().hasProblem("under_replicated"));
+    String firstStatus = waitForStatus("Node n2 is down", "text");
+    assertThat(firstStatus).contains("quorum_at_risk", "Restart the process");
+    assertThat(firstStatus.contains("foldlake cluster remove n2"))
+        .as("status=%s either advises the removal or forbids it", firstStatus)
+        .isNotEqualTo(firstStatus.contains("Remove no node"));
     assertThat(waitForStatus("foldlake cluster remove n2", "text"))
         .contains("Node n2 is down", "quorum_at_risk");
 

@@ -28,8 +28,12 @@ final class DiskFaults {
 
   private DiskFaults() {}
 
-  /** Damages each copy and each storage file of a node, which can be running. */
-  static void corruptStorage(Path dataDirectory, SplittableRandom random) throws IOException {
+  /**
+   * Damages each copy and each storage file of a node, which can be running. Each packed copy gets
+   * one of five kinds of damage, or with {@code flipsOnlyBits} a single flipped bit.
+   */
+  static void corruptStorage(Path dataDirectory, boolean flipsOnlyBits, SplittableRandom random)
+      throws IOException {
     // A copy at offset 0 has a file of its own, which corruptFiles damages.
     List<CopyRange> packedCopies =
         locateCopies(List.of(dataDirectory)).values().stream()
@@ -46,8 +50,9 @@ final class DiskFaults {
               StandardOpenOption.WRITE)) {
         var content = ByteBuffer.allocate(copy.sizeBytes());
         file.read(content, copy.offset());
+        int damageKind = flipsOnlyBits ? 0 : index % 5;
         file.write(
-            ByteBuffer.wrap(damageContent(content.array(), index, previousContent, random)),
+            ByteBuffer.wrap(damageContent(content.array(), damageKind, previousContent, random)),
             copy.offset());
         previousContent = content.array();
       } catch (NoSuchFileException _) {
@@ -61,11 +66,11 @@ final class DiskFaults {
    * The kinds of {@link #corruptFiles} inside a segment, where the bytes that are gone are zeros.
    */
   private static byte[] damageContent(
-      byte[] content, int index, byte[] previousContent, SplittableRandom random) {
+      byte[] content, int damageKind, byte[] previousContent, SplittableRandom random) {
     byte[] damaged = content.clone();
     int offset = random.nextInt(content.length);
     int blockOffset = offset - offset % BLOCK_BYTES;
-    switch (index % 5) {
+    switch (damageKind) {
       case 1 -> Arrays.fill(damaged, offset, damaged.length, (byte) 0);
       case 2 ->
           Arrays.fill(

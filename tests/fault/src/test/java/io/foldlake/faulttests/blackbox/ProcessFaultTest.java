@@ -30,7 +30,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the workload on node processes while they fail. A failed test keeps its logs and history.
@@ -48,8 +48,9 @@ class ProcessFaultTest {
    * With default settings, the workload's small table has too few owners for partitioned delivery.
    */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsGuaranteesWhileNodesAndDisksFail(boolean hasDefaultSettings) throws Exception {
+  @CsvSource({"false,true", "true,false"})
+  void keepsGuaranteesWhileNodesAndDisksFail(boolean hasDefaultSettings, boolean flipsOnlyBits)
+      throws Exception {
     String[] javaOptions =
         hasDefaultSettings ? new String[0] : new String[] {"-Dfoldlake.bytesPerOwner=65536"};
     SplittableRandom random = new SplittableRandom(1);
@@ -84,7 +85,7 @@ class ProcessFaultTest {
       restartAfterCommits(nodes, workload, leader);
 
       recordFault("corrupt-all-files+kill-all");
-      DiskFaults.corruptStorage(nodes.getDataDirectory(1), random);
+      DiskFaults.corruptStorage(nodes.getDataDirectory(1), flipsOnlyBits, random);
       awaitCommits(workload);
       IntStream.range(0, INITIAL_NODE_COUNT).forEach(nodes::killNode);
       DiskFaults.corruptFiles(

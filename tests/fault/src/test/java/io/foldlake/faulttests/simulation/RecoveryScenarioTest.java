@@ -313,12 +313,16 @@ class RecoveryScenarioTest {
           String name = commitAndDamageManifest(scenario);
           scenario.cluster.replaceCoordinators();
           assertThatThrownBy(() -> recoverTables(scenario, false))
-              .hasMessageContaining("an object is unavailable");
+              .hasMessageContainingAll("TEMPORARILY_REFUSED", "an object is unavailable");
           RecoveryReport report =
               callService(scenario, service -> service.recoverTables(isDryRun, true)).getFirst();
+          assertThat(report.error()).isNull();
           assertThat(report.snapshotId()).isEqualTo(1);
           assertThat(report.notes())
-              .anyMatch(note -> note.contains(name) && note.contains("acknowledged commits"));
+              .filteredOn(note -> note.contains(name))
+              .singleElement()
+              .asString()
+              .contains("can hold acknowledged commits", "No intact copy", "damaged copy");
 
           scenario.cluster.getNodes().forEach(node -> node.removeCopy(name));
           assertThat(recoverTables(scenario, false))

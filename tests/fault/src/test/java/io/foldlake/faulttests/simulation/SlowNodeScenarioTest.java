@@ -11,11 +11,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that are slow and have not failed. */
 class SlowNodeScenarioTest {
@@ -153,6 +156,37 @@ class SlowNodeScenarioTest {
           assertThat(List.of(cluster.getLeader(), scenario.findCommitter()))
               .doesNotContain(starved);
           starved.getHardware().setProcessorSlowdown(1);
+        });
+  }
+
+  /** The node's heartbeats arrive within their timeouts, so only its peers' probes can show it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSuspectingAStarvedNodeThatSendsHeartbeats(boolean isLeader) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          scenario.sleepSeconds(12);
+          SimulatedNode starved =
+              isLeader ? cluster.getLeader() : scenario.findOtherNode(cluster.getLeader());
+          SimulatedNode gateway = scenario.findOtherNode(starved);
+          Supplier<Set<String>> readSuspectedIds =
+              () ->
+                  cluster.callGateway(
+                      gateway,
+                      service ->
+                          service.getCoordinator().getClusterStatus().view().suspectedNodeIds());
+
+          starved.getHardware().setProcessorSlowdown(2500);
+          scenario.sleepSeconds(10);
+          for (int second = 0; second < 15; second++) {
+            assertThat(readSuspectedIds.get()).containsExactly(starved.getNodeId());
+            scenario.sleepSeconds(1);
+          }
+
+          starved.getHardware().setProcessorSlowdown(1);
+          cluster.waitUntil("no node is suspected", () -> readSuspectedIds.get().isEmpty());
         });
   }
 
