@@ -4,8 +4,8 @@
 
 **Cause.** Each commit decodes its table's evicted head again, up to 80,000 runs, and such rounds run in turn.
 
-**Reproduced** twice with `many_tables.py ENDPOINT buckets 40 40` on three shared cores. The slowest commits took 29 and 32 s with their retries.
-Single attempts got `BACKPRESSURE` after 5 to 10 s. In the first run, collections paused the node for 158 s, and all row counts were right.
+**Reproduced** twice with `many_tables.py ENDPOINT buckets 40 40` on three shared cores. The slowest commits took 29 and 36 s with their retries.
+Single attempts got `BACKPRESSURE` after 5 to 10 s. Collections paused the node for 158 s of the first run. All row counts were right.
 
 **A second defect** showed beside that load. A table of 4 buckets reached 32 runs and got `BACKPRESSURE`, in 2 of 2 probes. The large tables always
 had pending merges, so they kept the whole `PendingMergeBudget`, and the small one could plan none.
