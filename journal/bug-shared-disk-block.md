@@ -1,24 +1,31 @@
-# K6: an append shares a disk block with synced records
+# K6: an append shared a disk block with synced records
 
 ## Symptom
 
-It is reasoned in the segment format, and was not seen on a real disk. A test that garbles every block of an append damages the acknowledged
-record before it.
+The project's own records: the segment format stated the assumption. It was not seen on a real disk. A test that garbled every block of an append
+damaged the acknowledged record before it.
 
 ## Cause
 
-A batch starts where the previous one ends.
+A batch started where the previous one ended.
 
 ## Fix
 
-**Open.** None was built.
+Each batch has whole blocks of 4 KiB. A padding record precedes its other records, so a segment still ends with a body, as the rules for
+torn records expect. The checkpoint counts each segment's padding, which is dead only beside other dead bytes. Records and checkpoints have version 2.
 
 ## Alternatives and cost
 
-Padding each batch to 4 KiB would remove it, and the scanner already skips bytes that are no header. But the padding would count as dead
-bytes, which reclamation and erasure would copy again and again, and the rules for torn records look at the end of the file. Those changes
-did not fit into the time that was left.
+| Alternative | Why not |
+|---|---|
+| Start the next batch at the next block, and leave a hole | A file system can rewrite the last block when the file grows, to zero its tail |
+| Count padding as dead | Every copy has padding too, so erasure would copy each segment for ever |
+| Count padding as live | A segment of tiny objects would hardly ever be worth reclaiming |
 
-## Test
+A sync adds up to 4,118 bytes, 2 KiB on average, so a tiny object that is put alone takes a block, as a file would. The disk wrote whole blocks before, too.
+A device that garbles more than the 4 KiB blocks that it was asked to write is not covered. The coordinator's log is not padded.
 
-`PackedObjectsTest.keepsSyncedRecordsIfAPowerLossGarblesTheBlocksOfALaterAppend` is expected to fail.
+## Tests
+
+In `PackedObjectsTest`: `keepsSyncedRecordsIfAPowerLossGarblesTheBlocksOfALaterAppend`, `endsEachBatchAtADiskBlockAlsoIfTheGapIsSmallerThanAHeader`,
+`copiesNoSegmentForItsPaddingAfterAReplayACheckpointOrARebuild` and `opensFormatVersion`. Two tests damaged a record at a fixed offset, and now look its offset up.

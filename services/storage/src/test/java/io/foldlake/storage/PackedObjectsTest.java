@@ -1,5 +1,6 @@
 package io.foldlake.storage;
 
+import java.nio.ByteBuffer;
 import static io.foldlake.storage.StorageTestCluster.createContent;
 import static io.foldlake.storage.StorageTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,13 +16,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's small objects on a real disk. {@code PackedStoreCrashTest} covers crashes. */
 class PackedObjectsTest {
@@ -169,7 +172,11 @@ class PackedObjectsTest {
   void rebuildsADamagedIndexAndSkipsADamagedHeader() throws IOException {
     List<String> names = putObjects(300, "a");
     objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
-    flipBit(listFiles(".segment").getFirst(), 10);
+    int headerOffset =
+        StoredCopies.locateCopies(disk).get(names.getFirst()).offset()
+            - 23
+            - names.getFirst().length();
+    flipBit(listFiles(".segment").getFirst(), headerOffset + 10);
     flipBit(listFiles(".run").getFirst(), 5000);
     reopenObjects(disk);
 
@@ -189,7 +196,6 @@ class PackedObjectsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "K6: batches share disk blocks", withExceptions = AssertionError.class)
   void keepsSyncedRecordsIfAPowerLossGarblesTheBlocksOfALaterAppend() throws IOException {
     String name = putObjects(1, "a").getFirst();
     Path segment = listFiles(".segment").getFirst();
@@ -200,6 +206,32 @@ class PackedObjectsTest {
     Files.write(segment, content);
     reopenObjects(disk);
     assertThat(objects.verifyCopy(name, rateLimiter)).isTrue();
+  }
+
+  @Test
+  void endsEachBatchAtADiskBlockAlsoIfTheGapIsSmallerThanAHeader() throws IOException {
+    String name = "t/0/a";
+    for (int bodyBytes = 4030; bodyBytes < 4075; bodyBytes++) {
+      objects.packBodies(Map.of(name, List.of(ByteBuffer.allocate(bodyBytes))));
+      assertThat(Files.size(listFiles(".segment").getFirst()) % 4096).isZero();
+    }
+  }
+
+  @Test
+  void copiesNoSegmentForItsPaddingAfterAReplayACheckpointOrARebuild() throws IOException {
+    putObjects(10, "a");
+    var expectedRanges = StoredCopies.locateCopies(disk);
+    assertThat(objects.getDeadBytes()).isZero();
+    for (boolean keepsCheckpoint : List.of(true, true, false)) {
+      if (!keepsCheckpoint) {
+        disk.delete("segments/checkpoint");
+      }
+      reopenObjects(disk);
+      objects.runMaintenance(0, rateLimiter);
+
+      assertThat(objects.getDeadBytes()).isZero();
+      assertThat(StoredCopies.locateCopies(disk)).isEqualTo(expectedRanges);
+    }
   }
 
   @Test
@@ -214,7 +246,8 @@ class PackedObjectsTest {
       }
     }
     byte[] content = Files.readAllBytes(segment);
-    Files.write(segment, Arrays.copyOf(content, content.length - SIZE_BYTES * 3 / 2));
+    int bodyOffset = StoredCopies.locateCopies(disk).get(names.get(8)).offset();
+    Files.write(segment, Arrays.copyOf(content, bodyOffset + SIZE_BYTES / 2));
 
     reopenObjects(disk);
 
@@ -308,9 +341,10 @@ class PackedObjectsTest {
   }
 
   /** The fixture has a put and a deletion on each side of its checkpoint. */
-  @Test
-  void opensFormatVersion1() throws IOException {
-    Path fixture = Path.of("src/test/resources/segments-version-1");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void opensFormatVersion(int version) throws IOException {
+    Path fixture = Path.of("src/test/resources/segments-version-" + version);
     Path segments = Files.createDirectory(directory.resolve("segments"));
     for (String entry : fixture.toFile().list()) {
       Files.copy(fixture.resolve(entry), segments.resolve(entry));

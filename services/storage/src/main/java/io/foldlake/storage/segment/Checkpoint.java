@@ -19,10 +19,10 @@ record Checkpoint(long nextSequence, List<IndexRun.Summary> runs, List<Segment> 
   static final Checkpoint EMPTY = new Checkpoint(1, List.of(), List.of());
 
   private static final int MAGIC = 0x464c4350; // "FLCP"
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int FIXED_BYTES = 25;
   private static final int RUN_BYTES = 20;
-  private static final int SEGMENT_BYTES = 21;
+  private static final int SEGMENT_BYTES = 25;
 
   /** Returns null if the file is missing or damaged. */
   static @Nullable Checkpoint readCheckpoint(Disk disk) throws IOException {
@@ -41,9 +41,10 @@ record Checkpoint(long nextSequence, List<IndexRun.Summary> runs, List<Segment> 
       return null;
     }
     byte version = bytes.get();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
-          "%s has format version=%d, expected %d".formatted(CHECKPOINT_PATH, version, VERSION));
+          "%s has format version=%d, expected 1 to %d"
+              .formatted(CHECKPOINT_PATH, version, VERSION));
     }
     var checkpoint = new Checkpoint(bytes.getLong(), new ArrayList<>(), new ArrayList<>());
     for (int count = bytes.getInt(); count > 0; count--) {
@@ -52,7 +53,12 @@ record Checkpoint(long nextSequence, List<IndexRun.Summary> runs, List<Segment> 
     for (int count = bytes.getInt(); count > 0; count--) {
       checkpoint.segments.add(
           new Segment(
-              bytes.getLong(), bytes.getInt(), bytes.getInt(), bytes.getInt(), bytes.get() != 0));
+              bytes.getLong(),
+              bytes.getInt(),
+              bytes.getInt(),
+              bytes.getInt(),
+              version == 1 ? 0 : bytes.getInt(),
+              bytes.get() != 0));
     }
     return checkpoint;
   }
@@ -69,7 +75,7 @@ record Checkpoint(long nextSequence, List<IndexRun.Summary> runs, List<Segment> 
     bytes.putInt(segments.size());
     for (Segment segment : segments) {
       bytes.putLong(segment.segmentId()).putInt(segment.lengthBytes());
-      bytes.putInt(segment.liveCount()).putInt(segment.liveBytes());
+      bytes.putInt(segment.liveCount()).putInt(segment.liveBytes()).putInt(segment.paddingBytes());
       bytes.put((byte) (segment.isOpen() ? 1 : 0));
     }
     bytes.putInt(Checksums.computeChecksum(0, 0, bytes.slice(0, bytes.position())));

@@ -260,7 +260,7 @@ public final class PackedStore {
       Map<String, List<ByteBuffer>> bodies = new LinkedHashMap<>();
       int batchBytes = 0;
       for (SegmentRecord record : SegmentRecord.scanRecords(file, segmentId, 0)) {
-        if (!record.location().equals(findLocation(record.name()))) {
+        if (record.isPadding() || !record.location().equals(findLocation(record.name()))) {
           continue;
         }
         ByteBuffer body = record.readBody(file);

@@ -75,7 +75,7 @@ final class SegmentCatalog {
   }
 
   synchronized void addSegment(long segmentId) {
-    segments.put(segmentId, new Segment(segmentId, 0, 0, 0, true));
+    segments.put(segmentId, new Segment(segmentId, 0, 0, 0, 0, true));
     raiseSequence(segmentId + 1);
     changeCount++;
   }
@@ -91,6 +91,11 @@ final class SegmentCatalog {
 
   synchronized @Nullable Segment findSegment(long segmentId) {
     return segments.get(segmentId);
+  }
+
+  /** Adds a durable padding record, before the other records of its batch are applied. */
+  synchronized void addPadding(long segmentId, int paddingBytes) {
+    segments.computeIfPresent(segmentId, (_, segment) -> segment.countPadding(paddingBytes));
   }
 
   /** Applies the durable records of a segment that end at {@code lengthBytes}. */

@@ -13,17 +13,33 @@ import org.jspecify.annotations.Nullable;
  * The header of a record in a segment file, specified in {@code docs/formats/segment.md}.
  *
  * @param sequence orders the records of one name across all segments
- * @param startsBatch whether all earlier bytes of the segment were synced before this was written
+ * @param startsBatch whether all earlier records, apart from padding, were synced before this one
  */
 record SegmentRecord(
     String name, long sequence, boolean isDeletion, boolean startsBatch, Location location) {
   private static final int MAGIC = 0x464c5347; // "FLSG"
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int DELETION_FLAG = 1;
   private static final int BATCH_START_FLAG = 2;
   private static final int FIXED_HEADER_BYTES = 23;
   private static final int MAX_HEADER_BYTES = FIXED_HEADER_BYTES + 255;
   private static final int SCAN_BUFFER_BYTES = 16 << 10;
+
+  /** The unit that a write can garble: the block of the file system and of the device. */
+  private static final int DISK_BLOCK_BYTES = 4096;
+
+  /** The name of a padding record, which is a deletion with a body. */
+  static final String PADDING_NAME = "";
+
+  /** Returns the size of the padding record that extends {@code batchBytes} to whole blocks. */
+  static int computePaddingBytes(int batchBytes) {
+    int gapBytes = Math.floorMod(-batchBytes, DISK_BLOCK_BYTES);
+    return gapBytes == 0 || gapBytes >= FIXED_HEADER_BYTES ? gapBytes : gapBytes + DISK_BLOCK_BYTES;
+  }
+
+  boolean isPadding() {
+    return name.equals(PADDING_NAME);
+  }
 
   static int computeHeaderBytes(String name) {
     return FIXED_HEADER_BYTES + name.length();
@@ -94,9 +110,9 @@ record SegmentRecord(
             != Checksums.computeChecksum(segmentId, offset, bytes.slice(start, checkedBytes))) {
       return null;
     }
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
-          "%s has format version=%d, expected %d"
+          "%s has format version=%d, expected 1 to %d"
               .formatted(SegmentPaths.getSegmentPath(segmentId), version, VERSION));
     }
     byte flags = bytes.get();

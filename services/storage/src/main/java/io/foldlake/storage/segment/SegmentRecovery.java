@@ -130,6 +130,12 @@ final class SegmentRecovery {
 
   private void applyRecord(SegmentCatalog catalog, SegmentRecord record) throws IOException {
     Location location = record.location();
+    if (record.isPadding()) {
+      catalog.addPadding(
+          location.segmentId(),
+          SegmentRecord.computeHeaderBytes(record.name()) + location.sizeBytes());
+      return;
+    }
     Location previousLocation = catalog.getIndex().findLocation(record.name());
     if (damagedRecords.contains(record)
         && previousLocation != null
@@ -170,6 +176,10 @@ final class SegmentRecovery {
         if (record.startsBatch()) {
           break;
         }
+      }
+      if (!records.isEmpty() && records.getLast().isPadding()) {
+        // It can extend beyond the end of the file.
+        records.removeLast();
       }
       return records;
     }

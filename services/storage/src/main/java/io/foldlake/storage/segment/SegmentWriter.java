@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Appends records to one segment at a time. The first waiting task writes the records of all
- * waiting tasks as a batch, with one sync. A segment gets no record after a failure. Thread-safe.
+ * waiting tasks as a batch, with one sync. A batch is padded to whole disk blocks, so that no write
+ * touches a block with a synced record. A segment gets no record after a failure. Thread-safe.
  */
 final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
@@ -41,8 +42,15 @@ final class SegmentWriter {
   private volatile long segmentId;
 
   /** {@code body} is null for a deletion. */
-  record Append(
-      String name, @Nullable Location previousLocation, @Nullable List<ByteBuffer> body) {}
+  record Append(String name, @Nullable Location previousLocation, @Nullable List<ByteBuffer> body) {
+    int computeBodyBytes() {
+      return body == null ? 0 : body.stream().mapToInt(ByteBuffer::remaining).sum();
+    }
+
+    int computeRecordBytes() {
+      return SegmentRecord.computeHeaderBytes(name) + computeBodyBytes();
+    }
+  }
 
   /** The mutable fields are guarded by {@code lock}. */
   private static final class Request {
@@ -141,6 +149,12 @@ final class SegmentWriter {
       buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     }
     buffer.clear();
+    int paddingBytes =
+        SegmentRecord.computePaddingBytes(
+            appends.stream().mapToInt(Append::computeRecordBytes).sum());
+    if (paddingBytes > 0) {
+      writePadding(paddingBytes, buffer);
+    }
     List<Change> changes = new ArrayList<>();
     for (Append append : appends) {
       changes.add(writeRecord(append, changes.isEmpty(), buffer, file));
@@ -155,7 +169,18 @@ final class SegmentWriter {
     if (fileBytes != lengthBytes) {
       throw new IOException("the segment has fileBytes=" + fileBytes + ", expected " + lengthBytes);
     }
+    catalog.addPadding(segmentId, paddingBytes);
     catalog.applyRecords(segmentId, lengthBytes, changes);
+  }
+
+  private void writePadding(int paddingBytes, ByteBuffer target) {
+    int headerBytes = SegmentRecord.computeHeaderBytes(SegmentRecord.PADDING_NAME);
+    var location = new Location(segmentId, lengthBytes + headerBytes, paddingBytes - headerBytes);
+    var record =
+        new SegmentRecord(
+            SegmentRecord.PADDING_NAME, catalog.allocateSequence(), true, true, location);
+    target.put(record.encodeHeader()).put(new byte[location.sizeBytes()]);
+    lengthBytes = location.getEndOffset();
   }
 
   private Change writeRecord(
@@ -167,7 +192,7 @@ final class SegmentWriter {
         new Location(
             segmentId,
             lengthBytes + SegmentRecord.computeHeaderBytes(append.name),
-            body.stream().mapToInt(ByteBuffer::remaining).sum());
+            append.computeBodyBytes());
     var record =
         new SegmentRecord(
             append.name, catalog.allocateSequence(), isDeletion, startsBatch, location);

@@ -16,8 +16,8 @@ class ReclaimPolicyTest {
 
   @Test
   void erasesFewDeadBytesAfterAMinuteAtABoundedRate() {
-    var first = new Segment(1, 16 << 20, 10, (16 << 20) - 100, false);
-    var second = new Segment(2, 16 << 20, 10, (16 << 20) - 100, false);
+    var first = new Segment(1, 16 << 20, 10, (16 << 20) - 100, 0, false);
+    var second = new Segment(2, 16 << 20, 10, (16 << 20) - 100, 0, false);
     assertThat(selectSegments(10, first, second)).isEmpty();
     assertThat(selectSegments(50, first, second)).isEmpty();
     assertThat(selectSegments(10, first, second)).containsExactly(first);
