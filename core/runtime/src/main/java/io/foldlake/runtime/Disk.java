@@ -48,6 +48,11 @@ public interface Disk {
     return openFile(path);
   }
 
+  /** Opens a file whose reads bypass the operating system's cache, if the file system can. */
+  default InputFile openUncachedFile(String path) throws IOException {
+    return openFile(path);
+  }
+
   /**
    * Reads concurrently, past the operating system's cache, as many of {@code reads} as it can. It
    * fills their targets and leaves the others unchanged.

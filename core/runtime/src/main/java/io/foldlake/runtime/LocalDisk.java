@@ -101,6 +101,16 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public InputFile openUncachedFile(String path) throws IOException {
+    try {
+      return new UncachedFile(root.resolve(path), Math.toIntExact(fileStore.getBlockSize()));
+    } catch (IOException | UnsupportedOperationException _) {
+      // A file system can refuse O_DIRECT. Any other failure repeats itself.
+      return openFile(path);
+    }
+  }
+
+  @Override
   public void readUncached(List<RangeRead> reads) {
     if (!reads.isEmpty()) {
       DirectReader.readRanges(reads, read -> ((AdvisedFile) read.file()).directFile());

@@ -150,6 +150,11 @@ public final class SpannedDisk implements Disk {
   }
 
   @Override
+  public InputFile openUncachedFile(String path) throws IOException {
+    return requireFile(path, findFirst(root -> root.disk.openUncachedFile(path)));
+  }
+
+  @Override
   public void readUncached(List<RangeRead> reads) {
     roots.getFirst().disk.readUncached(reads);
   }

@@ -44,6 +44,24 @@ class UncachedReadTest {
     }
   }
 
+  @Test
+  void readsUnalignedRangesOfAnUncachedFile(@TempDir Path directory) throws IOException {
+    byte[] content = new byte[3 * PAGE_BYTES + 7];
+    new SplittableRandom(1).nextBytes(content);
+    Files.write(directory.resolve("file"), content);
+    try (Disk.InputFile file = new LocalDisk(directory).openUncachedFile("file")) {
+      for (int offset : List.of(0, 1, PAGE_BYTES, content.length - 1, content.length, 99_999)) {
+        for (int length : List.of(0, 1, PAGE_BYTES, content.length, 99_999)) {
+          ByteBuffer target = ByteBuffer.allocate(length);
+          int start = Math.min(offset, content.length);
+          int expectedBytes = Math.min(length, content.length - start);
+          assertThat(file.read(target, offset)).isEqualTo(expectedBytes);
+          assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, start, expectedBytes));
+        }
+      }
+    }
+  }
+
   private static Disk.RangeRead createRead(Disk.InputFile file, int page, int pageCount) {
     return new Disk.RangeRead(
         file, (long) page * PAGE_BYTES, ByteBuffer.allocate(pageCount * PAGE_BYTES));

@@ -18,11 +18,13 @@ import io.foldlake.table.metadata.BucketState;
 import io.foldlake.table.metadata.Slice;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableDefinition;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The actions on tables and their consumers. Each returns a value that serializes to JSON. */
@@ -202,8 +204,10 @@ final class TableActions {
 
   private Object verifyTable(JsonRequest request) {
     TableHandle table = context.openTable(request.allowFields("snapshot_id", "buckets"));
-    List<Integer> buckets = request.getBuckets(table.getDefinition().bucketCount());
-    try (SnapshotReader reader = table.openSnapshot(request.findSnapshotId("snapshot_id"))) {
+    int bucketCount = table.getDefinition().bucketCount();
+    List<Integer> buckets = request.getBuckets(bucketCount);
+    Long snapshotId = request.findSnapshotId("snapshot_id");
+    try (SnapshotReader reader = table.openSnapshot(snapshotId)) {
       List<String> violations =
           buckets.stream()
               .gather(java.util.stream.Gatherers.windowFixed(PARALLEL_BUCKET_COUNT))
@@ -214,7 +218,12 @@ final class TableActions {
                       .stream())
               .flatMap(result -> Futures.join(result).stream())
               .limit(MAX_VIOLATION_COUNT)
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
+      if (snapshotId == null && buckets.size() == bucketCount) {
+        for (String name : table.findLostObjects(MAX_VIOLATION_COUNT - violations.size())) {
+          violations.add("file=%s has no intact copy".formatted(name));
+        }
+      }
       Snapshot snapshot = reader.getSnapshot();
       long rowCount =
           buckets.stream()

@@ -113,6 +113,21 @@ final class CopyFetcher {
     return new OfferResponse(states);
   }
 
+  OfferResponse handleVerify(StorageProtocol.Names request) {
+    request.names().forEach(ObjectName::parseName);
+    // Not the limiter of offers, so that clients cannot delay a drain.
+    var rateLimiter = new RateLimiter(scheduler, VERIFY_BYTES_PER_SECOND);
+    long startNanos = scheduler.getNanoTime();
+    List<CopyState> states = new ArrayList<>();
+    for (String name : request.names()) {
+      states.add(objects.verifyCopy(name, rateLimiter) ? CopyState.PRESENT : CopyState.MISSING);
+      if (scheduler.getNanoTime() - startNanos > MAX_OFFER_NANOS) {
+        break;
+      }
+    }
+    return new OfferResponse(states);
+  }
+
   Empty handleFetch(FetchRequest request) {
     cluster.checkReceiver(request.nodeId());
     if (!space.isBelowReserve()) {

@@ -156,9 +156,12 @@ final class LocalObjects {
     }
   }
 
-  /** Reads a whole copy, updates its damage mark, and returns whether it exists and is intact. */
+  /**
+   * Reads a whole copy past the page cache, updates its damage mark, and returns whether it exists
+   * and is intact.
+   */
   boolean verifyCopy(String name, RateLimiter rateLimiter) {
-    try (ObjectFileReader reader = openCopy(name)) {
+    try (ObjectFileReader reader = openCopy(name, disk::openUncachedFile)) {
       reader.verifyContent(rateLimiter);
       isCorruptByDamagedName.remove(name);
       return true;
@@ -171,15 +174,19 @@ final class LocalObjects {
   }
 
   private ObjectFileReader openCopy(String name) throws IOException {
+    // Read-ahead, up to 8 MiB on some systems, would load the columns that a scan skips.
+    return openCopy(name, disk::openRandomAccessFile);
+  }
+
+  private ObjectFileReader openCopy(String name, PackedStore.FileOpener opener) throws IOException {
     String path = ObjectFiles.getPath(name);
-    Disk.InputFile file = packedStore.openBody(name);
+    Disk.InputFile file = packedStore.openBody(name, opener);
     if (file == null) {
       try {
-        // Read-ahead, up to 8 MiB on some systems, would load the columns that a scan skips.
-        file = disk.openRandomAccessFile(path);
+        file = opener.openFile(path);
       } catch (NoSuchFileException _) {
         // It can have been packed since the first attempt.
-        file = packedStore.openBody(name);
+        file = packedStore.openBody(name, opener);
       }
     }
     if (file == null) {

@@ -93,6 +93,14 @@ public interface ObjectStore {
   }
 
   /**
+   * Reads every stored copy of {@code names} past all caches, and returns the names without an
+   * intact one. Throws DATA_UNAVAILABLE if an unreachable copy leaves that open.
+   */
+  default List<String> findLostObjects(List<String> names) {
+    return names.stream().filter(this::isLost).toList();
+  }
+
+  /**
    * As {@link #list}, in memory that need not depend on the number of names. {@code visitor} gets
    * one page at a time and may block. A name can be in several pages, once for each copy.
    */

@@ -3,12 +3,15 @@ package io.foldlake.storage;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 
 /**
  * Keeps objects in an external service, with a cache on the local disk. The files have the format
@@ -16,6 +19,10 @@ import java.util.Map;
  * Thread-safe.
  */
 public final class RemoteObjectStore implements ObjectStore {
+  private static final int MAX_CONCURRENT_VERIFY_COUNT = 8;
+  private static final int VERIFY_READ_BYTES = 256 << 10;
+
+  private final Scheduler scheduler;
   private final RemoteFiles files;
   private final SegmentCache cache;
   private final TransferBuffers buffers = new TransferBuffers();
@@ -24,6 +31,7 @@ public final class RemoteObjectStore implements ObjectStore {
   public RemoteObjectStore(RemoteFiles files, Scheduler scheduler, Disk cacheDisk)
       throws IOException {
     this.files = files;
+    this.scheduler = scheduler;
     cache = new SegmentCache(files, scheduler, cacheDisk);
   }
 
@@ -83,8 +91,46 @@ public final class RemoteObjectStore implements ObjectStore {
       var _ = readObject(name);
       return false;
     } catch (FoldlakeException e) {
-      return !(e.getCause() instanceof SegmentCache.DownloadException)
-          || ObjectStore.super.isLost(name);
+      return provesLoss(e, name);
+    }
+  }
+
+  private boolean provesLoss(FoldlakeException readFailure, String name) {
+    return !(readFailure.getCause() instanceof SegmentCache.DownloadException)
+        || ObjectStore.super.isLost(name);
+  }
+
+  @Override
+  public List<String> findLostObjects(List<String> names) {
+    List<String> lostNames = new ArrayList<>();
+    for (List<String> group :
+        names.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_VERIFY_COUNT)).toList()) {
+      var results = group.stream().map(name -> scheduler.submit(() -> verifyObject(name))).toList();
+      for (int index = 0; index < group.size(); index++) {
+        if (!Futures.join(results.get(index))) {
+          lostNames.add(group.get(index));
+        }
+      }
+    }
+    return lostNames;
+  }
+
+  /** Downloads an object again, and returns whether it is intact. */
+  private boolean verifyObject(String name) {
+    cache.removeFile(name);
+    try {
+      int offset = 0;
+      ObjectRange range;
+      do {
+        range = readVerified(name, offset, VERIFY_READ_BYTES);
+        offset += VERIFY_READ_BYTES;
+      } while (offset < range.objectSizeBytes());
+      return true;
+    } catch (FoldlakeException e) {
+      if (provesLoss(e, name)) {
+        return false;
+      }
+      throw e;
     }
   }
 

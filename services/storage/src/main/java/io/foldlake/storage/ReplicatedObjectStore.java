@@ -194,6 +194,11 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<String> findLostObjects(List<String> names) {
+    return new CopyVerifier(cluster).findLostObjects(names);
+  }
+
+  @Override
   public void visitPages(String namespace, Consumer<Page> visitor) {
     var _ = visitNodes(namespace, ListResponse::damagedNames, visitor);
   }

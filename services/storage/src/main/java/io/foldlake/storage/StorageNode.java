@@ -103,6 +103,7 @@ public final class StorageNode implements AutoCloseable {
     registerHandler(transport, StorageProtocol.LIST, this::handleList);
     registerHandler(transport, StorageProtocol.PROBE, this::handleProbe);
     registerHandler(transport, StorageProtocol.OFFER, fetcher::handleOffer);
+    registerHandler(transport, StorageProtocol.VERIFY, fetcher::handleVerify);
     registerHandler(transport, StorageProtocol.FETCH, fetcher::handleFetch);
     registerHandler(transport, StorageProtocol.REPAIR_OBJECTS, this::handleRepairObjects);
     registerHandler(

@@ -29,6 +29,10 @@ final class StorageProtocol {
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>("storage.probe", ProbeRequest.class, ProbeResponse.class);
 
+  /** Asks a holder to read its copies from the disk. Only an intact one is PRESENT. */
+  static final RpcMethod<Names, OfferResponse> VERIFY =
+      new RpcMethod<>("storage.verify", Names.class, OfferResponse.class, WorkClass.BULK);
+
   /** Asks a replica for the state of its copies. */
   static final RpcMethod<OfferRequest, OfferResponse> OFFER =
       new RpcMethod<>(

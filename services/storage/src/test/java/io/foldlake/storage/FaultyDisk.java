@@ -26,6 +26,7 @@ final class FaultyDisk implements Disk {
   volatile boolean failsSyncs;
   volatile boolean failsDirectorySyncs;
   volatile boolean failsReads;
+  volatile boolean failsUncachedReads;
   volatile boolean failsListings;
   volatile boolean failsSpaceQueries;
 
@@ -121,6 +122,12 @@ final class FaultyDisk implements Disk {
         file.close();
       }
     };
+  }
+
+  @Override
+  public InputFile openUncachedFile(String path) throws IOException {
+    injectFailure(failsUncachedReads);
+    return openFile(path);
   }
 
   @Override

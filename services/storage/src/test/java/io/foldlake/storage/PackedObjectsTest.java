@@ -1,6 +1,5 @@
 package io.foldlake.storage;
 
-import java.nio.ByteBuffer;
 import static io.foldlake.storage.StorageTestCluster.createContent;
 import static io.foldlake.storage.StorageTestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -232,6 +232,16 @@ class PackedObjectsTest {
       assertThat(objects.getDeadBytes()).isZero();
       assertThat(StoredCopies.locateCopies(disk)).isEqualTo(expectedRanges);
     }
+  }
+
+  @Test
+  void verificationFindsDamageThatThePageCacheHides() throws IOException {
+    List<String> names = putObjects(1, "a");
+    disk.failsUncachedReads = true;
+    assertObjects(names);
+
+    assertThat(objects.verifyCopy(names.getFirst(), rateLimiter)).isFalse();
+    assertThat(objects.getDamagedNames()).containsExactlyElementsOf(names);
   }
 
   @Test

@@ -100,6 +100,14 @@ class RemoteObjectStoreTest implements RemoteFiles {
   }
 
   @Test
+  void findsLostObjectsThatTheCacheHides() {
+    assertThat(store.findLostObjects(List.of(NAME))).isEmpty();
+    remoteBytes.get(NAME)[2_999_999] ^= 1;
+    assertThat(store.readObject(NAME)).isEqualTo(ByteBuffer.wrap(content));
+    assertThat(store.findLostObjects(List.of(NAME))).containsExactly(NAME);
+  }
+
+  @Test
   void refusesDamagedRemoteBytes() throws IOException {
     remoteBytes.get(NAME)[2_000_000] ^= 1;
     store = new RemoteObjectStore(this, scheduler, new LocalDisk(directory));

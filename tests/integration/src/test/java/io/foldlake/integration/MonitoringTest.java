@@ -30,7 +30,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The HTTP endpoints and {@code cluster status}. The last test stops nodes. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -244,13 +243,15 @@ class MonitoringTest extends RunningClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K5: no check reads the changelog past the caches",
-      withExceptions = AssertionError.class)
   void verificationFindsAChangelogFileWithoutAnIntactCopy() throws Exception {
     Table table = CounterTable.createTable(client, "unverified", Map.of());
     try {
       commitRows(table, List.of(1, 10));
+      waitUntil(() ->
+          IntStream.range(0, 3)
+              .noneMatch(index ->
+                  StoredCopy.listCopies(cluster, index, table.getTableId(), ".changelog")
+                      .isEmpty()));
       for (int index = 0; index < 3; index++) {
         for (StoredCopy copy :
             StoredCopy.listCopies(cluster, index, table.getTableId(), ".changelog")) {

@@ -315,12 +315,33 @@ public final class GarbageCollector {
   /** Returns the size of the retained changelog up to {@code lastSnapshotId}. */
   public long sumChangelogBytes(Retention retention, long lastSnapshotId) {
     var sizes = new LongSummaryStatistics();
-    visitChangelogFiles(retention, lastSnapshotId, object -> sizes.accept(object.sizeBytes()));
+    visitChangelogFiles(retention, 0, lastSnapshotId, object -> sizes.accept(object.sizeBytes()));
     return sizes.getSum();
+  }
+
+  /**
+   * Visits the live objects that an inclusive range of snapshots added. All ranges and {@link
+   * #visitBaseObjects} together visit what {@link #visitLiveObjects} does.
+   */
+  public void visitRangeObjects(
+      Retention retention, long firstSnapshotId, long lastSnapshotId, Consumer<ObjectRef> visitor) {
+    visitAddedObjects(
+        retention.head(),
+        Math.max(firstSnapshotId, retention.snapshotFloor() + 1),
+        lastSnapshotId,
+        visitor);
+    visitChangelogObjects(retention, firstSnapshotId, lastSnapshotId, visitor);
   }
 
   /** Visits each object once. */
   private void visitSnapshotObjects(Retention retention, Consumer<ObjectRef> visitor) {
+    Snapshot head = retention.head();
+    visitBaseObjects(retention, visitor);
+    visitAddedObjects(head, retention.snapshotFloor() + 1, head.getSnapshotId(), visitor);
+  }
+
+  /** Visits the objects of the snapshot at the floor, and of the tagged ones before it. */
+  public void visitBaseObjects(Retention retention, Consumer<ObjectRef> visitor) {
     Snapshot head = retention.head();
     Set<ObjectRef> objects = new LinkedHashSet<>();
     for (long taggedId : retention.taggedSnapshotIds()) {
@@ -331,25 +352,31 @@ public final class GarbageCollector {
     }
     objects.addAll(listObjects(head, retention.snapshotFloor()));
     objects.forEach(visitor);
-    visitAddedObjects(head, retention.snapshotFloor() + 1, head.getSnapshotId(), visitor);
   }
 
   private void visitChangelogFiles(
-      Retention retention, long lastSnapshotId, Consumer<ObjectRef> visitor) {
+      Retention retention, long firstSnapshotId, long lastSnapshotId, Consumer<ObjectRef> visitor) {
     snapshotLog.visitEntries(
         retention.head(),
-        retention.changelogFloor() + 1,
+        Math.max(firstSnapshotId, retention.changelogFloor() + 1),
         lastSnapshotId,
         entry -> ChangelogFile.streamObjects(entry.summary().changelogFiles()).forEach(visitor));
   }
 
   private void visitChangelogObjects(Retention retention, Consumer<ObjectRef> visitor) {
-    Snapshot head = retention.head();
-    visitChangelogFiles(retention, head.getSnapshotId(), visitor);
+    visitChangelogObjects(retention, 0, retention.head().getSnapshotId(), visitor);
+  }
+
+  private void visitChangelogObjects(
+      Retention retention, long firstSnapshotId, long lastSnapshotId, Consumer<ObjectRef> visitor) {
+    if (lastSnapshotId < retention.changelogFloor()) {
+      return;
+    }
+    visitChangelogFiles(retention, firstSnapshotId, lastSnapshotId, visitor);
     snapshotLog.visitIndexPages(
-        head,
-        retention.changelogFloor(),
-        head.getSnapshotId(),
+        retention.head(),
+        Math.max(firstSnapshotId, retention.changelogFloor()),
+        lastSnapshotId,
         page -> visitor.accept(page.file()));
   }
 

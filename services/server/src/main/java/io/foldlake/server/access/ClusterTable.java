@@ -262,6 +262,11 @@ final class ClusterTable implements TableHandle {
   }
 
   @Override
+  public List<String> findLostObjects(int maxCount) {
+    return new StoredObjectVerifier(table, context.store(), resolver).findLostObjects(maxCount);
+  }
+
+  @Override
   public long getTimestampMillis(long snapshotId) {
     return resolver.readChangelogFiles(
         snapshotId,

@@ -90,6 +90,17 @@ final class SnapshotResolver {
     return translateMissingFile(read, state -> checkSnapshotRetained(state, snapshotId));
   }
 
+  /** Runs a read of any files that {@code earlierState} retains. */
+  <T> T readRetainedFiles(TableState earlierState, Supplier<T> read) {
+    return translateMissingFile(
+        read,
+        state -> {
+          checkChangelogRetained(state.changelogFloor(), earlierState.changelogFloor());
+          checkSnapshotRetained(state, earlierState.snapshotFloor());
+          earlierState.listKeptSnapshotIds().forEach(id -> checkSnapshotRetained(state, id));
+        });
+  }
+
   /** Runs a read of the changes that follow {@code afterSnapshotId}. */
   <T> T readChangelogFiles(long afterSnapshotId, Supplier<T> read) {
     checkChangelogRetained(headTracker.getChangelogFloor(), afterSnapshotId);

@@ -140,6 +140,12 @@ public interface TableHandle {
   /** Reads the rows that {@link ChangelogFile#skippedRows} lists, which must not be null. */
   BitSet readSkippedRows(long snapshotId, ChangelogFile file);
 
+  /**
+   * Reads every object that the table retains past all caches, and returns the names of up to
+   * {@code maxCount} without an intact copy. Throws DATA_UNAVAILABLE.
+   */
+  List<String> findLostObjects(int maxCount);
+
   /** Returns the cluster time of a snapshot that is not below the changelog floor. */
   long getTimestampMillis(long snapshotId);
 

@@ -86,6 +86,11 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public List<String> findLostObjects(List<String> names) {
+    return store.findLostObjects(names);
+  }
+
+  @Override
   public List<String> list(String namespace) {
     return store.list(namespace);
   }

@@ -58,6 +58,11 @@ public final class PackedStore {
   /** {@code deadBytes} is the space of deleted bodies that is not reclaimed yet. */
   public record Usage(long liveCount, long liveBytes, long deadBytes) {}
 
+  /** One of the methods of {@link Disk} that open a file for reading. */
+  public interface FileOpener {
+    Disk.InputFile openFile(String path) throws IOException;
+  }
+
   private interface LogUpdate {
     void updateLog(SegmentLog log) throws IOException;
   }
@@ -106,10 +111,15 @@ public final class PackedStore {
 
   /** Returns a file that consists of the body, or null if the store has none of that name. */
   public Disk.@Nullable InputFile openBody(String name) throws IOException {
+    return openBody(name, disk::openRandomAccessFile);
+  }
+
+  /** As {@link #openBody(String)}, with a segment that {@code opener} opens. */
+  public Disk.@Nullable InputFile openBody(String name, FileOpener opener) throws IOException {
     Location location = findLocation(name);
     while (location != null) {
       try {
-        return new BodyFile(disk.openRandomAccessFile(location.getPath()), location);
+        return new BodyFile(opener.openFile(location.getPath()), location);
       } catch (NoSuchFileException e) {
         Location staleLocation = location;
         location = findLocation(name);
