@@ -61,6 +61,16 @@ public final class Placement {
     return group;
   }
 
+  /** Computes the ids of a group's replicas in the oldest generation of the map. */
+  public List<String> computeOldestReplicaIds(int groupIndex) {
+    RendezvousRanking ranking =
+        formerRankings.isEmpty() ? currentRanking : formerRankings.getLast();
+    return ranking.rankMembers(groupIndex).stream()
+        .limit(ranking.getReplicaCount())
+        .map(Member::nodeId)
+        .toList();
+  }
+
   /** Computes the indexes of the groups that have {@code nodeId} as a replica. */
   public int[] computeReplicaGroupIndexes(String nodeId) {
     return IntStream.range(0, GROUP_COUNT)

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
@@ -131,7 +133,15 @@ final class CopyFetcher {
   Empty handleFetch(FetchRequest request) {
     cluster.checkReceiver(request.nodeId());
     if (!space.isBelowReserve()) {
-      request.fetches().forEach(this::enqueueFetch);
+      Map<Integer, Boolean> isMovingByGroupIndex = new HashMap<>();
+      for (FetchQueue.Fetch fetch : request.fetches()) {
+        int groupIndex = ObjectName.parseName(fetch.name()).computeGroupIndex();
+        // The count of a replica omits the copies on former replicas.
+        enqueueFetch(
+            isMovingByGroupIndex.computeIfAbsent(groupIndex, cluster::isGroupMovingHere)
+                ? new FetchQueue.Fetch(fetch.name(), fetch.sourceNodeId(), getReplicaCount())
+                : fetch);
+      }
     }
     return new Empty();
   }
@@ -147,7 +157,19 @@ final class CopyFetcher {
       }
       taskCount++;
     }
-    scheduler.execute(WorkClass.BACKGROUND, this::drainQueue);
+    scheduler.execute(selectWorkClass(fetch), this::drainQueue);
+  }
+
+  /**
+   * A lost copy is no elastic work: load must not prolong the time in which a second fault loses
+   * data.
+   */
+  private WorkClass selectWorkClass(FetchQueue.Fetch fetch) {
+    return fetch.copyCount() < getReplicaCount() ? WorkClass.COMMIT : WorkClass.BACKGROUND;
+  }
+
+  private int getReplicaCount() {
+    return cluster.getPlacement().getMap().replicaCount();
   }
 
   void close() {
@@ -178,18 +200,37 @@ final class CopyFetcher {
         }
         activeNames.add(next.name());
       }
-      try {
-        restoreCopy(next.name(), next.sourceNodeId());
-      } catch (CancellationException e) {
+      WorkClass workClass = selectWorkClass(next);
+      if (workClass != scheduler.getWorkClass()) {
+        scheduler.execute(
+            workClass,
+            () -> {
+              if (runFetch(next)) {
+                drainQueue();
+              }
+            });
         return;
-      } catch (IOException | RuntimeException e) {
-        LOG.debug("Cannot restore the copy of object {}", next.name(), e);
-      } finally {
-        synchronized (this) {
-          activeNames.remove(next.name());
-        }
+      }
+      if (!runFetch(next)) {
+        return;
       }
     }
+  }
+
+  /** Returns false if the scheduler has ended the task. */
+  private boolean runFetch(FetchQueue.Fetch fetch) {
+    try {
+      restoreCopy(fetch.name(), fetch.sourceNodeId());
+    } catch (CancellationException e) {
+      return false;
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Cannot restore the copy of object {}", fetch.name(), e);
+    } finally {
+      synchronized (this) {
+        activeNames.remove(fetch.name());
+      }
+    }
+    return true;
   }
 
   private void restoreCopy(String name, String sourceNodeId) throws IOException {

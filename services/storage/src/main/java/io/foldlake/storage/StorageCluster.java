@@ -111,6 +111,26 @@ final class StorageCluster {
     return groups.groupIndexes();
   }
 
+  /**
+   * Returns whether a group comes to this node from replicas that all still work. A live node that
+   * has left the generation without draining has a failed disk, or was away.
+   */
+  boolean isGroupMovingHere(int groupIndex) {
+    Placement current = getPlacement();
+    List<PlacementMap.Member> members = current.getMap().getCurrentGeneration().members();
+    for (String nodeId : current.computeOldestReplicaIds(groupIndex)) {
+      NodeInfo node = membership.getView().nodes().get(nodeId);
+      if (isLocal(nodeId)
+          || node == null
+          || !isAlive(nodeId)
+          || (!node.isDraining()
+              && members.stream().noneMatch(member -> member.nodeId().equals(nodeId)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   <Q, R> CompletableFuture<R> callNode(
       String nodeId, RpcMethod<Q, R> method, Q request, Duration timeout) {
     if (isLocal(nodeId)) {

@@ -214,6 +214,57 @@ class SlowNodeScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"emptied, true", "destroyed, true", "drained, false"})
+  void restoresLostCopiesDuringPreparesAndMovesOthersBetweenThem(String event, boolean isLoss) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          SimulatedCluster cluster = scenario.cluster;
+          SimulatedNode node = cluster.getNodes().getLast();
+          putObjects(cluster.getNodes().getFirst(), 3000);
+          switch (event) {
+            case "emptied" -> {
+              node.crashNode(true, Duration.ofSeconds(1));
+              node.replaceDisk(new SimulatedDisk(cluster.getLoop()));
+              cluster.waitUntil("the node serves", node::isServing);
+            }
+            case "destroyed" -> {
+              cluster.destroyNode(node);
+              scenario.sleepSeconds(30);
+            }
+            default ->
+                scenario.callCoordinator(
+                    (coordinator, _) -> coordinator.setNodeDraining(node.getNodeId(), true));
+          }
+          cluster.getNodes().forEach(each -> startPrepares(each.getProcess(), 40));
+          scenario.sleepSeconds(10);
+
+          long copyCount =
+              cluster.getNodes().stream()
+                  .filter(each -> isLoss || !each.equals(node))
+                  .mapToLong(each -> each.hashDurableObjects("objects").size())
+                  .sum();
+          assertThat(copyCount == 3 * 3000)
+              .as("copyCount=%d is complete", copyCount)
+              .isEqualTo(isLoss);
+        });
+  }
+
+  private static void startPrepares(SimulatedProcess process, int prepareCount) {
+    process.execute(() -> {
+      for (int index = 0; index < prepareCount; index++) {
+        process
+            .getCommitGate()
+            .runPrepare(() -> {
+              process.sleep(Duration.ofMillis(280));
+              return true;
+            });
+        process.sleep(Duration.ofMillis(1));
+      }
+    });
+  }
+
   private static void putObjects(SimulatedNode client, int objectCount) {
     client
         .getProcess()
