@@ -138,6 +138,15 @@ public interface Disk {
      */
     int read(ByteBuffer target, long offset) throws IOException;
 
+    /**
+     * Fills a direct {@code target} from {@code offset} if the operating system has cached all
+     * those bytes. Otherwise it returns false and keeps the position of {@code target}. Does not
+     * wait for the disk.
+     */
+    default boolean readCached(ByteBuffer target, long offset) {
+      return false;
+    }
+
     /** May start to load a range that is about to be read. Does not wait for it. */
     default void prefetch(long offset, int length) {}
   }

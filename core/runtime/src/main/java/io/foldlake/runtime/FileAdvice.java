@@ -2,12 +2,9 @@ package io.foldlake.runtime;
 
 import java.io.FileDescriptor;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Linux's {@code posix_fadvise}. It needs {@code --add-opens=java.base/java.io=ALL-UNNAMED}, and
@@ -20,33 +17,16 @@ final class FileAdvice {
   /** Starts to read a range into the page cache, without waiting. */
   static final int WILL_NEED = 3;
 
-  private static final @Nullable MethodHandle ADVISE = findFunction();
+  private static final @Nullable MethodHandle ADVISE =
+      DescriptorFunctions.findFunction(
+          "posix_fadvise",
+          FunctionDescriptor.ofVoid(
+              ValueLayout.JAVA_INT,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_LONG,
+              ValueLayout.JAVA_INT));
 
   private FileAdvice() {}
-
-  @SuppressWarnings("restricted")
-  private static @Nullable MethodHandle findFunction() {
-    if (!System.getProperty("os.name", "").equals("Linux")) {
-      return null;
-    }
-    try {
-      Linker linker = Linker.nativeLinker();
-      return MethodHandles.filterArguments(
-          linker.downcallHandle(
-              linker.defaultLookup().findOrThrow("posix_fadvise"),
-              FunctionDescriptor.ofVoid(
-                  ValueLayout.JAVA_INT,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.JAVA_LONG,
-                  ValueLayout.JAVA_INT)),
-          0,
-          MethodHandles.privateLookupIn(FileDescriptor.class, MethodHandles.lookup())
-              .findGetter(FileDescriptor.class, "fd", int.class));
-    } catch (ReflectiveOperationException | RuntimeException e) {
-      LoggerFactory.getLogger(FileAdvice.class).debug("posix_fadvise is not available", e);
-      return null;
-    }
-  }
 
   /** A {@code length} of 0 extends to the end of the file. */
   static void adviseRange(FileDescriptor descriptor, long offset, long length, int advice) {

@@ -231,6 +231,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public boolean readCached(ByteBuffer target, long offset) {
+      return PageCacheReader.readRange(descriptor, target, offset);
+    }
+
+    @Override
     public void prefetch(long offset, int length) {
       FileAdvice.adviseRange(descriptor, offset, length, FileAdvice.WILL_NEED);
     }

@@ -62,6 +62,20 @@ class UncachedReadTest {
     }
   }
 
+  @Test
+  void readsAWholeCachedRangeOrNothing(@TempDir Path directory) throws IOException {
+    byte[] content = new byte[3 * PAGE_BYTES];
+    new SplittableRandom(1).nextBytes(content);
+    Files.write(directory.resolve("file"), content);
+    try (Disk.InputFile file = new LocalDisk(directory).openRandomAccessFile("file")) {
+      ByteBuffer target = ByteBuffer.allocateDirect(PAGE_BYTES + 5).position(5);
+      assertThat(file.readCached(target, content.length - 1)).isFalse();
+      assertThat(target.position()).isEqualTo(5);
+      assumeTrue(file.readCached(target, 7), "the system has no RWF_NOWAIT");
+      assertThat(target.flip().position(5)).isEqualTo(ByteBuffer.wrap(content, 7, PAGE_BYTES));
+    }
+  }
+
   private static Disk.RangeRead createRead(Disk.InputFile file, int page, int pageCount) {
     return new Disk.RangeRead(
         file, (long) page * PAGE_BYTES, ByteBuffer.allocate(pageCount * PAGE_BYTES));

@@ -126,12 +126,20 @@ final class LocalObjects {
     }
   }
 
-  /**
-   * Reads as {@link #readRange} does if the object's file is already open, and else returns null.
-   */
-  @Nullable ObjectRange readRangeIfOpen(String name, long offset, int maxLength) {
+  /** Reads as {@link #readRange} does if that needs no disk access, and else returns null. */
+  @Nullable ObjectRange readCachedRange(String name, long offset, int maxLength) {
+    return readRangeIfOpen(name, offset, maxLength, false);
+  }
+
+  private @Nullable ObjectRange readRangeIfOpen(
+      String name, long offset, int maxLength, boolean canWait) {
     try (ObjectFileReader reader = openFiles.acquireReader(name)) {
-      return reader == null ? null : reader.readRange(offset, maxLength);
+      if (reader == null) {
+        return null;
+      }
+      return canWait
+          ? reader.readRange(offset, maxLength)
+          : reader.readCachedRange(offset, maxLength);
     } catch (IOException e) {
       markDamaged(name, e);
       return null;
@@ -142,7 +150,7 @@ final class LocalObjects {
    * Reads at most {@code maxLength} bytes. Throws DATA_UNAVAILABLE for a missing or damaged copy.
    */
   ObjectRange readRange(String name, long offset, int maxLength) {
-    ObjectRange range = readRangeIfOpen(name, offset, maxLength);
+    ObjectRange range = readRangeIfOpen(name, offset, maxLength, true);
     if (range != null) {
       return range;
     }

@@ -50,9 +50,17 @@ final class ObjectFileReader implements AutoCloseable {
   ObjectRange readRange(long offset, int maxLength) throws IOException {
     byte[] content = new byte[Math.clamp(sizeBytes - offset, 0, maxLength)];
     if (content.length > 0) {
-      readBlocks((int) offset, content.length, content);
+      readBlocks((int) offset, content.length, content, true);
     }
     return new ObjectRange(sizeBytes, ByteBuffer.wrap(content));
+  }
+
+  /** As {@link #readRange}, or null if that would wait for the disk. */
+  @Nullable ObjectRange readCachedRange(long offset, int maxLength) throws IOException {
+    byte[] content = new byte[Math.clamp(sizeBytes - offset, 0, maxLength)];
+    return content.length == 0 || readBlocks((int) offset, content.length, content, false)
+        ? new ObjectRange(sizeBytes, ByteBuffer.wrap(content))
+        : null;
   }
 
   /** Lets the file start loading what {@link #readRange} needs for the same arguments. */
@@ -71,26 +79,34 @@ final class ObjectFileReader implements AutoCloseable {
     do {
       int length = Math.min(ObjectFormat.CHUNK_BYTES, sizeBytes - offset);
       rateLimiter.acquireBytes(length);
-      readBlocks(offset, length, null);
+      readBlocks(offset, length, null, true);
       offset += length;
     } while (offset < sizeBytes);
   }
 
-  private void readBlocks(int offset, int length, byte @Nullable [] target) throws IOException {
+  /** Returns whether it has read the blocks, which it always does if it {@code canWait}. */
+  private boolean readBlocks(int offset, int length, byte @Nullable [] target, boolean canWait)
+      throws IOException {
     int totalPayloadBytes = format.getHeaderBytes() + sizeBytes;
     int start = format.getHeaderBytes() + offset;
     int end = start + length;
     int endBlockIndex = ObjectFormat.countBlocks(end);
     int fileBytes = ObjectFormat.computeFileBytes(totalPayloadBytes);
     CRC32C crc = new CRC32C();
-    ByteBuffer blocks = buffers.acquireBuffer();
+    ByteBuffer blocks = canWait ? buffers.acquireBuffer() : buffers.tryAcquireBuffer();
+    if (blocks == null) {
+      return false;
+    }
     try {
       for (int blockIndex = start / BLOCK_PAYLOAD_BYTES; blockIndex < endBlockIndex; ) {
         int blockCount = Math.min(TransferBuffers.BLOCK_COUNT, endBlockIndex - blockIndex);
         int fileOffset = blockIndex * BLOCK_BYTES;
-        file.read(
-            blocks.clear().limit(Math.min(blockCount * BLOCK_BYTES, fileBytes - fileOffset)),
-            fileOffset);
+        blocks.clear().limit(Math.min(blockCount * BLOCK_BYTES, fileBytes - fileOffset));
+        if (canWait) {
+          file.read(blocks, fileOffset);
+        } else if (!file.readCached(blocks, fileOffset)) {
+          return false;
+        }
         blocks.flip();
         for (int index = 0; index < blockCount; index++, blockIndex++) {
           int blockStart = blockIndex * BLOCK_PAYLOAD_BYTES;
@@ -104,6 +120,7 @@ final class ObjectFileReader implements AutoCloseable {
           }
         }
       }
+      return true;
     } finally {
       buffers.releaseBuffer(blocks);
     }

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a range from any holder: an open local copy on the calling task, else the holders in turn,
+ * Reads a range from any holder: a cached local copy on the calling task, else the holders in turn,
  * with a hedged request whenever the latest one is late and the {@link RetryBudget} allows it.
  * Thread-safe.
  */
@@ -76,7 +76,7 @@ final class ReplicaReader {
     if (localObjects != null
         && lateLocalRead.isDone()
         && !health.isSlow(cluster.getLocalNodeId())) {
-      ObjectRange range = localObjects.readRangeIfOpen(name, offset, maxLength);
+      ObjectRange range = localObjects.readCachedRange(name, offset, maxLength);
       if (range != null) {
         return range;
       }

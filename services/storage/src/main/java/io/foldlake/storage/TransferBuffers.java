@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bounded pool of the direct buffers through which object files are read and written.
@@ -24,6 +25,15 @@ final class TransferBuffers {
   /** Blocks while all buffers are in use. A task holds at most one. */
   ByteBuffer acquireBuffer() {
     permits.acquireUninterruptibly();
+    return takeBuffer();
+  }
+
+  /** Returns null while all buffers are in use. */
+  @Nullable ByteBuffer tryAcquireBuffer() {
+    return permits.tryAcquire() ? takeBuffer() : null;
+  }
+
+  private ByteBuffer takeBuffer() {
     ByteBuffer buffer;
     synchronized (freeBuffers) {
       buffer = freeBuffers.pollLast();

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of a running node fails, stalls or fills. */
 class FailedDiskTest {
@@ -121,9 +120,6 @@ class FailedDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "STOP-10: an open file is read on the calling thread",
-      withExceptions = AssertionError.class)
   void readOfAnOpenFileAvoidsAStalledLocalDisk() {
     assertReadAvoidsStalledDisk(true, Duration.ofSeconds(2));
   }

@@ -19,6 +19,12 @@ record BodyFile(Disk.InputFile segmentFile, Location location) implements Disk.I
   }
 
   @Override
+  public boolean readCached(ByteBuffer target, long offset) {
+    return offset + target.remaining() <= location.sizeBytes()
+        && segmentFile.readCached(target, location.offset() + offset);
+  }
+
+  @Override
   public void close() throws IOException {
     segmentFile.close();
   }
