@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,18 @@ final class ObjectListings {
       }
     }
     return names;
+  }
+
+  /** Returns the namespaces that have a copy or a directory. */
+  List<String> listNamespaces() throws IOException {
+    var namespaces = new TreeSet<>(disk.list(ObjectFiles.ROOT));
+    for (List<String> names = packedStore.listNames("", "", 1); !names.isEmpty(); ) {
+      String namespace = ObjectName.parseName(names.getFirst()).namespace();
+      namespaces.add(namespace);
+      // A tilde sorts after every placement key.
+      names = packedStore.listNames("", namespace + "/~", 1);
+    }
+    return List.copyOf(namespaces);
   }
 
   /** Returns the start of a listing of all namespaces, which can include a name twice. */

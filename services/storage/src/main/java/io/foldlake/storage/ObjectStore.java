@@ -92,6 +92,11 @@ public interface ObjectStore {
     return listing.damagedNames().containsAll(listing.names());
   }
 
+  /** Returns the namespaces that reachable storage nodes hold. A store without nodes has none. */
+  default Set<String> listNodeNamespaces() {
+    return Set.of();
+  }
+
   /**
    * Reads every stored copy of {@code names} past all caches, and returns the names without an
    * intact one. Throws DATA_UNAVAILABLE if an unreachable copy leaves that open.

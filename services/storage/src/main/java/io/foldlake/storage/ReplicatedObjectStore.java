@@ -8,6 +8,7 @@ import io.foldlake.cluster.PlacementGroup;
 import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Backoff;
 import io.foldlake.runtime.HeapGuard;
@@ -199,6 +200,28 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public Set<String> listNodeNamespaces() {
+    Set<String> namespaces = new ConcurrentSkipListSet<>();
+    cluster.runOnLiveNodes(
+        listStorageNodeIds(),
+        MAX_CONCURRENT_LIST_COUNT,
+        nodeId ->
+            namespaces.addAll(
+                cluster
+                    .awaitResponse(
+                        nodeId, StorageProtocol.LIST_NAMESPACES, new Empty(), CALL_TIMEOUT)
+                    .names()));
+    return namespaces;
+  }
+
+  private Set<String> listStorageNodeIds() {
+    Placement placement = cluster.getPlacement();
+    Set<String> nodeIds = cluster.listUnmappedNodeIds(placement);
+    nodeIds.addAll(placement.getMap().listNodeIds());
+    return nodeIds;
+  }
+
+  @Override
   public void visitPages(String namespace, Consumer<Page> visitor) {
     var _ = visitNodes(namespace, ListResponse::damagedNames, visitor);
   }
@@ -211,11 +234,8 @@ public final class ReplicatedObjectStore implements ObjectStore {
     ObjectName.checkNamespace(namespace);
     ReentrantLock visitorLock = new ReentrantLock();
     Set<String> listedNodeIds = new ConcurrentSkipListSet<>();
-    Placement placement = cluster.getPlacement();
-    Set<String> nodeIds = cluster.listUnmappedNodeIds(placement);
-    nodeIds.addAll(placement.getMap().listNodeIds());
     cluster.runOnLiveNodes(
-        nodeIds,
+        listStorageNodeIds(),
         MAX_CONCURRENT_LIST_COUNT,
         nodeId -> {
           long listingId = scheduler.generateRandomLong();

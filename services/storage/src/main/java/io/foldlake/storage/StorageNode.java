@@ -101,6 +101,10 @@ public final class StorageNode implements AutoCloseable {
     registerHandler(transport, StorageProtocol.READ, this::handleRead);
     registerHandler(transport, StorageProtocol.DELETE, this::handleDelete);
     registerHandler(transport, StorageProtocol.LIST, this::handleList);
+    registerHandler(
+        transport,
+        StorageProtocol.LIST_NAMESPACES,
+        _ -> new Names(objects.getListings().listNamespaces()));
     registerHandler(transport, StorageProtocol.PROBE, this::handleProbe);
     registerHandler(transport, StorageProtocol.OFFER, fetcher::handleOffer);
     registerHandler(transport, StorageProtocol.VERIFY, fetcher::handleVerify);

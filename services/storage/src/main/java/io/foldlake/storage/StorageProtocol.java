@@ -26,6 +26,8 @@ final class StorageProtocol {
       new RpcMethod<>("storage.delete", Names.class, Empty.class, WorkClass.BACKGROUND);
   static final RpcMethod<ListRequest, ListResponse> LIST =
       new RpcMethod<>("storage.list", ListRequest.class, ListResponse.class);
+  static final RpcMethod<Empty, Names> LIST_NAMESPACES =
+      new RpcMethod<>("storage.listNamespaces", Empty.class, Names.class);
   static final RpcMethod<ProbeRequest, ProbeResponse> PROBE =
       new RpcMethod<>("storage.probe", ProbeRequest.class, ProbeResponse.class);
 
