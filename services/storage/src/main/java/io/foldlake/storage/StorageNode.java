@@ -64,6 +64,7 @@ public final class StorageNode implements AutoCloseable {
   private final Semaphore probePermits = new Semaphore(MAX_CONCURRENT_PROBE_COUNT);
   private final AtomicLong lossVersion = new AtomicLong();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> reclaimRequest = new CompletableFuture<>();
 
   private interface DiskHandler<Q, R> {
     R handleRequest(Q request) throws IOException;
@@ -179,6 +180,7 @@ public final class StorageNode implements AutoCloseable {
   @Override
   public void close() {
     closed.complete(null);
+    reclaimRequest.complete(null);
     repairLoop.close();
     fetcher.close();
     uploads.abortIdleUploads(true);
@@ -264,6 +266,9 @@ public final class StorageNode implements AutoCloseable {
 
   private Empty handleDelete(Names request) throws IOException {
     objects.deleteObjects(request.names(), space.getMaxRecycledBytes());
+    if (objects.getDeadBytes() > space.getMaxDeadBytes()) {
+      reclaimRequest.complete(null);
+    }
     return new Empty();
   }
 
@@ -337,7 +342,7 @@ public final class StorageNode implements AutoCloseable {
   private void runMaintenance() {
     RateLimiter rateLimiter = new RateLimiter(scheduler, COPY_BYTES_PER_SECOND);
     long latestNanos = scheduler.getNanoTime();
-    while (!scheduler.await(closed, STATUS_INTERVAL)) {
+    while (awaitMaintenanceTurn()) {
       try {
         reclaimReserve.updateFile(objects.getUsedBytes(), objects.getDeadBytes());
       } catch (IOException e) {
@@ -357,6 +362,14 @@ public final class StorageNode implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Waits for a second, or for a deletion whose space is needed. Returns false once closed. */
+  private boolean awaitMaintenanceTurn() {
+    if (scheduler.await(reclaimRequest, STATUS_INTERVAL)) {
+      reclaimRequest = new CompletableFuture<>();
+    }
+    return !closed.isDone();
   }
 
   /** Returns the rate at which a cycle takes at most {@link #MAX_SCRUB_CYCLE}. */

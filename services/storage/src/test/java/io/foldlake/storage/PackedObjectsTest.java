@@ -218,8 +218,12 @@ class PackedObjectsTest {
   }
 
   @Test
-  void copiesNoSegmentForItsPaddingAfterAReplayACheckpointOrARebuild() throws IOException {
+  void reclaimsPaddingOnceAlsoAcrossAReplayACheckpointAndARebuild() throws IOException {
     putObjects(10, "a");
+    objects.runMaintenance(0, rateLimiter);
+    assertThat(listFiles(".segment"))
+        .singleElement()
+        .matches(path -> path.toFile().length() < 11 * SIZE_BYTES);
     var expectedRanges = StoredCopies.locateCopies(disk);
     assertThat(objects.getDeadBytes()).isZero();
     for (boolean keepsCheckpoint : List.of(true, true, false)) {

@@ -69,6 +69,7 @@ final class ReclaimPolicy {
         .filter(segment -> segment.getDeadBytes() > 0)
         .forEach(segment -> segmentsWithDeadBytes.put(segment.segmentId(), segment));
     unmovableCountsBySegmentId.keySet().retainAll(segmentsWithDeadBytes.keySet());
+    segmentsWithDeadBytes.values().removeIf(segment -> !segment.hasDeletedBytes());
     addErasures(segmentsWithDeadBytes, elapsed, selected);
     return selected;
   }

@@ -16,9 +16,17 @@ record Segment(
     int liveBytes,
     int paddingBytes,
     boolean isOpen) {
-  /** Padding alone is not dead, since a copy of the segment would have padding again. */
+  boolean hasDeletedBytes() {
+    return lengthBytes > liveBytes + paddingBytes;
+  }
+
+  /**
+   * The padding of one batch alone is not dead, since a copy of the segment would have it again.
+   */
   int getDeadBytes() {
-    return lengthBytes == liveBytes + paddingBytes ? 0 : lengthBytes - liveBytes;
+    return hasDeletedBytes()
+        ? lengthBytes - liveBytes
+        : Math.max(0, paddingBytes - SegmentRecord.MAX_PADDING_BYTES);
   }
 
   Segment withLength(int newLengthBytes) {

@@ -28,6 +28,8 @@ record SegmentRecord(
   /** The unit that a write can garble: the block of the file system and of the device. */
   private static final int DISK_BLOCK_BYTES = 4096;
 
+  static final int MAX_PADDING_BYTES = DISK_BLOCK_BYTES + FIXED_HEADER_BYTES - 1;
+
   /** The name of a padding record, which is a deletion with a body. */
   static final String PADDING_NAME = "";
 

@@ -15,6 +15,13 @@ class ReclaimPolicyTest {
   }
 
   @Test
+  void erasesNoPadding() {
+    var segment = new Segment(1, 16 << 20, 10, (16 << 20) - 50_000, 50_000, false);
+    assertThat(selectSegments(10, segment)).isEmpty();
+    assertThat(selectSegments(3600, segment)).isEmpty();
+  }
+
+  @Test
   void erasesFewDeadBytesAfterAMinuteAtABoundedRate() {
     var first = new Segment(1, 16 << 20, 10, (16 << 20) - 100, 0, false);
     var second = new Segment(2, 16 << 20, 10, (16 << 20) - 100, 0, false);
