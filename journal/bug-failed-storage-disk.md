@@ -14,18 +14,20 @@ system call.
 
 A node probes its disks every 10 s, and reports a failure or a stall. The planner treats 30 s of that like 30 s of suspicion.
 
-The first read of a local object now runs on another thread, and is hedged like a remote one. While such a read is late, no other read waits
+The calling thread reads only cached bytes, with `preadv2` and `RWF_NOWAIT`. Any other local read runs on another thread, and is hedged like a remote one. While such a read is late, no other read waits
 for the local disk alone.
 
 ## Alternatives and cost
 
 The failed node's generation stays in the map while the node runs, because a disk that only refuses writes can hold the last copy.
 
-**Partly open:** a read of a file that is already open still waits for a disk that stalls before any other read has noticed. Such a read
-takes 1.4 to 2.2 µs, and a change of threads for each would multiply the cost of lookups. That was not built. Row files have the same
-exposure.
+At first only a file's first read changed threads, because a change for each would multiply the cost of cached reads. Now each read that misses the
+page cache pays it, and so does every read on a system without `RWF_NOWAIT`.
+
+**Partly open:** row files and the cache of S3 are still read on the calling thread. Row files are read in batches of asynchronous I/O and built during
+a takeover, so one guarded call does not cover them. That was not built.
 
 ## Test
 
-`FailedDiskTest.restoresTheCopiesOfAFailedDiskOnOtherNodes` and `firstReadOfAnObjectAvoidsAStalledLocalDisk`.
-`readOfAnOpenFileAvoidsAStalledLocalDisk` is expected to fail.
+`FailedDiskTest.restoresTheCopiesOfAFailedDiskOnOtherNodes`, `firstReadOfAnObjectAvoidsAStalledLocalDisk` and `readOfAnOpenFileAvoidsAStalledLocalDisk`.
+`RowFileTest.fallsBackToTheDataFileWhileTheDiskIsStalled` is expected to fail.

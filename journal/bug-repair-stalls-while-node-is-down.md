@@ -17,8 +17,7 @@ While a peer is down and live replicas lack names of the backlog, each pass is a
 
 Dropping the waiting names from the pending set would let a node confirm a generation whose replicas lack them.
 
-K3, a slow refill under load, and K19, a drain that stood still once, were not run again. This stall may explain part of K3, but nothing
-shows that. Repair still yields up to three quarters of the time to commits.
+K3, a slow refill under load, had [another cause](bug-slow-repair.md). K19, a drain that stood still once, was not run again.
 
 ## Test
 

@@ -12,15 +12,18 @@ A batch started where the previous one ended.
 ## Fix
 
 Each batch has whole blocks of 4 KiB. A padding record precedes its other records, so a segment still ends with a body, as the rules for
-torn records expect. The checkpoint counts each segment's padding, which is dead only beside other dead bytes. Records and checkpoints have version 2.
+torn records expect. The checkpoint counts each segment's padding. It is reclaimed like deleted objects, except that of one batch, and never starts an erasure. Records and checkpoints have version 2.
 
 ## Alternatives and cost
 
 | Alternative | Why not |
 |---|---|
 | Start the next batch at the next block, and leave a hole | A file system can rewrite the last block when the file grows, to zero its tail |
-| Count padding as dead | Every copy has padding too, so erasure would copy each segment for ever |
-| Count padding as live | A segment of tiny objects would hardly ever be worth reclaiming |
+| Count padding as deleted | Every copy has padding too, so erasure would copy each segment for ever |
+| Reclaim padding only beside deleted objects | Built first. It filled the 4 MiB disks of `OverloadScenarioTest`, whose writers then sent 1,800 to 3,217 batches in 8 seeds, for 1,800 to 1,988 without padding |
+
+With padding reclaimed, they sent 1,800 to 2,266: a disk stayed at its reserve while deleted objects waited for the next second's pass. A deletion on a tight
+disk now starts the pass, which gave 1,800 to 1,894. One of eight further seeds, which the test does not run, still sent 2,256, above its limit of 2,160.
 
 A sync adds up to 4,118 bytes, 2 KiB on average, so a tiny object that is put alone takes a block, as a file would. The disk wrote whole blocks before, too.
 A device that garbles more than the 4 KiB blocks that it was asked to write is not covered. The coordinator's log is not padded.
@@ -28,4 +31,4 @@ A device that garbles more than the 4 KiB blocks that it was asked to write is n
 ## Tests
 
 In `PackedObjectsTest`: `keepsSyncedRecordsIfAPowerLossGarblesTheBlocksOfALaterAppend`, `endsEachBatchAtADiskBlockAlsoIfTheGapIsSmallerThanAHeader`,
-`copiesNoSegmentForItsPaddingAfterAReplayACheckpointOrARebuild` and `opensFormatVersion`. Two tests damaged a record at a fixed offset, and now look its offset up.
+`reclaimsPaddingOnceAlsoAcrossAReplayACheckpointAndARebuild` and `opensFormatVersion`. Two tests damaged a record at a fixed offset, and now look its offset up.

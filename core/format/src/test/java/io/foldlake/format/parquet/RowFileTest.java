@@ -15,13 +15,16 @@ import io.foldlake.runtime.LocalDisk;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowFileTest {
   private static final int ROW_COUNT = 50_000;
@@ -44,6 +48,7 @@ class RowFileTest {
   private Path directory = Path.of("");
   private long freeBytes = 1L << 40;
   private long maxCachedFileCount = Long.MAX_VALUE;
+  private volatile @Nullable CompletableFuture<Void> readGate;
 
   @BeforeEach
   void setDirectory(@TempDir Path temporaryDirectory) {
@@ -65,9 +70,29 @@ class RowFileTest {
                       case "getFreeBytes" -> freeBytes;
                       case "getMaxCachedFileCount" -> maxCachedFileCount;
                       case "selectVolume" -> proxy;
+                      case "openRandomAccessFile" ->
+                          gateReads(disk.openRandomAccessFile((String) arguments[0]));
                       default -> method.invoke(disk, arguments);
                     });
     return new PageCache(1 << 20, limitedDisk, scheduler);
+  }
+
+  private Disk.InputFile gateReads(Disk.InputFile input) {
+    if (readGate == null) {
+      return input;
+    }
+    return new Disk.InputFile() {
+      @Override
+      public int read(ByteBuffer target, long offset) throws IOException {
+        Objects.requireNonNull(readGate).join();
+        return input.read(target, offset);
+      }
+
+      @Override
+      public void close() throws IOException {
+        input.close();
+      }
+    };
   }
 
   private static List<List<@Nullable Object>> readRows(DataFile file) {
@@ -193,6 +218,25 @@ class RowFileTest {
     assertThat(stored.readCount).isEqualTo(readCount);
     assertThat(rows).isEqualTo(readRows(stored.openFile(new PageCache(0))));
     assertThat(findRowFile().toFile().length()).isLessThan(SHIPMENTS.sizeBytes() * 12L / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K4: a row file is read on the calling thread",
+      withExceptions = AssertionError.class)
+  void fallsBackToTheDataFileWhileTheDiskIsStalled() {
+    readGate = CompletableFuture.completedFuture(null);
+    DataFile file = openCopiedFile(createCache());
+    var expected = readRows(file);
+    var gate = new CompletableFuture<Void>();
+    readGate = gate;
+    var rows =
+        CompletableFuture.supplyAsync(() -> readRows(file), Thread.ofPlatform().daemon()::start);
+    try {
+      assertThat(rows).succeedsWithin(Duration.ofSeconds(2)).isEqualTo(expected);
+    } finally {
+      gate.complete(null);
+    }
   }
 
   @Test
