@@ -183,7 +183,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>${arrow.jvm.options} ${test.jvm.options}</argLine>
+          <argLine>${arrow.jvm.options} --add-opens=java.base/java.io=ALL-UNNAMED ${test.jvm.options}</argLine>
           <forkCount>${test.fork.count}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>

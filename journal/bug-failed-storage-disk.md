@@ -22,7 +22,7 @@ for the local disk alone.
 The failed node's generation stays in the map while the node runs, because a disk that only refuses writes can hold the last copy.
 
 At first only a file's first read changed threads, because a change for each would multiply the cost of cached reads. Now each read that misses the
-page cache pays it, and so does every read on a system without `RWF_NOWAIT`.
+page cache pays it, and so does every read on a system without `RWF_NOWAIT`. A cached read of 256 bytes still takes 1.2 to 2.0 µs.
 
 **Partly open:** row files and the cache of S3 are still read on the calling thread. Row files are read in batches of asynchronous I/O and built during
 a takeover, so one guarded call does not cover them. That was not built.

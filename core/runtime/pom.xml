@@ -9,10 +9,6 @@
   </parent>
   <artifactId>foldlake-runtime</artifactId>
   <description>Injected clock, threads, randomness and disk, and the record codec</description>
-  <properties>
-    <!-- As in a node, for the system calls that take a file descriptor. -->
-    <test.jvm.options>-Xmx2g --add-opens=java.base/java.io=ALL-UNNAMED</test.jvm.options>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
