@@ -9,5 +9,6 @@ An independent test of the connectors wrote `weight < 10` and `weight >= 10` int
 **Cost.** An exchange, and every row in Flink's state.
 
 **Open.** With `'sink.before-images' = 'false'` the operator cannot count rows, and adding one would break the savepoints that the hint exists for.
+Expected failure: `keepsKeyThatMovesWithoutBeforeImages`.
 
 **Test:** `FlinkChangeOrderTest.keepsKeyThatMovesBetweenTwoStatements`.

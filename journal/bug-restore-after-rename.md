@@ -3,7 +3,7 @@
 An independent test of the core swapped two names while a restore took its difference. The restore then succeeded in the renamed table, and deleted a row that
 had been committed to the new name.
 
-**Cause.** Only commit streams passed their table name to the committer. **Fix.** A restore does too. Alterations and takeovers still do not: they carry no
-rows, so they undo nothing that was committed to the new name. No cost.
+**Cause.** Only commit streams passed their table name to the committer. **Fix.** Restores and alterations do too. The first fix left alterations out, since
+they carry no rows, and a second test then dropped a column of the renamed table. A late takeover only fences a writer, which gets an error. No cost.
 
-**Test:** `CommitOriginScenarioTest.publishesNoRestoreOfAFormerName`.
+**Test:** `CommitOriginScenarioTest.publishesNoRestoreOrAlterationOfAFormerName`.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs in which the changes of one key can take different paths to the sink. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -77,6 +78,30 @@ class FlinkChangeOrderTest {
       settings.put("execution.state-recovery.path", cluster.stopWithSavepoint(job));
       assertThat(cluster.scanRows("idle_copy")).hasSameElementsAs(cluster.scanRows("idle_source"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without before-images, the sink cannot count the rows of a key",
+      withExceptions = AssertionError.class)
+  void keepsKeyThatMovesWithoutBeforeImages() throws Exception {
+    List.of("open_rows", "closed_rows", "all_rows")
+        .forEach(name -> createTable(name, "'bucket_count' = '2'"));
+    var statements = cluster.createEnvironment("streaming", settings).createStatementSet();
+    for (String source : List.of("open_rows", "closed_rows")) {
+      cluster.commitRows(source, List.of(1, 1));
+      statements.addInsertSql(
+          "INSERT INTO all_rows /*+ OPTIONS('sink.before-images' = 'false') */ SELECT * FROM "
+              + source
+              + " /*+ OPTIONS('scan.consumer' = 'job') */");
+    }
+    JobClient job = statements.execute().getJobClient().orElseThrow();
+    cluster.awaitConsumer(job, "closed_rows", "job");
+    cluster.awaitConsumer(job, "open_rows", "job");
+    cluster.client.openTable("open_rows").restoreTable(0);
+    cluster.awaitConsumer(job, "open_rows", "job");
+    cluster.stopWithSavepoint(job);
+    assertThat(cluster.scanRows("all_rows")).containsExactly(List.of(1, 1));
   }
 
   @ParameterizedTest

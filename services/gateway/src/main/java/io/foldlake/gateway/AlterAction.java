@@ -34,7 +34,9 @@ final class AlterAction {
     }
     CommitResult result =
         Futures.join(
-            context.openTable(request).alterTable(alteration, request.findName("writer_id")));
+            context
+                .openTable(request)
+                .alterTable(alteration, request.findName("writer_id"), request.getName("table")));
     return buildObject("snapshot_id", result.snapshotId(), "duplicate", result.isDuplicate());
   }
 

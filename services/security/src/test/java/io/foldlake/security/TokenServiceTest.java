@@ -21,6 +21,7 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenServiceTest {
   private static final String ROOT_ID = "root0123456789abcdef";
@@ -80,6 +81,16 @@ class TokenServiceTest {
     Caller caller = gateway.authenticateHeader("Bearer " + token);
     caller.checkKnownToken();
     return caller;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the status admits a root token while the revocations cannot be read",
+      withExceptions = AssertionError.class)
+  void refusesTheStatusWhileRevocationsAreUnreadable() {
+    gateway.setRevocationCheck(_ -> revokeToken(ROOT_ID), () -> false);
+    assertThatThrownBy(() -> gateway.checkUnconfirmedToken(ROOT_ID))
+        .isInstanceOf(FoldlakeException.class);
   }
 
   @Test

@@ -121,8 +121,8 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public CompletableFuture<CommitResult> alterTable(
-      TableAlteration alteration, @Nullable String writerId) {
-    return beginCommitWithoutRows(writerId, 1).submitAlteration(alteration);
+      TableAlteration alteration, @Nullable String writerId, @Nullable String tableName) {
+    return beginCommitWithoutRows(writerId, 1).submitAlteration(alteration, tableName);
   }
 
   @Override

@@ -141,9 +141,17 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   /** Submits this commit, which has no rows, as the carrier of {@code alteration}. */
-  CompletableFuture<CommitResult> submitAlteration(TableAlteration alteration) {
+  CompletableFuture<CommitResult> submitAlteration(
+      TableAlteration alteration, @Nullable String requiredName) {
     return submitDescriptor(
-        staged.sealCommit(writerId, sequence, null, null, null).withAlteration(alteration));
+        staged
+            .sealCommit(
+                writerId,
+                sequence,
+                null,
+                new CommitterProtocol.CommitOrigin(requiredName, null, false),
+                null)
+            .withAlteration(alteration));
   }
 
   /** Submits this commit, which has no rows, as a takeover of its writer. */

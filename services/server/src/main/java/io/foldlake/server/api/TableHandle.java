@@ -79,7 +79,14 @@ public interface TableHandle {
    * Alters the table in a snapshot of its own. With a writer id it is that writer's first commit,
    * so repetitions are applied once.
    */
-  CompletableFuture<CommitResult> alterTable(TableAlteration alteration, @Nullable String writerId);
+  default CompletableFuture<CommitResult> alterTable(
+      TableAlteration alteration, @Nullable String writerId) {
+    return alterTable(alteration, writerId, null);
+  }
+
+  /** Alters the table only while it has {@code tableName}, if that is set. */
+  CompletableFuture<CommitResult> alterTable(
+      TableAlteration alteration, @Nullable String writerId, @Nullable String tableName);
 
   /**
    * Publishes a commit without rows that has the writer's next sequence and its last source

@@ -54,6 +54,13 @@ final class LostClusters {
     return lostCopyReports;
   }
 
+  /** Returns whether an operator has already recovered what this cluster could read of each. */
+  boolean hasEveryRecoveryBegun() {
+    return listClusterIds().stream()
+        .allMatch(
+            id -> survey.getMarkers().contains(new RecoveryMarker(id, localClusterId, false)));
+  }
+
   private List<String> listClusterIds() {
     return survey.listClusterIds().stream()
         .filter(id ->

@@ -102,8 +102,11 @@ public final class NewClusterGuard {
   private List<LostCluster> readLostClusters(StorageSurvey survey, boolean allowsMissingNodes) {
     try {
       // In a store without nodes, another cluster can be running and replacing its copies.
-      return new LostClusters(context, survey)
-          .readClusters(allowsMissingNodes || survey.getListing().nodeIds() == null);
+      var clusters = new LostClusters(context, survey);
+      return clusters.readClusters(
+          allowsMissingNodes
+              || survey.getListing().nodeIds() == null
+              || clusters.hasEveryRecoveryBegun());
     } catch (FoldlakeException e) {
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED,

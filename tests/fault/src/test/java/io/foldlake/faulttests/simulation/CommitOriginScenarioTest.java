@@ -109,7 +109,7 @@ class CommitOriginScenarioTest {
   }
 
   @Test
-  void publishesNoRestoreOfAFormerName() {
+  void publishesNoRestoreOrAlterationOfAFormerName() {
     runScenario(
         Map.of(),
         scenario -> {
@@ -122,6 +122,12 @@ class CommitOriginScenarioTest {
                 assertFailure(
                     ErrorCode.COMMIT_UNKNOWN,
                     () -> TableRestore.restoreTable(table, SimulatedTable.NAME, 0, 1L, null));
+                assertFailure(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    () ->
+                        Futures.join(
+                            table.alterTable(
+                                SchemaScenarioTest.ADD_COLUMN, null, SimulatedTable.NAME)));
                 return service
                     .getCoordinator()
                     .renameTable(table.getTableId(), SimulatedTable.NAME, 1);

@@ -51,6 +51,33 @@ class MissingNodeRecoveryScenarioTest {
   }
 
   @Test
+  void createsATableAfterARecoveryThatFoundNone() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.sendCommit(scenario.cluster.chooseNode(), null, 0, put(0, "first"));
+          String tableId = scenario.readState().tableId();
+          scenario.sleepSeconds(12);
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.hashDurableObjects(tableId).keySet().forEach(node::removeCopy);
+          }
+          scenario.cluster.replaceCoordinators();
+          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          assertThat(recoverTables(scenario, true).getFirst().error()).contains("DATA_UNAVAILABLE");
+
+          scenario.cluster.callGateway(
+              scenario.cluster.chooseNode(),
+              service ->
+                  service.createTable(
+                      SimulatedTable.NAME,
+                      null,
+                      Scenario.TABLE.createDefinition(2, Map.of()),
+                      true));
+          assertThat(scenario.commitRows(put(0, "restored"))).isEqualTo(1);
+        });
+  }
+
+  @Test
   void restartDoesNotEndTheRefusalForTwoEmptiedNodes() {
     runScenario(
         Map.of(),

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /** Alterations that race with commits, failures and retention. */
 class SchemaScenarioTest {
-  private static final TableAlteration ADD_COLUMN =
+  static final TableAlteration ADD_COLUMN =
       TableAlteration.of(ColumnChange.addColumn("weight", ColumnType.of(ColumnType.Kind.FLOAT)));
 
   private static CommitResult alterTable(Scenario scenario, TableAlteration alteration) {

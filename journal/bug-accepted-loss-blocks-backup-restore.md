@@ -1,0 +1,10 @@
+# After an accepted loss, no backup could be restored
+
+An independent test of the operator's tools lost three of five disks, and with them the only table. `backup restore` was refused with the advice to run
+`cluster recover --allow-missing-nodes`, which had been run.
+
+**Cause.** Two fixes waited for each other. While nodes are missing, a table is given up only once another has its name, and the first table waited for the recovery to end.
+
+**Fix.** The first table waits only until this cluster has begun a recovery of each lost one. That has imported the clock and the revocations. No cost.
+
+**Test:** `MissingNodeRecoveryScenarioTest.createsATableAfterARecoveryThatFoundNone`.
