@@ -26,6 +26,20 @@ It also found a string that stands for a whole list, as in `zones = '[1.5,7]'`, 
 `quantity = nullif('1.5', '')`. `StringCasts` now widens each scalar type inside a nested one. Any operand of an equality that is a string expression and
 contains such a literal or parameter gets the cast as a whole. A struct's numbers all get the scale of its finest one, so one with over 18 fractional digits can be refused.
 
+## Regressions of that fix
+
+A third independent test compared it with d310476, and found four.
+
+| Regression | Cause | Fix |
+|---|---|---|
+| `nullif(coalesce(rate, '1.5'), 0)` returned 1.3 for `'1.25'` | The first argument, which is also the result, got the cast | The second gets it, and DuckDB converts the string only for the comparison |
+| `created_at = left(?, 26)` and `id = (?->>'id')` were refused | The scale came from text that never reached the comparison | `ConstantStrings` evaluates constant subexpressions, and conditions do not count |
+| 900 terms of `ts = TIMESTAMP '...'` took 11.7 s to plan, against 2.6 s | Each term bound the whole statement to learn that it is no string | A constant is bound alone, and equal comparisons share their probes: 1.3 s, against 1.1 s |
+| A column without an alias was named after the cast | DuckDB names it after its expression | The names come from the statement without the cast. Cost: one more bind |
+
+The casts that d310476 already added still show in names and in the type of `nullif('1.50', 0)`, for its programs. `SUMMARIZE`, and a reference to a
+subquery's generated name, see every cast. A function that also takes a column, as in `left(?, width)`, gets the scale of its whole string, and so can be refused.
+
 ## Still open
 
 Trying those showed that DuckDB also rounds a string column in an equality: `code = 2` matches `'1.5'`. No literal tells the scale there.
@@ -35,4 +49,5 @@ every equality, `USING` included, and to compare such operands in an exact type.
 ## Tests
 
 In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
+For the regressions: `keepsTheStringThatNullifReturns`, `takesTheScaleOnlyFromStringsThatReachTheComparison` and `keepsTheNamesOfColumnsThatCompareStrings`. The planning time has no test.
 `SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber` is expected to fail.

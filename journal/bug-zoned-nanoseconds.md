@@ -15,6 +15,9 @@ DuckDB ignores the session's zone in seven casts: from `DATE`, `TIMESTAMP`, `TIM
 The first attempt went through `TIMESTAMP_NS`, which DuckDB cannot cast to seconds. Exposing the column in microseconds would drop digits, and refusing it
 outside UTC would refuse queries that are right.
 
+Another independent test found that this rounded twice: `23:59:59.499999999` became `.5`, and then the next second. An inexact intermediate value is now
+rounded to the odd microsecond, which is never a tie.
+
 ## Tests
 
-`SqlValuesTest.comparesZonedNanosecondsInTheStatementsTimeZone`, `SqlEngineTest.convertsZonedNanosecondsLikeZonedMicroseconds`.
+`SqlValuesTest.comparesZonedNanosecondsInTheStatementsTimeZone`, `SqlEngineTest.convertsZonedNanosecondsLikeZonedMicroseconds` and `roundsZonedNanosecondsOnce`.

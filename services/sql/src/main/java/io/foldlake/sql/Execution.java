@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Query} that runs in the SQL process. */
@@ -151,11 +153,18 @@ final class Execution {
     if (!isSchemaOnly()) {
       QueryTime.fixTime(this, opened, statement, values);
     }
-    String exactStatement = ComparedStrings.addCasts(opened, statement, values);
-    try (Session.Result result = startStatement(opened, exactStatement, values)) {
+    ComparedStrings.Rewrite rewrite = ComparedStrings.addCasts(opened, statement, values);
+    List<List<String>> namedColumns =
+        rewrite.namingStatement().equals(rewrite.statement())
+            ? List.of()
+            : ParameterInference.tryProbe(
+                    () -> ResultCasts.describeColumns(opened, rewrite.namingStatement(), values))
+                .orElse(List.of());
+    try (Session.Result result = startStatement(opened, rewrite.statement(), values)) {
       output.sendMessage(
           new ProcessMessage.ResultSchema(
-              new ProcessMessage.Bytes(result.getSchema().serializeAsMessage())));
+              new ProcessMessage.Bytes(
+                  renameFields(result.getSchema(), namedColumns).serializeAsMessage())));
       for (VectorSchemaRoot batch;
           !isSchemaOnly() && !isInterrupted && (batch = result.readBatch()) != null; ) {
         ResultValidator.checkValues(batch);
@@ -167,6 +176,20 @@ final class Execution {
       }
       return new ProcessMessage.Completion(uses);
     }
+  }
+
+  /** Returns {@code schema} unchanged unless {@code columns} describes each of its fields. */
+  private static Schema renameFields(Schema schema, List<List<String>> columns) {
+    if (columns.size() != schema.getFields().size()) {
+      return schema;
+    }
+    List<Field> fields = new ArrayList<>();
+    for (Field field : schema.getFields()) {
+      fields.add(
+          new Field(
+              columns.get(fields.size()).getFirst(), field.getFieldType(), field.getChildren()));
+    }
+    return new Schema(fields, schema.getCustomMetadata());
   }
 
   private Session.Result startStatement(

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The kinds of DuckDB's functions that a {@link Reduction} depends on, by name in lower case. */
-record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
+/**
+ * The kinds of DuckDB's functions that the rewrites of a query depend on, by name in lower case.
+ */
+record FunctionKinds(Set<String> pureScalars, Set<String> aggregates, Set<String> volatileScalars) {
   /** A macro can hide an aggregate. These do not. */
   private static final Set<String> SCALAR_MACROS =
       Set.of("ago", "date_add", "if", "nullif", "split_part");
@@ -37,7 +39,7 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
   static FunctionKinds getKinds(Session session) {
     FunctionKinds kinds = loaded;
     if (kinds == null) {
-      kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>());
+      kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>(), new HashSet<>());
       String sql =
           "SELECT lower(function_name), bool_and(function_type = 'aggregate') FROM duckdb_functions()"
               + " WHERE internal AND function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
@@ -49,6 +51,13 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
             .add(row.getFirst());
       }
       kinds.pureScalars.addAll(GENERIC_SCALARS);
+      session
+          .readTextRows(
+              "SELECT lower(function_name) FROM duckdb_functions() WHERE stability = 'VOLATILE'",
+              List.of())
+          .stream()
+          .map(List::getFirst)
+          .forEach(kinds.volatileScalars::add);
       loaded = kinds;
     }
     return kinds;
@@ -57,6 +66,10 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
   boolean isAggregate(JsonNode node) {
     return SyntaxTrees.hasClass(node, "FUNCTION")
         && aggregates.contains(SyntaxTrees.getFunctionName(node));
+  }
+
+  boolean isVolatile(JsonNode node) {
+    return volatileScalars.contains(SyntaxTrees.getFunctionName(node));
   }
 
   boolean isPureScalar(JsonNode node) {

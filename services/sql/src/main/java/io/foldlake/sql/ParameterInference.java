@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -272,8 +273,13 @@ final class ParameterInference {
 
   /** Returns the inferred type names by parameter name, or nothing if {@code sql} does not bind. */
   static Optional<Map<String, String>> tryBind(Session session, String sql) {
+    return tryProbe(() -> session.inferParameterTypes(sql));
+  }
+
+  /** Returns nothing if the statement of {@code probe} is invalid. */
+  static <T> Optional<T> tryProbe(Supplier<T> probe) {
     try {
-      return Optional.of(session.inferParameterTypes(sql));
+      return Optional.of(probe.get());
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw e;

@@ -38,12 +38,17 @@ record TokenSpan(int offset, int length) {
 
   /** Returns {@code query} with each function applied to the text of its range, innermost first. */
   static String replaceSpans(String query, Map<TokenSpan, UnaryOperator<String>> replacements) {
+    byte[] bytes = query.getBytes(UTF_8);
+    return new TokenSpan(0, bytes.length).extractText(bytes, replacements);
+  }
+
+  /** As {@link #replaceSpans}, for this range of a query, which holds all {@code replacements}. */
+  String extractText(byte[] bytes, Map<TokenSpan, UnaryOperator<String>> replacements) {
     NavigableMap<TokenSpan, UnaryOperator<String>> ordered =
         new TreeMap<>(
             Comparator.comparingInt(TokenSpan::offset).thenComparingInt(span -> -span.length));
     ordered.putAll(replacements);
-    byte[] bytes = query.getBytes(UTF_8);
-    return new TokenSpan(0, bytes.length).replaceInnerSpans(bytes, ordered);
+    return replaceInnerSpans(bytes, ordered);
   }
 
   private String replaceInnerSpans(

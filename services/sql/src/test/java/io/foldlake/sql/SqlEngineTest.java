@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,7 @@ import org.apache.arrow.vector.VectorLoader;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageSerializer;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
@@ -579,6 +581,114 @@ class SqlEngineTest {
     assertThat(runQueryAcrossProcessExit("FROM range(1000000) ORDER BY random()"))
         .hasSize(1_000_000)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keepsTheStringThatNullifReturns() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      Map.of(
+              "nullif(coalesce(rate, '1.5'), 0)",
+              "1.25",
+              "nullif(if(rate = '1.5', '1', '007'), 0)",
+              "007",
+              "nullif(trim('1.50'), 0)",
+              "1.50",
+              "nullif(trim('0.40'), (1) - (1))",
+              "0.40",
+              "nullif(trim('1.50'), 1.5)",
+              "null",
+              "nullif(trim('1e-25'), 1800000000000000001)",
+              "1e-25",
+              "nullif(trim('04:30:00.0000004'), TIME '04:30')",
+              "04:30:00.0000004",
+              "nullif(trim('2027-01-01 04:30'), DATE '2027-01-01')",
+              "2027-01-01 04:30",
+              "nullif('[1.50]', [2])",
+              "[1.50]")
+          .forEach((expression, expected) ->
+              assertThat(runQuery(engine, "SELECT " + expression + " FROM (SELECT '1.25' rate)"))
+                  .as(expression)
+                  .containsExactly(expected));
+    }
+  }
+
+  @Test
+  void takesTheScaleOnlyFromStringsThatReachTheComparison() {
+    String source =
+        " FROM (SELECT 1800000000000000001 id, 2 q, '1800000000000000001' code, NULL::VARCHAR absent,"
+            + " TIMESTAMPTZ '1970-01-01' created_at)";
+    var assertions = new SoftAssertions();
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      Map.of(
+              "created_at = left(?, 26)", "1970-01-01 00:00:00.000000789",
+              "created_at = (?->>'a')",
+                  "{\"a\": \"1970-01-01T00:00:00Z\", \"b\": \"2027-01-01T10:00:00.123456789Z\"}",
+              "id = (?->>'id')", "{\"id\": 1800000000000000001, \"rate\": 3.3333333333333335e-05}",
+              "id = coalesce(absent, ?->>'id')", "{\"id\": 1800000000000000001, \"rate\": 1e-25}",
+              "id = if(code = ?, '0', code)", "1e-25",
+              "id = nullif(code, ?)", "1e-25",
+              "q != (?->>'q')", "{\"q\": 1.5}",
+              "q != coalesce(absent, trim(?))", "1.5",
+              "q != trim(if(q > 0, ?, code))::VARCHAR", "1.5",
+              "q != (SELECT ? FROM range(1))", "1.5")
+          .forEach((predicate, value) ->
+              assertions
+                  .assertThatCode(() ->
+                      assertThat(
+                              runQuery(
+                                  engine,
+                                  "SELECT " + predicate + source,
+                                  new QueryParameter("VARCHAR", value)))
+                          .containsExactly("true"))
+                  .as(predicate)
+                  .doesNotThrowAnyException());
+    }
+    assertions.assertAll();
+  }
+
+  @Test
+  void keepsTheNamesOfColumnsThatCompareStrings() {
+    String query =
+        "SELECT q = lower('2.5'), [q] = '[1.5]', '1.5' IN (SELECT q), q = '1.5' FROM (SELECT 2 q)";
+    List<String> expectedNames =
+        List.of(
+            "(q = lower('2.5'))",
+            "(list_value(q) = '[1.5]')",
+            "('1.5' = ANY(SELECT q))",
+            "(q = CAST('1.5' AS DECIMAL(4, 1)))");
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String sql : List.of(query, "FROM (" + query + ")")) {
+        var sink = new CollectingSink();
+        Futures.join(engine.executeQuery(null, sql, List.of(), sink));
+        assertThat(sink.schema.join().getFields()).map(Field::getName).isEqualTo(expectedNames);
+      }
+      assertThat(runQuery(engine, "DESCRIBE " + query)).isEqualTo(expectedNames);
+    }
+  }
+
+  @Test
+  void roundsZonedNanosecondsOnce() {
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String date : List.of("2027-12-31", "1968-12-31")) {
+        String query =
+            "SET TimeZone = 'Asia/Tokyo'; SELECT ('%s 14:59:' || unnest(%s) || 'Z')::TIMESTAMPTZ_NS::%s::VARCHAR";
+        assertThat(
+                runQuery(
+                    engine,
+                    query.formatted(date, "['59.499999999', NULL, '58.500000001']", "TIMESTAMP_S")))
+            .containsExactly(date + " 23:59:59", "null", date + " 23:59:59");
+        assertThat(
+                runQuery(
+                    engine,
+                    query.formatted(date, "['59.999499999', '59.998500001']", "TIMESTAMP_MS")))
+            .containsExactly(date + " 23:59:59.999", date + " 23:59:59.999");
+      }
+      assertThat(
+              runQuery(
+                  engine,
+                  "SELECT unnest(['infinity', '-infinity'])::TIMESTAMPTZ_NS::TIMESTAMP_S::VARCHAR"))
+          .containsExactly("infinity", "-infinity");
+    }
   }
 
   @Test
