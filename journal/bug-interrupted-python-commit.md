@@ -5,6 +5,9 @@ commit that had been acknowledged since. It was a regression of the fix of OTHER
 
 **Cause.** An attempt runs on a thread of its own, so that a call to an isolated gateway can be abandoned, and nothing stopped that thread.
 
-**Fix.** Once its call has ended, an attempt sends no further batch and no commit marker. Actions are one message, which is sent at once. No cost.
+**Fix.** After an interrupt, an attempt sends no further batch and no commit marker. A second test interrupted it after the marker, with the same result as
+before. So a request with an effect now raises the interrupt only once its attempt has ended, as the blocking call of d310476 did. A second Ctrl-C ends that wait.
 
-**Test:** `test_publishes_no_interrupted_commit`.
+That test also found that the failed attempt's frames kept gRPC running, so a forked child was unusable. They are now cleared.
+
+**Tests:** `test_publishes_no_interrupted_commit`, `test_raises_an_interrupt_only_after_a_sent_request_has_ended`.

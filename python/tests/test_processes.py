@@ -125,26 +125,44 @@ buffer = Buffer()
 
 def test_publishes_no_interrupted_commit(run_program, totals):
     output = run_program("""
-import threading
-is_interrupted = threading.Event()
+import threading, time
 
 def split_batches(rows):
     global sender
     sender = threading.current_thread()
     yield from rows.to_batches()
     signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
-    is_interrupted.wait()
+    time.sleep(2)
 
 foldlake.writer.split_batches = split_batches
 signal.signal(signal.SIGINT, signal.default_int_handler)
 try:
     table.upsert_rows(ROWS)
 except KeyboardInterrupt:
-    is_interrupted.set()
     sender.join()
     print("interrupted")
+run_children(lambda: table.get_row(1))
 """)
     assert (output, totals.get_row(1)) == ("interrupted\n", None)
+
+
+def test_raises_an_interrupt_only_after_a_sent_request_has_ended(run_program):
+    output = run_program("""
+import threading, time
+
+def send_request(_):
+    time.sleep(0.2)
+    signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+    time.sleep(1)
+    print("ended", flush=True)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+try:
+    table.pool.run_request(send_request, has_effect=True)
+except KeyboardInterrupt:
+    print("interrupted")
+""")
+    assert output == "ended\ninterrupted\n"
 
 
 def test_forks_during_a_health_check(run_program, totals):

@@ -9,6 +9,7 @@ import json
 import math
 import random
 import re
+import threading
 import time
 import traceback
 import uuid
@@ -112,19 +113,29 @@ class GatewayPool:
                 self._index = next_index % len(self._endpoints)
 
     def run_request(
-        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
+        self,
+        request: Callable[[flight.FlightClient], Result],
+        *,
+        has_effect: bool = False,
+        interruption: threading.Event | None = None,
     ) -> Result:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
+        if has_effect and interruption is None:
+            interruption = threading.Event()
         retry = RetryPolicy(self, has_effect=has_effect)
         while True:
             endpoint = self.get_endpoint()
             try:
-                return self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request)
+                return self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request, interruption)
             except CALL_ERRORS as error:
                 retry.wait_for_retry(endpoint, error)
 
     def run_attempt(
-        self, endpoint: str, ping_timeout_seconds: int, request: Callable[[flight.FlightClient], Result]
+        self,
+        endpoint: str,
+        ping_timeout_seconds: int,
+        request: Callable[[flight.FlightClient], Result],
+        interruption: threading.Event | None = None,
     ) -> Result:
         """Run `request` once, and abandon it if its gateway fails."""
 
@@ -132,7 +143,7 @@ class GatewayPool:
             with self.use_connection(endpoint, ping_timeout_seconds) as connection:
                 return request(connection)
 
-        return self.watchdog.run_call(endpoint, send_request)
+        return self.watchdog.run_call(endpoint, send_request, interruption)
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
         action = flight.Action(name, encode_request(fields))

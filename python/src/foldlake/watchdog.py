@@ -6,6 +6,7 @@ import random
 import sys
 import threading
 import time
+import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from contextlib import contextmanager, suppress
@@ -71,8 +72,14 @@ class Watchdog:
                 monitor.waits.discard(wait)
                 monitor.last_reply_time = time.monotonic()
 
-    def run_call(self, endpoint: str, call: Callable[[], Result]) -> Result:
-        """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned."""
+    def run_call(
+        self, endpoint: str, call: Callable[[], Result], interruption: threading.Event | None
+    ) -> Result:
+        """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned.
+
+        With `interruption`, an exception such as KeyboardInterrupt sets it and is raised once the call has
+        ended, so that the call cannot take effect after the caller's next one.
+        """
         if sys.is_finalizing():
             return call()
         future: Future[Result] = Future()
@@ -81,6 +88,8 @@ class Watchdog:
             try:
                 result = call()
             except BaseException as error:
+                # Its frames refer to the gRPC call, which would keep gRPC running across a fork.
+                traceback.clear_frames(error.__traceback__)
                 fail_future(error)
             else:
                 with suppress(InvalidStateError):
@@ -91,7 +100,16 @@ class Watchdog:
                 future.set_exception(error)
 
         with self.watch_call(endpoint, lambda: fail_future(ConnectionError("it failed a health check"))):
-            threading.Thread(target=complete_future, name="foldlake-call", daemon=True).start()
+            thread = threading.Thread(target=complete_future, name="foldlake-call", daemon=True)
+            try:
+                thread.start()
+                future.exception()
+            except BaseException:
+                if interruption is not None:
+                    interruption.set()
+                    if thread.is_alive():
+                        future.exception()
+                raise
             return future.result()
 
 

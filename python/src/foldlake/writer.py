@@ -140,11 +140,11 @@ class Writer:
             schema_snapshot_id=self.schema_version.snapshot_id,
         )
 
-        has_call_ended = threading.Event()
+        interruption = threading.Event()
 
         def check_call() -> None:
             """End an attempt, which has a thread of its own, after an exception such as KeyboardInterrupt."""
-            if has_call_ended.is_set():
+            if interruption.is_set():
                 raise CancelledError
 
         def run_attempt(connection: flight.FlightClient) -> CommitResult:
@@ -161,7 +161,4 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        try:
-            return self._table.pool.run_request(run_attempt, has_effect=True)
-        finally:
-            has_call_ended.set()
+        return self._table.pool.run_request(run_attempt, has_effect=True, interruption=interruption)
