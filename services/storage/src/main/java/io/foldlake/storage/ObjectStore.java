@@ -71,6 +71,10 @@ public interface ObjectStore {
    */
   record Listing(
       List<String> names, @Nullable Set<String> nodeIds, Map<String, Integer> damagedCopyCounts) {
+    boolean hasOnlyDamagedNames() {
+      return damagedNames().containsAll(names);
+    }
+
     public Set<String> damagedNames() {
       return damagedCopyCounts.keySet();
     }
@@ -89,7 +93,7 @@ public interface ObjectStore {
   /** Returns whether an object whose read has failed is absent, or has only damaged copies. */
   default boolean isLost(String name) {
     Listing listing = listWithNodes(ObjectName.parseName(name).namespace(), name::equals);
-    return listing.damagedNames().containsAll(listing.names());
+    return listing.hasOnlyDamagedNames();
   }
 
   /** Returns the namespaces that reachable storage nodes hold. A store without nodes has none. */

@@ -221,6 +221,16 @@ public final class ReplicatedObjectStore implements ObjectStore {
     return nodeIds;
   }
 
+  /** A running node whose listing fails can have an intact copy. */
+  @Override
+  public boolean isLost(String name) {
+    Listing listing = listWithNodes(ObjectName.parseName(name).namespace(), name::equals);
+    return listing.hasOnlyDamagedNames()
+        && cluster.getPlacement().getMap().listNodeIds().stream()
+            .filter(cluster::isAlive)
+            .allMatch(requireNonNull(listing.nodeIds())::contains);
+  }
+
   @Override
   public void visitPages(String namespace, Consumer<Page> visitor) {
     var _ = visitNodes(namespace, ListResponse::damagedNames, visitor);

@@ -74,7 +74,9 @@ final class CatalogComparison {
     survey = new StorageSurvey(context);
     storedNames = survey.listCopies(clusterId);
     quorum =
-        acceptsLoss ? StorageQuorum.NONE : StorageQuorum.ofPlacement(check.placement(), Set.of());
+        acceptsLoss
+            ? StorageQuorum.ofRunningNodes(context.membership().getView())
+            : StorageQuorum.ofPlacement(check.placement(), Set.of());
     coverage = acceptsLoss ? CheckCoverage.LOSS_ACCEPTED : CheckCoverage.COMPLETE;
   }
 
@@ -95,7 +97,9 @@ final class CatalogComparison {
   List<RecoveryReport> finishCheck(boolean hasWaitEnded, boolean isDryRun) {
     RecoveryMarker.checkNotSuperseded(survey.getMarkers(), clusterId);
     restoreLaterPlacement();
-    if (!acceptsLoss) {
+    if (acceptsLoss) {
+      quorum.requireComplete(survey.getListing());
+    } else {
       checkSurvey(hasWaitEnded);
     }
     Catalog catalog = check.catalog();

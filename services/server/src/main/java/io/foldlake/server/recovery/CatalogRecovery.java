@@ -84,7 +84,9 @@ public final class CatalogRecovery {
     knownTableIds.addAll(servedTableIds);
     PlacementMap placement = checkPlacement(status);
     var survey = new StorageSurvey(context);
-    if (!allowsMissingNodes) {
+    if (allowsMissingNodes) {
+      StorageQuorum.ofRunningNodes(status.view()).requireComplete(survey.getListing());
+    } else {
       // The markers of earlier recoveries are on this cluster's nodes.
       StorageQuorum.ofPlacement(placement, Set.of()).requireComplete(survey.getListing());
     }

@@ -96,7 +96,9 @@ final class LostClusters {
                 clusterId,
                 merged.catalog(),
                 merged.newestCopy(),
-                missingNodeIds.isEmpty() ? quorum : StorageQuorum.NONE,
+                missingNodeIds.isEmpty()
+                    ? quorum
+                    : StorageQuorum.ofRunningNodes(context.membership().getView()),
                 missingNodeIds));
       } else if (!missingNodeIds.isEmpty()) {
         unreadCauses.put(clusterId, StorageQuorum.describeMissingNodes(missingNodeIds));

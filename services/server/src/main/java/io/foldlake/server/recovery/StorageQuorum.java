@@ -1,5 +1,7 @@
 package io.foldlake.server.recovery;
 
+import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
@@ -43,6 +45,15 @@ record StorageQuorum(List<MemberSet> memberSets, Set<String> emptyNodeIds) {
             .map(members -> new MemberSet(map.replicaCount(), members))
             .toList(),
         emptyNodeIds);
+  }
+
+  /** An operator accepts the loss only of stopped nodes. A running one that fails can recover. */
+  static StorageQuorum ofRunningNodes(ClusterView view) {
+    List<Member> members =
+        view.listLiveNodes(NodeRole.STORAGE).stream()
+            .map(node -> new Member(node.nodeId(), node.nodeId()))
+            .toList();
+    return new StorageQuorum(List.of(new MemberSet(1, members)), Set.of());
   }
 
   /** A catalog copy does not have the failure domains, so each node counts as one. */

@@ -54,7 +54,12 @@ final class UnconfirmedTables {
     TableState state = table;
     RecoveryReport report;
     try {
-      var recovery = new TableRecovery(context, table, StorageQuorum.NONE, acceptsLoss);
+      var recovery =
+          new TableRecovery(
+              context,
+              table,
+              StorageQuorum.ofRunningNodes(context.membership().getView()),
+              acceptsLoss);
       state = recovery.computeState();
       report = recovery.createReport(state, nowMillis, steps);
     } catch (FoldlakeException e) {

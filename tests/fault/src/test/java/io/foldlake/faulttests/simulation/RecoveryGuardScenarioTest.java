@@ -20,6 +20,7 @@ import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.storage.ObjectStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +108,47 @@ class RecoveryGuardScenarioTest {
 
           assertThat(recoverTables(scenario, true))
               .anySatisfy(report -> assertThat(report.error()).contains(name));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesUpNothingWhileRunningNodesFailTheirListings(boolean isReverted) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          scenario.commitRows(put(0, "first"));
+          scenario.commitRows(put(0, "second"));
+          scenario.sleepSeconds(1);
+          String tableId = scenario.readState().tableId();
+          scenario.cluster.setInterceptor(call ->
+              !call.getMethodName().startsWith("list")
+                      || call.arguments == null
+                      || !call.arguments[0].equals(tableId)
+                  ? call.invokeMethod()
+                  : call.getMethodName().equals("list")
+                      ? List.of()
+                      : new ObjectStore.Listing(List.of(), Set.of(), Map.of()));
+          if (isReverted) {
+            scenario.cluster.revertCoordinators(oldState);
+          } else {
+            scenario.cluster.replaceCoordinators();
+          }
+          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          try {
+            assertThat(recoverTables(scenario, true))
+                .singleElement()
+                .extracting(RecoveryReport::error)
+                .asString()
+                .contains("do not answer");
+          } catch (FoldlakeException e) {
+            assertThat(e).hasMessageContaining("do not answer");
+          }
+          scenario.cluster.setInterceptor(CallInterceptor.Call::invokeMethod);
+          recoverTables(scenario, true);
+
+          assertThat(scenario.scanRows(null)).isEqualTo(Map.of(0L, "second"));
         });
   }
 
