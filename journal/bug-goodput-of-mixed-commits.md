@@ -17,5 +17,6 @@ it holds eight chunks for each owner, and a large commit has a snapshot of its o
 and snapshots with several large commits.
 
 **Tests.** The check sends random commits again, except in the seeds with both of those settings, one in twelve.
+Two of 2,900 further seeds still failed it: 400683 and 401505. Both have chunks of 64 bytes and delayed compaction, and recover once the limits are lifted.
 `OverloadScenarioTest.keepsGoodputOfOneLargeRowWhileEachGroupWaitsForCompaction` is expected to fail: its goodput is about a third or less, and 1 with distinct keys.
 It is a scenario, since any commit can change what a seed draws.
