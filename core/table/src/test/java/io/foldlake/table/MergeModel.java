@@ -117,6 +117,10 @@ final class MergeModel {
         });
   }
 
+  long countVersionedTombstones() {
+    return deleteVersions.values().stream().filter(version -> version != Long.MIN_VALUE).count();
+  }
+
   int getTombstoneCount() {
     return deleteVersions.size();
   }

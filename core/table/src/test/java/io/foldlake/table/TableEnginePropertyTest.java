@@ -142,6 +142,7 @@ final class TableEnginePropertyTest {
       table.finishCompactions(engines[ownerIndex], true);
       table.checkVersion(engines[ownerIndex], table.getHead());
       long tombstoneCount = 0;
+      long versionedCount = 0;
       for (BucketState bucket : table.getHead().buckets()) {
         assertThat(bucket.runs().size()).isLessThanOrEqualTo(1);
         assertThat(bucket.hasOutdatedSlices(table.definition)).isFalse();
@@ -150,9 +151,15 @@ final class TableEnginePropertyTest {
                 slices.stream().mapToLong(slice -> slice.rowCount() - slice.tombstoneCount()).sum())
             .isEqualTo(bucket.liveRowCount());
         tombstoneCount += slices.stream().mapToLong(Slice::tombstoneCount).sum();
+        for (var keys = engines[ownerIndex].scanDeletedKeys(table.definition, bucket);
+            keys.hasNext(); ) {
+          versionedCount += keys.next().rowCount();
+        }
       }
+      assertThat(versionedCount)
+          .isEqualTo(table.mergeModel == null ? 0 : table.mergeModel.countVersionedTombstones());
       assertThat(tombstoneCount)
-          .isEqualTo(table.mergeModel == null ? 0 : table.mergeModel.getTombstoneCount());
+          .isLessThanOrEqualTo(table.mergeModel == null ? 0 : table.mergeModel.getTombstoneCount());
     }
 
     /** Fails a write, or publishes snapshots in the middle of a merge. */

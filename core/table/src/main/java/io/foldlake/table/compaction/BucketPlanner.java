@@ -20,7 +20,7 @@ final class BucketPlanner {
 
   private final TableDefinition definition;
 
-  /** If set, no merge drops a tombstone, so they count as live rows. */
+  /** If set, tombstones count as live rows, since a slice does not tell how many have a version. */
   private final boolean keepsTombstones;
 
   private final BucketState state;
@@ -169,7 +169,7 @@ final class BucketPlanner {
         (slice, deletedRowCount) ->
             slice.schemaSnapshotId() < layoutSnapshotId
                 || slice.decodedBytes() < reusableBytes
-                || countReclaimableRows(slice, deletedRowCount) > 0,
+                || deletedRowCount > 0,
         sizeBytes);
     return true;
   }

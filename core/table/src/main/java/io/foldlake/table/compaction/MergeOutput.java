@@ -29,7 +29,10 @@ final class MergeOutput {
 
   private final SliceStore store;
   private final TableSchema schema;
-  private final boolean keepsTombstones;
+
+  /** The index of the version column, or -1. */
+  private final int versionIndex;
+
   private final Supplier<List<SortedRun>> olderRuns;
   private final List<RunCursor.Candidates> sources = new ArrayList<>();
   private final OutputPositions tombstonePositions = new OutputPositions();
@@ -55,7 +58,7 @@ final class MergeOutput {
       Supplier<List<SortedRun>> olderRuns) {
     this.store = store;
     schema = definition.schema();
-    keepsTombstones = definition.options().merge().keepsTombstones();
+    versionIndex = definition.options().merge().findVersionIndex(schema);
     this.olderRuns = olderRuns;
     maxBatchBytes = store.getLimits().getBatchBytes();
     sourceIndexes = new int[Math.clamp(inputRowCount, 1, store.getLimits().batchRowCount())];
@@ -148,10 +151,10 @@ final class MergeOutput {
         tombstones.set(index);
       }
     }
-    if (tombstones.isEmpty() || keepsTombstones) {
+    int[] indexes = tombstones.stream().filter(index -> !hasVersion(batches, index)).toArray();
+    if (indexes.length == 0) {
       return tombstones;
     }
-    int[] indexes = tombstones.stream().toArray();
     if (indexes.length >= 2 * SAMPLED_TOMBSTONE_COUNT
         && areSampledKeysStored(batches, indexes, currentOlderRuns)) {
       return tombstones;
@@ -161,10 +164,12 @@ final class MergeOutput {
     int keptCount = 0;
     int tombstoneIndex = 0;
     for (int index = 0; index < rowCount; index++) {
-      if (tombstoneIndex < indexes.length && indexes[tombstoneIndex] == index) {
-        if (!isNeeded[tombstoneIndex++]) {
-          continue;
-        }
+      if (tombstoneIndex < indexes.length
+          && indexes[tombstoneIndex] == index
+          && !isNeeded[tombstoneIndex++]) {
+        continue;
+      }
+      if (tombstones.get(index)) {
         keptTombstones.set(keptCount);
       }
       sourceIndexes[keptCount] = sourceIndexes[index];
@@ -172,6 +177,11 @@ final class MergeOutput {
     }
     rowCount = keptCount;
     return keptTombstones;
+  }
+
+  private boolean hasVersion(List<RowBatch> batches, int index) {
+    return versionIndex >= 0
+        && !batches.get(sourceIndexes[index]).columns().get(versionIndex).isNull(rowIndexes[index]);
   }
 
   /** A search in a large table is a disk read, and most workloads delete only old keys. */

@@ -16,9 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Data that nothing releases. */
 class UnboundedRetentionScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "K24: compaction keeps every tombstone under a version column",
-      withExceptions = AssertionError.class)
   void dropsTombstonesWithoutAVersionInAFullCompaction() {
     AtomicLong dataBytes = new AtomicLong();
     runScenario(
