@@ -55,13 +55,10 @@ final class RowSelection {
     return to;
   }
 
-  /** Returns whether rows from {@code first} up to, and excluding, {@code end} can be selected. */
-  boolean overlapsRange(KeyPosition first, KeyPosition end) {
-    int bucket = buckets.nextSetBit(first.bucket());
-    return bucket >= 0
-        && KeyPosition.ORDER.compare(KeyPosition.atBucketStart(bucket), end) < 0
-        && KeyPosition.ORDER.compare(first, to) < 0
-        && KeyPosition.ORDER.compare(from, end) < 0;
+  /** Returns whether a bucket from {@code firstBucket} to {@code lastBucket} is selected. */
+  boolean hasBucketBetween(int firstBucket, int lastBucket) {
+    int bucket = buckets.nextSetBit(firstBucket);
+    return bucket >= 0 && bucket <= lastBucket;
   }
 
   void addBlock(StagedBlock block) {

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of a large commit on local disk, sorted by (bucket, key) and cut into blocks, so that a
@@ -42,16 +43,14 @@ final class SpillFile {
   private final TableDefinition definition;
   private final List<Block> blocks = new ArrayList<>();
   private final List<SizeSample> largeRows = new ArrayList<>();
+  private long writtenBytes;
 
-  /** Rows from {@code first} up to, and excluding, {@code end}. */
-  private record Block(
-      KeyPosition first,
-      KeyPosition end,
-      long offset,
-      int length,
-      long decodedBytes,
-      int checksum,
-      BitSet deletes) {}
+  private record Extent(long offset, int length, int checksum) {}
+
+  /** A row's position. If {@code prefix} is truncated, the file has the key at {@code wholeKey}. */
+  private record Bound(KeyPosition prefix, @Nullable Extent wholeKey) {}
+
+  private record Block(Bound first, Bound last, Extent rows, long decodedBytes, BitSet deletes) {}
 
   SpillFile(Disk disk, String path, TableDefinition definition) {
     this.disk = disk;
@@ -100,7 +99,6 @@ final class SpillFile {
     int[] starts = findBlockStarts(buckets, order, rowCount, blockRowCount);
     long largeRowBytes = Math.ceilDiv(maxChunkBytes, SizeSample.KEY_SAMPLES_PER_CHUNK);
     try (Disk.OutputFile output = disk.createFile(path)) {
-      long offset = 0;
       ByteBuffer[] encodedBlocks = new ByteBuffer[PARALLEL_BLOCK_COUNT];
       long[] decodedBytes = new long[PARALLEL_BLOCK_COUNT];
       for (int block = 0; block < starts.length - 1; block++) {
@@ -139,25 +137,31 @@ final class SpillFile {
             }
           }
         }
-        ByteBuffer bytes = encodedBlocks[block % PARALLEL_BLOCK_COUNT];
-        byte[] firstKey = keys.getKey(order[from]);
-        byte[] lastKey = keys.getKey(order[to - 1]);
-        int lastBucket = buckets[order[to - 1]];
+        Bound first = writeBound(output, buckets[order[from]], keys.getKey(order[from]));
         blocks.add(
             new Block(
-                SizeSample.truncatePosition(buckets[order[from]], firstKey),
-                lastKey.length < SizeSample.MAX_KEY_BYTES
-                    ? new KeyPosition(lastBucket, Arrays.copyOf(lastKey, lastKey.length + 1))
-                    : KeyPosition.atBucketStart(lastBucket + 1),
-                offset,
-                bytes.remaining(),
+                first,
+                to - from == 1
+                    ? first
+                    : writeBound(output, buckets[order[to - 1]], keys.getKey(order[to - 1])),
+                writeBytes(output, encodedBlocks[block % PARALLEL_BLOCK_COUNT]),
                 decodedBytes[block % PARALLEL_BLOCK_COUNT],
-                computeChecksum(bytes),
                 deletes));
-        offset += bytes.remaining();
-        output.write(bytes);
       }
     }
+  }
+
+  private Bound writeBound(Disk.OutputFile output, int bucket, byte[] key) throws IOException {
+    KeyPosition prefix = SizeSample.truncatePosition(bucket, key);
+    return new Bound(
+        prefix, SizeSample.isTruncated(prefix) ? writeBytes(output, ByteBuffer.wrap(key)) : null);
+  }
+
+  private Extent writeBytes(Disk.OutputFile output, ByteBuffer bytes) throws IOException {
+    Extent extent = new Extent(writtenBytes, bytes.remaining(), computeChecksum(bytes));
+    output.write(bytes);
+    writtenBytes += extent.length();
+    return extent;
   }
 
   /** Returns the key and the size of each row that is large enough for a key sample. */
@@ -193,7 +197,8 @@ final class SpillFile {
   }
 
   Stream<SizeSample> streamSamples() {
-    return blocks.stream().map(block -> new SizeSample(block.first(), block.decodedBytes()));
+    return blocks.stream()
+        .map(block -> new SizeSample(block.first().prefix(), block.decodedBytes()));
   }
 
   /** Passes the blocks that can have rows of {@code selection}. Throws UncheckedIOException. */
@@ -208,20 +213,22 @@ final class SpillFile {
     return IntStream.range(
             Math.max(0, countBlocksBefore(selection.getFrom()) - 1),
             countBlocksBefore(selection.getTo()))
-        .filter(
-            index -> selection.overlapsRange(blocks.get(index).first(), blocks.get(index).end()))
+        .filter(index -> overlapsSelection(blocks.get(index), selection))
         .toArray();
+  }
+
+  private boolean overlapsSelection(Block block, RowSelection selection) {
+    return selection.hasBucketBetween(
+            block.first().prefix().bucket(), block.last().prefix().bucket())
+        && !isBefore(block.last(), selection.getFrom());
   }
 
   /** Returns the number of blocks whose first row precedes {@code position}. */
   private int countBlocksBefore(KeyPosition position) {
-    KeyPosition prefix = SizeSample.truncatePosition(position.bucket(), position.key());
     int low = 0;
     for (int high = blocks.size(); low < high; ) {
       int middle = (low + high) >>> 1;
-      int order = KeyPosition.ORDER.compare(blocks.get(middle).first(), prefix);
-      if (order < 0
-          || (order == 0 && KeyPosition.ORDER.compare(readFirstPosition(middle), position) < 0)) {
+      if (isBefore(blocks.get(middle).first(), position)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -230,14 +237,22 @@ final class SpillFile {
     return low;
   }
 
+  private boolean isBefore(Bound bound, KeyPosition position) {
+    KeyPosition prefix = SizeSample.truncatePosition(position.bucket(), position.key());
+    int order = KeyPosition.ORDER.compare(bound.prefix(), prefix);
+    return (order == 0 ? KeyPosition.ORDER.compare(readPosition(bound), position) : order) < 0;
+  }
+
   /** Returns the whole first key of a block, which it reads if the index has only a prefix. */
   KeyPosition readFirstPosition(int blockIndex) {
-    KeyPosition first = blocks.get(blockIndex).first();
-    return SizeSample.isTruncated(first)
-        ? new KeyPosition(
-            first.bucket(),
-            StagedBlock.encodeKeys(definition.schema(), readBlock(blockIndex).changes()).getKey(0))
-        : first;
+    return readPosition(blocks.get(blockIndex).first());
+  }
+
+  private KeyPosition readPosition(Bound bound) {
+    Extent wholeKey = bound.wholeKey();
+    return wholeKey == null
+        ? bound.prefix()
+        : new KeyPosition(bound.prefix().bucket(), readBytes(wholeKey).array());
   }
 
   long getDecodedBytes(int blockIndex) {
@@ -248,17 +263,18 @@ final class SpillFile {
     Block block = blocks.get(blockIndex);
     RowBatch rows =
         HeapGuard.callWithMemory(
-            block.length() + block.decodedBytes(), () -> RowBatch.decodeBatch(readBytes(block)));
+            block.rows().length() + block.decodedBytes(),
+            () -> RowBatch.decodeBatch(readBytes(block.rows())));
     return StagedBlock.createBlock(definition, new ChangeBatch(rows, block.deletes()));
   }
 
-  private ByteBuffer readBytes(Block block) {
+  private ByteBuffer readBytes(Extent extent) {
     try (Disk.InputFile input = disk.openFile(path)) {
-      ByteBuffer bytes = ByteBuffer.allocate(block.length());
-      if (input.read(bytes, block.offset()) != block.length()
-          || computeChecksum(bytes.flip()) != block.checksum()) {
+      ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+      if (input.read(bytes, extent.offset()) != extent.length()
+          || computeChecksum(bytes.flip()) != extent.checksum()) {
         throw new IOException(
-            "spill file=%s is corrupt at offset=%d".formatted(path, block.offset()));
+            "spill file=%s is corrupt at offset=%d".formatted(path, extent.offset()));
       }
       return bytes;
     } catch (IOException e) {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,5 +49,45 @@ class SpillFileTest {
     assertThat(file.streamLargeRows().map(SizeSample::position))
         .usingElementComparator(KeyPosition.ORDER)
         .containsExactly(block.getPosition(LARGE_ROW_INDEX));
+  }
+
+  @Test
+  void findsOnlyTheBlocksOfARangeOfKeysWithALongPrefix(@TempDir Path directory) throws IOException {
+    List<ColumnDefinition> columns =
+        List.of(new ColumnDefinition(1, "id", ColumnType.of(ColumnType.Kind.STRING), false));
+    var definition =
+        new TableDefinition(
+            new TableSchema(columns, List.of(0)), 1, TableOptions.parseOptions(Map.of()));
+    var rows = new RowBatchBuilder(columns);
+    for (int index = 0; index < 8; index++) {
+      rows.addRow("k".repeat(SizeSample.MAX_KEY_BYTES) + index);
+    }
+    var changes = new ChangeBatch(rows.buildBatch(), new BitSet());
+    var keys = StagedBlock.encodeKeys(definition.schema(), changes);
+    int[] spilledRows = {1, 3, 5};
+    var spilled = new ChangeBatch(changes.rows().selectRows(spilledRows, 0, 3), new BitSet());
+    var file = new SpillFile(new LocalDisk(directory), "spill", definition);
+    try (var scheduler = new SystemScheduler()) {
+      // With maxChunkBytes=1, each row is a block.
+      file.writeBlocks(
+          scheduler, List.of(StagedBlock.createBlock(definition, spilled)), WriteMode.DEFAULT, 1);
+    }
+
+    for (int from : IntStream.range(0, 8).toArray()) {
+      for (int to : IntStream.range(from + 1, 8).toArray()) {
+        var range =
+            new RowSelection(
+                BitSet.valueOf(new long[] {1}),
+                new KeyPosition(0, keys.getKey(from)),
+                new KeyPosition(0, keys.getKey(to)),
+                null);
+        assertThat(file.findBlocks(range))
+            .as("from=%d to=%d", from, to)
+            .containsExactly(
+                IntStream.range(0, 3)
+                    .filter(index -> spilledRows[index] >= from && spilledRows[index] < to)
+                    .toArray());
+      }
+    }
   }
 }
