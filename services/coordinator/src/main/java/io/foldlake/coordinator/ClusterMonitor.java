@@ -12,6 +12,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.CoordinatorProtocol.Heartbeat;
 import io.foldlake.coordinator.CoordinatorProtocol.InheritedTime;
 import io.foldlake.coordinator.CoordinatorProtocol.ViewUpdate;
+import io.foldlake.coordinator.ReachabilityTracker.Reachability;
 import io.foldlake.coordinator.state.CoordinatorState;
 import io.foldlake.coordinator.state.ViewDelta;
 import io.foldlake.rpc.NodeVersion;
@@ -68,6 +69,7 @@ final class ClusterMonitor {
     long heartbeatTick;
     boolean hasSentHeartbeat;
     boolean isCutFromStorage;
+    Reachability reachability = Reachability.UNKNOWN;
 
     CompletableFuture<Void> nextHeartbeat = new CompletableFuture<>();
 
@@ -87,6 +89,8 @@ final class ClusterMonitor {
   private final Map<String, List<String>> unresponsiveIdsByReporterId = new HashMap<>();
   private final List<HeldHeartbeat> dueHeartbeats = new ArrayList<>();
   private final ArrayDeque<Long> lateHeartbeatTicks = new ArrayDeque<>();
+  private final PartitionResolver partitionResolver = new PartitionResolver();
+  private long partitionCheckTick;
   private ClusterView view;
   private long viewVersion = ViewDelta.NO_VERSION;
   private long suspicionVersion;
@@ -150,6 +154,8 @@ final class ClusterMonitor {
       node.version = heartbeat.nodeVersion();
       node.nextHeartbeat.complete(null);
       node.isCutFromStorage = heartbeat.peerReport().isCutFromStorage() && !isSaturated();
+      node.reachability = heartbeat.peerReport().reachability();
+      suspectPartitionedNodes();
       applyPeerReport(heartbeat.nodeId(), heartbeat.peerReport().unresponsiveNodeIds());
       if (isUnresponsive(heartbeat.nodeId())
           ? suspectedNodeIds.add(heartbeat.nodeId())
@@ -178,7 +184,27 @@ final class ClusterMonitor {
   private void applyPeerReport(String reporterId, List<String> unresponsiveIds) {
     unresponsiveIdsByReporterId.compute(
         reporterId, (_, _) -> unresponsiveIds.isEmpty() ? null : unresponsiveIds);
-    for (String nodeId : unresponsiveIds) {
+    suspectUnresponsiveNodes(unresponsiveIds);
+  }
+
+  /** Works at most once a tick, since it reads the reports of all nodes. */
+  private void suspectPartitionedNodes() {
+    if (partitionCheckTick == tick) {
+      return;
+    }
+    partitionCheckTick = tick;
+    Map<String, Reachability> reports = new HashMap<>();
+    nodes.forEach((nodeId, node) -> {
+      if (tick < node.suspicionTick) {
+        reports.put(nodeId, node.reachability);
+      }
+    });
+    partitionResolver.applyReports(reports, view, isSaturated());
+    suspectUnresponsiveNodes(partitionResolver.getExcludedNodeIds());
+  }
+
+  private void suspectUnresponsiveNodes(Iterable<String> candidateIds) {
+    for (String nodeId : candidateIds) {
       if (nodes.containsKey(nodeId)
           && !suspectedNodeIds.contains(nodeId)
           && isUnresponsive(nodeId)) {
@@ -197,6 +223,7 @@ final class ClusterMonitor {
     NodeState node = nodes.get(nodeId);
     return node != null
         && (node.isCutFromStorage
+            || partitionResolver.getExcludedNodeIds().contains(nodeId)
             || (reportCount > 0
                 && reportCount
                     >= PeerMonitor.computeRequiredReportCount(

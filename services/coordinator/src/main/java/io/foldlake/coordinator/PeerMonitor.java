@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.coordinator.ReachabilityTracker.Reachability;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
@@ -52,15 +53,20 @@ final class PeerMonitor {
    * @param unresponsiveNodeIds the probed nodes that answer late or never, while most are prompt
    * @param isCutFromStorage whether this worker, which stores nothing, reaches few storage nodes
    * @param isLeaderCutOff whether this coordinator reaches most data nodes, and the leader does not
+   * @param reachability the input of {@link PartitionResolver}
    */
   record PeerReport(
-      List<String> unresponsiveNodeIds, boolean isCutFromStorage, boolean isLeaderCutOff) {
-    static final PeerReport NONE = new PeerReport(List.of(), false, false);
+      List<String> unresponsiveNodeIds,
+      boolean isCutFromStorage,
+      boolean isLeaderCutOff,
+      Reachability reachability) {
+    static final PeerReport NONE = new PeerReport(List.of(), false, false, Reachability.UNKNOWN);
   }
 
   private final Transport transport;
   private final Scheduler scheduler;
   private final NodeInfo localNode;
+  private final ReachabilityTracker reachabilityTracker = new ReachabilityTracker();
   private volatile PeerReport report = PeerReport.NONE;
   private int cutOffRoundCount;
   private int storageFailureRoundCount;
@@ -98,12 +104,19 @@ final class PeerMonitor {
     cutOffRoundCount = isLeaderCutFromNodes(view) ? cutOffRoundCount + 1 : 0;
     NodeRole peerRole = getPeerRole(view);
     boolean isPeer = localNode.roles().contains(peerRole);
+    if (isPeer && view.suspectedNodeIds().contains(localNode.nodeId())) {
+      // Shows the size of an excluded side, which continues if the chosen one becomes smaller.
+      reachabilityTracker.addProbes(
+          probeSample(
+              view, node -> node.roles().contains(peerRole) && !view.isAlive(node.nodeId())));
+    }
     storageFailureRoundCount = !isPeer && isCutFromStorage(view) ? storageFailureRoundCount + 1 : 0;
     var found =
         new PeerReport(
             isPeer ? findUnresponsiveNodes(view, peerRole) : List.of(),
             storageFailureRoundCount >= CUT_OFF_ROUND_COUNT,
-            cutOffRoundCount >= CUT_OFF_ROUND_COUNT);
+            cutOffRoundCount >= CUT_OFF_ROUND_COUNT,
+            reachabilityTracker.finishRound());
     if (!found.equals(report)) {
       report = found;
       LOG.info("The probes of nodeId={} found {}", localNode.nodeId(), found);
@@ -122,6 +135,7 @@ final class PeerMonitor {
     var probes =
         probeSample(
             view, node -> node.roles().contains(NodeRole.STORAGE) && view.isAlive(node.nodeId()));
+    reachabilityTracker.addProbes(probes);
     return 2 * awaitReplies(probes, PROBE_TIMEOUT).size() < probes.size();
   }
 
@@ -133,6 +147,7 @@ final class PeerMonitor {
             node ->
                 node.roles().contains(peerRole)
                     && (view.isAlive(node.nodeId()) || reportedIds.contains(node.nodeId())));
+    reachabilityTracker.addProbes(probes);
     Set<String> promptIds = awaitReplies(probes, MAX_PROMPT_DELAY).keySet();
     Set<String> timelyIds = awaitReplies(probes, MIN_LATE_DELAY.minus(MAX_PROMPT_DELAY)).keySet();
     // Otherwise this node, which counts for its own side, is cut off, or all nodes are overloaded.

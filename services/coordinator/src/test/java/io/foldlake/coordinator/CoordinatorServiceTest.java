@@ -263,6 +263,24 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void suspectsOneSideOfAnEvenPartition() {
+    Stream.of("n0", "n1", "n2", "n3").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
+    for (String address : List.of("n0:1", "n1:1")) {
+      network.blockLink(address, "n2:1");
+      network.blockLink(address, "n3:1");
+    }
+    waitUntil(
+        "exactly one side is suspected",
+        () ->
+            List.of(Set.of("n0", "n1"), Set.of("n2", "n3"))
+                .contains(client.getClusterStatus().view().suspectedNodeIds()));
+    network.healLinks();
+    waitUntil(
+        "no node is suspected",
+        () -> client.getClusterStatus().view().suspectedNodeIds().isEmpty());
+  }
+
+  @Test
   void suspectsAWorkerThatIsCutFromStorageButNotOneThatIsCutFromGateways() {
     Stream.of("w0", "w1", "w2").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
     for (int index = 0; index < 3; index++) {
