@@ -33,6 +33,7 @@ LEAF_VALUES = [
     (pa.timestamp("ms", "Europe/Berlin"), [ZONED_TIME, ZONED_TIME + pd.Timedelta(days=180)]),
 ]
 ROW_COUNT = 12
+MONTHS = pd.period_range("2024-01", periods=2, freq="M")
 
 
 def generate_type(generator, leaf_type, depth):
@@ -200,6 +201,13 @@ def test_converts_a_column_exactly(column, expected):
         [pd.Timestamp(np.datetime64("12000-01-01", "s"))] * 2,
         np.array([1, 2], "datetime64[10s]"),
         [uuid.UUID(int=1), 10**31],
+        np.array([0, 2**31], "datetime64[D]"),
+        np.array([0, -(2**31) - 1], "datetime64[D]"),
+        MONTHS,
+        pd.Categorical(MONTHS),
+        pa.ListArray.from_arrays([0, 1, 2], pa.array(MONTHS)),
+        pd.interval_range(0, 2),
+        pa.array([1, 2], pa.bool8()),
     ],
 )
 def test_refuses_a_column_by_name(column):
@@ -214,6 +222,26 @@ def test_refuses_a_map_whose_entries_are_not_pairs(value):
     schema = pa.schema({"labels": pa.map_(pa.string(), pa.string())})
     with pytest.raises(foldlake.InvalidArgumentError, match="column=labels"):
         convert_rows([{"labels": value}], schema)
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        pa.field("value", pa.array(MONTHS).type),
+        pa.field("value", pa.int64(), metadata={"ARROW:extension:name": "unregistered.period"}),
+    ],
+)
+def test_refuses_an_extension_type_in_an_arrow_table(field):
+    with pytest.raises(foldlake.InvalidArgumentError, match=r"column=value has extension type=\w+\.period"):
+        convert_rows(pa.schema([field]).empty_table())
+
+
+def test_converts_json_text_and_every_day_of_date32():
+    days = np.ma.array(np.array([-(2**31), 2**31 - 1, "NaT", 2**40], "datetime64[D]"), mask=[0, 0, 0, 1])
+    rows = convert_rows({"day": days, "document": pa.array(["1.10"] * 4, pa.json_())})
+
+    assert rows["day"].cast(pa.int32()).to_pylist() == [-(2**31), 2**31 - 1, None, None]
+    assert rows["document"].to_pylist() == ["1.10"] * 4
 
 
 def test_refuses_one_key_or_row_as_a_sequence_of_keys():

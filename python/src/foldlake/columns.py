@@ -21,6 +21,8 @@ ArrowColumn: TypeAlias = "pa.Array | pa.ChunkedArray"
 
 CONVERSION_ERRORS = (pa.ArrowException, ArithmeticError, TypeError, ValueError)
 
+_EXACT_EXTENSION_NAMES = ("arrow.uuid", "arrow.json")
+
 
 def convert_column(name: str, column: Any, column_type: pa.DataType | None) -> ArrowColumn:
     """Return the values of `column`. Without a `column_type`, a dict is a struct."""
@@ -39,6 +41,20 @@ def convert_column(name: str, column: Any, column_type: pa.DataType | None) -> A
         raise
     except CONVERSION_ERRORS as error:
         raise InvalidArgumentError(f"cannot convert column={name} to Arrow: {error}") from error
+
+
+def check_extension_types(name: str, field: pa.Field) -> None:
+    """Refuse an extension type at any depth of column `name`, since only its storage would be written."""
+    data_type = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+    # An unregistered extension type is only in the field's metadata.
+    metadata_name = (field.metadata or {}).get(b"ARROW:extension:name", b"").decode(errors="replace")
+    extension_name = getattr(data_type, "extension_name", metadata_name)
+    if extension_name and extension_name not in _EXACT_EXTENSION_NAMES:
+        raise InvalidArgumentError(
+            f"column={name} has extension type={extension_name}; convert it to a standard Arrow type"
+        )
+    for index in range(data_type.num_fields):
+        check_extension_types(name, data_type.field(index))
 
 
 def is_array(value: Any) -> bool:
@@ -73,7 +89,15 @@ def _convert_array(name: str, column: Any, column_type: pa.DataType | None) -> A
     if array.ndim > 1:
         return _convert_objects(name, list(array), column_type)
     check_time_unit(name, array.dtype)
-    return pa.array(array)
+    # pyarrow does not take NaT for null in a masked array.
+    if array.dtype.kind == "M" and hasattr(array, "filled"):
+        array = array.filled(array.dtype.type("NaT", "D"))
+    converted = pa.array(array)
+    if pa.types.is_date32(converted.type):
+        # pyarrow truncates the day count to 32 bits, whereas `cast` checks its range.
+        day_counts = pa.array(array.view("datetime64[s]")).cast(pa.int64())
+        return day_counts.cast(pa.int32()).cast(pa.date32())
+    return converted
 
 
 def _convert_pandas_array(name: str, column: Any, column_type: pa.DataType | None) -> ArrowColumn:

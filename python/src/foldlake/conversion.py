@@ -7,7 +7,7 @@ from typing import Any, TypeAlias
 
 import pyarrow as pa
 
-from foldlake.columns import CONVERSION_ERRORS, convert_column, is_array, is_unordered
+from foldlake.columns import CONVERSION_ERRORS, check_extension_types, convert_column, is_array, is_unordered
 from foldlake.errors import InvalidArgumentError
 from foldlake.libraries import get_classes
 
@@ -24,6 +24,13 @@ def create_empty_table(schema: pa.Schema) -> pa.Table:
 
 def convert_rows(rows: Rows, schema: pa.Schema | None = None) -> pa.Table:
     """Return `rows` as an Arrow table. `schema` shapes nested values, and types an empty list."""
+    table = _build_table(rows, schema)
+    for field in table.schema:
+        check_extension_types(field.name, field)
+    return table
+
+
+def _build_table(rows: Rows, schema: pa.Schema | None) -> pa.Table:
     try:
         if _is_list_of_dicts(rows) and not rows and schema is not None:
             return create_empty_table(schema)
@@ -110,12 +117,12 @@ def _name_key_values(key: tuple[Any, ...], names: Sequence[str]) -> dict[str, An
 
 def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
     """Return the key columns of `keys`, which can also be a sequence of values or of tuples of values."""
-    table = convert_rows(_find_key_rows(keys, key_schema.names), key_schema)
+    table = _build_table(_find_key_rows(keys, key_schema.names), key_schema)
     if not set(key_schema.names) <= set(table.column_names):
         raise InvalidArgumentError(
             f"columns={table.column_names} do not include primary_key={key_schema.names}"
         )
-    return table.select(key_schema.names)
+    return convert_rows(table.select(key_schema.names))
 
 
 def convert_versioned_keys(rows: Rows, key_schema: pa.Schema, version_column: str) -> pa.Table:
