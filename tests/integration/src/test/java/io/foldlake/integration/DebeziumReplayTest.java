@@ -335,6 +335,107 @@ class DebeziumReplayTest extends RunningClusterTest {
     }
   }
 
+  /** All such events have one time, so only their LSNs order them. */
+  private static String formatEvent(
+      char operation, int previousCommitLsn, int lsn, int transactionId, int id, String document) {
+    return ("{'op':'%c','source':{'connector':'postgresql','ts_ms':1,'snapshot':'%s','txId':%d,"
+            + "'lsn':%d,'sequence':'[%s,\\'%4$d\\']'},'%s':{'id':%d,'document':'%s','revision':0,"
+            + "'weights':null}}")
+        .formatted(
+            operation,
+            operation != 'r' ? "false" : transactionId == 0 ? "incremental" : "true",
+            transactionId,
+            lsn,
+            previousCommitLsn == 0 ? "null" : "\\'" + previousCommitLsn + "\\'",
+            operation == 'd' ? "before" : "after",
+            id,
+            document)
+        .replace('\'', '"');
+  }
+
+  /** Returns events that move the row "a" to key 2, followed by {@code laterEvents}. */
+  private static List<String> listEventsAfterKeyChange(String... laterEvents) {
+    return Stream.concat(
+            Stream.of(
+                formatEvent('c', 0, 100, 1, 1, "a"),
+                formatEvent('d', 150, 200, 2, 1, ""),
+                formatEvent('c', 150, 200, 2, 2, UNAVAILABLE)),
+            Stream.of(laterEvents))
+        .toList();
+  }
+
+  /** Imports {@code events} as one input, as one input each, and again from each of them. */
+  private void assertImports(String name, List<String> events, Map<Integer, String> documents)
+      throws IOException {
+    Source expected = new Source();
+    documents.forEach((id, document) -> expected.rows.put(id, new Source.Row(document, 0, "null")));
+    Table table = createTable(name);
+    importEvents(table, events);
+    assertRows(table, expected);
+    table = createTable(name + "_interrupted");
+    for (String event : events) {
+      importEvents(table, List.of(event));
+    }
+    assertRows(table, expected);
+    for (int start = 0; start < events.size(); start++) {
+      importEvents(table, events.subList(start, events.size()));
+      assertRows(table, expected);
+    }
+  }
+
+  @Test
+  void completesAKeyChangeThatAnIncrementalSnapshotSplits() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 250, 300, 0, 2, "a"),
+            formatEvent('d', 250, 300, 3, 2, ""),
+            formatEvent('r', 250, 300, 0, 7, "b"),
+            formatEvent('c', 250, 300, 3, 3, UNAVAILABLE));
+    assertImports("split", events, Map.of(3, "a", 7, "b"));
+  }
+
+  @Test
+  void appliesADeleteAtTheLsnOfAnIncrementalSnapshot() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 250, 300, 0, 2, "a"), formatEvent('d', 250, 300, 3, 2, ""));
+    assertImports("chunk_delete", events, Map.of());
+  }
+
+  @Test
+  void appliesTransactionsWithLowerLsnsThanTheSnapshot() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 2, "a"),
+            formatEvent('c', 0, 300, 3, 3, "b"),
+            formatEvent('c', 550, 400, 4, 4, "c"));
+    assertImports("concurrent", events, Map.of(2, "a", 3, "b", 4, "c"));
+  }
+
+  @Test
+  void appliesATransactionThatWasOpenDuringARestart() throws IOException {
+    Table table = createTable("open_transaction");
+    Source source = createSwappedRows();
+    importEvents(table, source.events);
+    String first = formatEvent('c', 0, 12, 12, 3, "b");
+    assertThatThrownBy(() -> importEvents(table, List.of(first)))
+        .hasMessageContainingAll("line=1", "--reapply-events");
+    source.rows.put(3, new Source.Row("b", 0, "null"));
+    source.insertRow(4);
+    importEvents(table, List.of(first, source.events.getLast()));
+    assertRows(table, source);
+  }
+
+  @Test
+  void changesAKeyToThatOfARowThatANewSnapshotLacks() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 3, "b"),
+            formatEvent('d', 0, 600, 10, 3, ""),
+            formatEvent('c', 0, 600, 10, 2, UNAVAILABLE));
+    assertImports("stale", events, Map.of(2, "b"));
+  }
+
   @Test
   void readsAPositionOfVersion1() throws IOException {
     Table table = createTable("version1");

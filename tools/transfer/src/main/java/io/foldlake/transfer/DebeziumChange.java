@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * An upsert or a delete, as text by the table's column index.
  *
  * @param followsDelete whether it can be the second half of a key change, whose first half is the
- *     preceding change
+ *     preceding change other than a read
+ * @param isRead whether it is a row of a snapshot
  * @param isRepeated whether the table's position includes its event
  * @param position the table's position after it, if it changes that
  */
@@ -18,22 +19,25 @@ record DebeziumChange(
     @Nullable String[] values,
     boolean isDelete,
     boolean followsDelete,
+    boolean isRead,
     boolean isRepeated,
     @Nullable ImportPosition position) {
   static DebeziumChange createDelete(long lineNumber, @Nullable String[] values) {
-    return new DebeziumChange(lineNumber, values, true, false, false, null);
+    return new DebeziumChange(lineNumber, values, true, false, false, false, null);
   }
 
   DebeziumChange withValues(@Nullable String[] newValues) {
-    return new DebeziumChange(lineNumber, newValues, isDelete, followsDelete, isRepeated, position);
+    return new DebeziumChange(
+        lineNumber, newValues, isDelete, followsDelete, isRead, isRepeated, position);
   }
 
   DebeziumChange withPosition(@Nullable ImportPosition newPosition) {
-    return new DebeziumChange(lineNumber, values, isDelete, followsDelete, isRepeated, newPosition);
+    return new DebeziumChange(
+        lineNumber, values, isDelete, followsDelete, isRead, isRepeated, newPosition);
   }
 
   DebeziumChange markRepeated() {
-    return new DebeziumChange(lineNumber, values, isDelete, followsDelete, true, position);
+    return new DebeziumChange(lineNumber, values, isDelete, followsDelete, isRead, true, position);
   }
 
   BitSet findUnavailableColumns() {

@@ -21,6 +21,11 @@ record DebeziumEvent(
     Map<String, JsonNode> fields) {
   private static final List<String> NAME_FIELDS = List.of("name", "db", "schema", "table");
 
+  /** Returns whether this is a row of a snapshot that no streamed event interrupts. */
+  boolean isFullSnapshotRead() {
+    return operation == 'r' && !source.path("snapshot").asText().equals("incremental");
+  }
+
   /** Returns those of the source's server, database, schema and table that {@code source} names. */
   static String getSourceTable(JsonNode source) {
     StringJoiner name = new StringJoiner(".");

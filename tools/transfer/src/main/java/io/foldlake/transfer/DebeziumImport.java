@@ -7,6 +7,7 @@ import io.foldlake.client.TableScanner;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.ImportPosition.Kind;
+import io.foldlake.transfer.ImportPosition.Order;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class DebeziumImport implements UnavailableValues.RowLookup {
   private static final int MAX_QUOTED_LENGTH = 60;
 
+  /** Bounds the memory of {@link #deferredEvents}. */
+  private static final int MAX_DEFERRED_EVENT_COUNT = 10_000;
+
   private final Table table;
   private final ImportCommits commits;
   private final BufferAllocator allocator;
@@ -55,7 +59,15 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   /** The source tables of the upserts in {@link #changes}. */
   private final Set<String> sourceTables = new HashSet<>();
 
+  /** Events of unknown order, which take that of the next event. */
+  private final List<DebeziumEvent> deferredEvents = new ArrayList<>();
+
+  /** Whether an event of unknown order was skipped, and no event has proven it repeated. */
+  private boolean hasUnprovenRepetition;
+
+  /** The last event other than a read, since reads can separate the halves of a key change. */
   private @Nullable DebeziumEvent previousEvent;
+
   private @Nullable PositionRegistry positionRegistry;
 
   /** Whether an event was repeated since the last one after the table's position. */
@@ -108,8 +120,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
           events.parallelStream().map(this::tryDecodeNewRow).toList();
       try {
         for (int index = 0; index < events.size(); index++) {
-          applyEvent(events.get(index), newRows.get(index));
-          previousEvent = events.get(index);
+          orderEvent(events.get(index), newRows.get(index));
         }
       } finally {
         // A pipe cannot be read again, so the events before an invalid one are committed.
@@ -119,7 +130,9 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
       commits.checkCommits();
       progress.reportProgress(commits.getRowCount(), reader.getFraction());
     }
-    unconfirmedValues.checkValues(hasReachedPosition);
+    applyDeferredEvents(Order.UNKNOWN);
+    compareSkippedChanges();
+    unconfirmedValues.checkValues(hasReachedPosition || hasUnprovenRepetition);
   }
 
   /** Returns null for an invalid row, which is decoded again in order, when more is evident. */
@@ -131,13 +144,59 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     }
   }
 
-  private void applyEvent(DebeziumEvent event, @Nullable String @Nullable [] newRow) {
-    PositionRegistry registry = openPositionRegistry(event);
+  /** Applies or defers an event according to its order relative to the table's position. */
+  private void orderEvent(DebeziumEvent event, @Nullable String @Nullable [] newRow) {
+    ImportPosition last = openPositionRegistry(event).getPosition();
     EventPosition position = EventPosition.parsePosition(event);
-    ImportPosition last = debezium.reappliesEvents() ? null : registry.getPosition();
-    boolean isRepeated = position != null && last != null && trackReplay(event, position, last);
-    List<DebeziumChange> decoded = decodeChanges(event, newRow, registry.endsWithDelete(position));
-    if (isRepeated && last != null && last.hasMovedValues()) {
+    if (debezium.reappliesEvents()
+        || last == null
+        || position == null
+        || !last.hasDatabase(position)) {
+      applyDeferredEvents(Order.UNKNOWN);
+      applyEvent(event, newRow, position, null);
+      return;
+    }
+    Order order = last.findOrder(position);
+    if (order == Order.UNKNOWN && event.isFullSnapshotRead()) {
+      // A snapshot precedes every commit after its LSN.
+      order = Order.EARLIER;
+    }
+    if (order == Order.UNKNOWN
+        && last.hasMovedValues()
+        && deferredEvents.size() < MAX_DEFERRED_EVENT_COUNT) {
+      deferredEvents.add(event);
+      return;
+    }
+    // A replay passes the position before it has a later event.
+    applyDeferredEvents(order == Order.EQUAL ? Order.EARLIER : order);
+    applyEvent(event, newRow, position, order);
+  }
+
+  private void applyDeferredEvents(Order order) {
+    deferredEvents.forEach(
+        event -> applyEvent(event, null, EventPosition.parsePosition(event), order));
+    deferredEvents.clear();
+  }
+
+  /** {@code order} is null for an event that is not compared with the table's position. */
+  private void applyEvent(
+      DebeziumEvent event,
+      @Nullable String @Nullable [] newRow,
+      @Nullable EventPosition position,
+      @Nullable Order order) {
+    PositionRegistry registry = openPositionRegistry(event);
+    ImportPosition last = registry.getPosition();
+    boolean isRepeated = order != null && last != null && trackReplay(event, order, last);
+    List<DebeziumChange> decoded = decodeChanges(event, newRow, registry.isKeyChangeAt(position));
+    if (event.operation() != 'r') {
+      previousEvent = event;
+    }
+    // A last delete is applied again, since a repeated read at its LSN can have inserted the row.
+    if (isRepeated
+        && last != null
+        && last.hasMovedValues()
+        && (order != Order.EQUAL || last.kind() != Kind.DELETE)) {
+      hasUnprovenRepetition = order == Order.UNKNOWN;
       skipEvent(decoded);
       return;
     }
@@ -147,19 +206,23 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
           event,
           position == null || isRepeated
               ? null
-              : registry.advancePosition(position, 't', Kind.INSERT, false));
+              : registry.advancePosition(position, Kind.INSERT, false));
       return;
     }
     DebeziumChange change = decoded.getLast();
     boolean movesValues = change.movesValues(debezium.nullArrayAction() == NullArrayAction.IGNORE);
     if (isRepeated && !movesValues) {
       change = change.markRepeated();
+    } else if (position != null && change.isRead()) {
+      change = change.withPosition(registry.recordRead(event, position));
+      if (change.position() == null && !changes.isEmpty() && changes.getLast().isDelete()) {
+        // The delete needs a snapshot of its own.
+        commitChanges();
+      }
     } else if (position != null) {
       boolean isUpdate = event.operation() == 'u' || change.followsDelete();
       Kind kind = change.isDelete() ? Kind.DELETE : isUpdate ? Kind.UPDATE : Kind.INSERT;
-      change =
-          change.withPosition(
-              registry.advancePosition(position, event.operation(), kind, movesValues));
+      change = change.withPosition(registry.advancePosition(position, kind, movesValues));
     }
     changes.addAll(decoded.subList(0, decoded.size() - 1));
     changes.add(change);
@@ -179,18 +242,22 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   }
 
   /** Returns whether an event is repeated. Throws INVALID_ARGUMENT if it ends a failed replay. */
-  private boolean trackReplay(DebeziumEvent event, EventPosition position, ImportPosition last) {
-    boolean isLater = last.hasDatabase(position) && last.isBefore(position);
+  private boolean trackReplay(DebeziumEvent event, Order order, ImportPosition last) {
+    // A read after the position can be a part of the replay.
+    boolean isStreamed = event.operation() != 'r';
+    boolean isLater = isStreamed && order == Order.LATER;
     hasReachedPosition |=
         isLater
-            || (last.isAt(position) && (event.operation() != 'd' || last.kind() == Kind.DELETE));
+            || (isStreamed
+                && order == Order.EQUAL
+                && (event.operation() != 'd' || last.kind() == Kind.DELETE));
     if (isLater && isReplaying) {
       commitChanges();
       compareSkippedChanges();
       unconfirmedValues.checkValues(true);
       isReplaying = false;
     }
-    boolean isRepeated = last.includesEvent(position, event.operation());
+    boolean isRepeated = last.includesEvent(order, event.operation());
     isReplaying |= isRepeated;
     return isRepeated;
   }
@@ -244,7 +311,15 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     if (event.operation() == 'u' || followsDelete) {
       markNullArrays(event, before, values);
     }
-    decoded.add(new DebeziumChange(event.lineNumber(), values, false, followsDelete, false, null));
+    decoded.add(
+        new DebeziumChange(
+            event.lineNumber(),
+            values,
+            false,
+            followsDelete,
+            event.operation() == 'r',
+            false,
+            null));
     return decoded;
   }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The position of an event in the log of a PostgreSQL database.
  *
  * @param previousCommitLsn null in the first transaction after a start of the connector
- * @param timeMillis the time of the commit. Concurrent commits can have them in either order
+ * @param timeMillis the time of the commit or of the snapshot, which does not order events
  */
 record EventPosition(
     String database,
@@ -27,11 +27,7 @@ record EventPosition(
     if (!sequence.matches()) {
       return null;
     }
-    // A snapshot follows every commit before its LSN.
-    String commitLsn =
-        sequence.group(1) == null && event.operation() == 'r'
-            ? sequence.group(2)
-            : sequence.group(1);
+    String commitLsn = sequence.group(1);
     return new EventPosition(
         source.path("name").asText() + "." + source.path("db").asText(),
         commitLsn == null ? null : Long.valueOf(commitLsn),
@@ -40,16 +36,13 @@ record EventPosition(
         source.path("ts_ms").asLong());
   }
 
-  /** Orders events of one database. The halves of a key change are equal, as are rows of a COPY. */
-  int compareOrder(EventPosition other) {
-    int transactionOrder;
-    if (transactionId != 0 && transactionId == other.transactionId) {
-      transactionOrder = 0;
-    } else if (previousCommitLsn != null && other.previousCommitLsn != null) {
-      transactionOrder = previousCommitLsn.compareTo(other.previousCommitLsn);
-    } else {
-      transactionOrder = Long.compare(timeMillis, other.timeMillis);
-    }
-    return transactionOrder != 0 ? transactionOrder : Long.compare(lsn, other.lsn);
+  boolean hasSameTransaction(EventPosition other) {
+    return (transactionId != 0 && other.transactionId != 0)
+        ? transactionId == other.transactionId
+        : (previousCommitLsn != null && previousCommitLsn.equals(other.previousCommitLsn));
+  }
+
+  EventPosition withPreviousCommitLsn(long commitLsn) {
+    return new EventPosition(database, commitLsn, lsn, transactionId, timeMillis);
   }
 }

@@ -1,45 +1,88 @@
 package io.foldlake.transfer;
 
 /**
- * The last event that a table has applied. Its JSON is stored; see
+ * The last streamed event that a table has applied. The LSN of a snapshot does not tell which
+ * streamed events precede it in the input, so it is not recorded. Its JSON is stored; see
  * docs/formats/debezium-position.md.
  *
  * @param maxTimeMillis the latest time of any applied event. An event after it is new even at a
  *     lower LSN, as in a rebuilt source
  * @param hasMovedValues whether a key change has taken unavailable values from its old key.
  *     Repeated events could destroy those, and cannot bring them back
+ * @param hasSnapshot whether a snapshot was applied from its first row, so that no row of the
+ *     source is later than {@code event}
  */
 record ImportPosition(
-    int version, EventPosition event, Kind kind, long maxTimeMillis, boolean hasMovedValues) {
+    int version,
+    EventPosition event,
+    Kind kind,
+    long maxTimeMillis,
+    boolean hasMovedValues,
+    boolean hasSnapshot) {
   static final int VERSION = 1;
 
   /** Decides which events can follow at the same LSN. */
   enum Kind {
     /** The insert of a key change can follow. */
     DELETE,
-    /** An insert, a read or a truncate. Others can follow, and each can be applied twice. */
+    /** An insert or a truncate. Others can follow, and each can be applied twice. */
     INSERT,
     /** An update, or the insert of a key change. None follows. */
-    UPDATE
+    UPDATE,
+    /** A read has followed the delete or update. It can be older, so that is applied again. */
+    READ
+  }
+
+  /** The order of an event relative to the position. */
+  enum Order {
+    EARLIER,
+    /** The halves of a key change have one LSN, as do rows of a COPY and adjacent reads. */
+    EQUAL,
+    LATER,
+    /** Its transaction began earlier, and the event does not tell when it committed. */
+    UNKNOWN
   }
 
   boolean hasDatabase(EventPosition other) {
     return event.database().equals(other.database());
   }
 
-  boolean isBefore(EventPosition other) {
-    return other.timeMillis() > maxTimeMillis || event.compareOrder(other) < 0;
+  /** Returns an LSN above all events of earlier transactions, and below the commit of the last. */
+  long findTransactionBound() {
+    return event.previousCommitLsn() != null ? event.previousCommitLsn() : event.lsn();
+  }
+
+  Order findOrder(EventPosition other) {
+    return other.timeMillis() > maxTimeMillis ? Order.LATER : findLogOrder(other);
+  }
+
+  Order findLogOrder(EventPosition other) {
+    if (other.lsn() == event.lsn()) {
+      return Order.EQUAL;
+    }
+    if (event.hasSameTransaction(other)) {
+      return other.lsn() < event.lsn() ? Order.EARLIER : Order.LATER;
+    }
+    if (other.previousCommitLsn() == null) {
+      return other.lsn() < findTransactionBound() ? Order.UNKNOWN : Order.LATER;
+    }
+    return other.previousCommitLsn() < findTransactionBound()
+            && other.lsn() <= findTransactionBound()
+        ? Order.EARLIER
+        : Order.LATER;
   }
 
   boolean isAt(EventPosition other) {
-    return hasDatabase(other) && !isBefore(other) && event.compareOrder(other) == 0;
+    return hasDatabase(other) && findOrder(other) == Order.EQUAL;
   }
 
-  /** Returns whether an event with {@code operation} at {@code other} is, or precedes, this one. */
-  boolean includesEvent(EventPosition other, char operation) {
-    if (isAt(other)) {
-      return operation == 'd' || (kind == Kind.UPDATE && operation != 'r');
-    }
-    return hasDatabase(other) && !isBefore(other);
+  /** Returns whether an event with {@code operation} is, or precedes, this one. */
+  boolean includesEvent(Order order, char operation) {
+    return switch (order) {
+      case EARLIER, UNKNOWN -> true;
+      case EQUAL ->
+          kind == Kind.UPDATE ? operation != 'r' : kind == Kind.DELETE && operation == 'd';
+      case LATER -> false;
+    };
   }
 }

@@ -7,6 +7,7 @@ import io.foldlake.client.Table;
 import io.foldlake.client.WriterDescription;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.ImportPosition.Kind;
+import io.foldlake.transfer.ImportPosition.Order;
 import java.util.UUID;
 import org.apache.arrow.vector.VectorSchemaRoot;
 import org.jspecify.annotations.Nullable;
@@ -54,42 +55,84 @@ final class PositionRegistry {
     return position;
   }
 
-  /** Returns whether the last event is the first half of a key change at {@code event}. */
-  boolean endsWithDelete(@Nullable EventPosition event) {
-    return isDeleteAt(position, event);
-  }
-
-  private static boolean isDeleteAt(@Nullable ImportPosition last, @Nullable EventPosition event) {
-    return last != null && event != null && last.kind() == Kind.DELETE && last.isAt(event);
+  /** Returns whether an insert at {@code event} is the second half of a key change. */
+  boolean isKeyChangeAt(@Nullable EventPosition event) {
+    return position != null
+        && event != null
+        && position.kind() != Kind.INSERT
+        && position.isAt(event);
   }
 
   /**
    * Returns the row that an earlier import deleted for the key change at {@code event}, or null.
    */
   @Nullable String @Nullable [] readDeletedRow(EventPosition event) {
-    return isDeleteAt(initialPosition, event)
+    return initialPosition != null
+            && initialPosition.kind() == Kind.DELETE
+            && initialPosition.isAt(event)
         ? StoredRows.readDeletedRow(table, initialSnapshotId)
         : null;
   }
 
-  /** Returns the position after an applied event, or null if the event does not change it. */
-  @Nullable ImportPosition advancePosition(
-      EventPosition event, char operation, Kind kind, boolean movesValues) {
-    ImportPosition last = position;
-    // A transaction that was open during a snapshot has lower LSNs than the snapshot's events.
-    if (last != null
-        && (!last.hasDatabase(event)
-            || (operation == 'r' && event.timeMillis() < last.maxTimeMillis()))) {
+  /** Returns the position after a streamed event, or null if the event does not change it. */
+  @Nullable ImportPosition advancePosition(EventPosition event, Kind kind, boolean movesValues) {
+    ImportPosition last = position != null ? position : createInitialPosition(event);
+    if (!last.hasDatabase(event)) {
       return null;
     }
     position =
         new ImportPosition(
             ImportPosition.VERSION,
-            event,
+            event.withPreviousCommitLsn(computeTransactionBound(last, event)),
             kind,
-            last == null ? event.timeMillis() : Math.max(last.maxTimeMillis(), event.timeMillis()),
-            movesValues || (last != null && last.hasMovedValues()));
+            Math.max(last.maxTimeMillis(), event.timeMillis()),
+            movesValues || last.hasMovedValues(),
+            last.hasSnapshot());
     return position;
+  }
+
+  private static long computeTransactionBound(ImportPosition last, EventPosition event) {
+    long bound = last.findTransactionBound();
+    if (last.event().hasSameTransaction(event)) {
+      return bound;
+    }
+    // A restarted connector has not seen the commit of the last transaction.
+    return event.previousCommitLsn() == null || event.previousCommitLsn() == bound
+        ? Math.max(bound, Math.max(last.event().lsn(), event.lsn())) + 1
+        : event.previousCommitLsn();
+  }
+
+  /** Returns the position after a snapshot's row, or null if the stored one must remain. */
+  @Nullable ImportPosition recordRead(DebeziumEvent read, EventPosition event) {
+    ImportPosition last = position != null ? position : createInitialPosition(event);
+    if (!last.hasDatabase(event)) {
+      return null;
+    }
+    Order order = last.findLogOrder(event);
+    // A new row at an earlier LSN starts another stream, as from a rebuilt source.
+    ImportPosition start =
+        order == Order.EARLIER || (order == Order.UNKNOWN && read.isFullSnapshotRead())
+            ? createInitialPosition(event)
+            : last;
+    boolean canSplitKeyChange = last.kind() == Kind.DELETE && order == Order.EQUAL;
+    boolean hasFirstRow =
+        last.event().lsn() != 0 || read.source().path("snapshot").asText().startsWith("first");
+    position =
+        new ImportPosition(
+            ImportPosition.VERSION,
+            start.event(),
+            canSplitKeyChange || start.kind() == Kind.INSERT ? start.kind() : Kind.READ,
+            Math.max(last.maxTimeMillis(), event.timeMillis()),
+            last.hasMovedValues(),
+            last.hasSnapshot() || (read.isFullSnapshotRead() && hasFirstRow));
+    // The writer's last snapshot must remain the one that has the deleted row.
+    return canSplitKeyChange ? null : position;
+  }
+
+  /** Returns the position before every streamed event of the database of {@code event}. */
+  private static ImportPosition createInitialPosition(EventPosition event) {
+    EventPosition start = new EventPosition(event.database(), null, 0, 0, 0);
+    return new ImportPosition(ImportPosition.VERSION, start, Kind.INSERT, 0, false, false);
   }
 
   /**

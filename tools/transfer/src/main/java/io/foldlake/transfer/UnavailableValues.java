@@ -25,8 +25,10 @@ final class UnavailableValues {
   private final RowLookup lookup;
   private final UnconfirmedValues unconfirmedValues;
 
-  /** The row that the last change deleted, if it was a delete. A key change inserts it again. */
+  /** The row that the last change other than a read deleted. A key change inserts it again. */
   private @Nullable String @Nullable [] deletedRow;
+
+  private List<@Nullable String> deletedKey = List.of();
 
   /** Reads rows as text by column index. */
   interface RowLookup {
@@ -56,10 +58,11 @@ final class UnavailableValues {
    * gone. Throws INVALID_ARGUMENT.
    */
   List<DebeziumChange> fillValues(List<DebeziumChange> changes) {
-    if (!changes.getLast().isDelete()
+    List<DebeziumChange> streamed = changes.stream().filter(change -> !change.isRead()).toList();
+    if ((streamed.isEmpty() || !streamed.getLast().isDelete())
         && changes.stream().noneMatch(DebeziumChange::hasUnavailableValue)) {
       changes.forEach(unconfirmedValues::removeReplacedValues);
-      deletedRow = null;
+      deletedRow = streamed.isEmpty() ? deletedRow : null;
       return changes;
     }
     List<DebeziumChange> completed = new ArrayList<>();
@@ -71,13 +74,25 @@ final class UnavailableValues {
           change.hasUnavailableValue()
               ? fillChange(change, change.followsDelete() ? findMovedRow(change, oldRow) : oldRow)
               : change;
-      deletedRow = change.isDelete() ? oldRow : null;
+      trackDeletedRow(change, oldRow);
       if (filled != null) {
         rows.put(change.getKey(keyIndexes), change.isDelete() ? null : filled.values());
         completed.add(filled);
       }
     }
     return completed;
+  }
+
+  private void trackDeletedRow(DebeziumChange change, @Nullable String @Nullable [] oldRow) {
+    if (change.isDelete()) {
+      List<@Nullable String> key = change.getKey(keyIndexes);
+      if (oldRow != null || !change.isRepeated() || !key.equals(deletedKey)) {
+        deletedRow = oldRow;
+      }
+      deletedKey = key;
+    } else if (!change.isRead()) {
+      deletedRow = null;
+    }
   }
 
   /** Records where the table differs from changes that are skipped as repetitions. */
@@ -127,8 +142,9 @@ final class UnavailableValues {
   }
 
   /**
-   * Returns the row that a key change moves. Its new key has {@code targetRow} only in a replay
-   * that was not skipped, in which the deleted row can be another one.
+   * Returns the row that a key change moves. Its new key has {@code targetRow} in a replay that was
+   * not skipped, in which the deleted row can be another one, or if a new snapshot has replaced the
+   * events that deleted it.
    */
   private @Nullable String @Nullable [] findMovedRow(
       DebeziumChange change, @Nullable String @Nullable [] targetRow) {
@@ -136,7 +152,8 @@ final class UnavailableValues {
     if (sourceRow == null || (targetRow != null && change.isRepeated())) {
       return targetRow;
     }
-    if (targetRow != null && !options.reappliesEvents()) {
+    boolean hasSnapshot = change.position() != null && change.position().hasSnapshot();
+    if (targetRow != null && !hasSnapshot && !options.reappliesEvents()) {
       List<@Nullable String[]> candidates =
           lookup.normalizeRows(
               List.of(copyValues(sourceRow, change), copyValues(targetRow, change)));
@@ -160,7 +177,9 @@ final class UnavailableValues {
       DebeziumChange change = changes.get(index);
       boolean needsOldRow =
           change.isDelete()
-              ? index + 1 == changes.size() || changes.get(index + 1).followsDelete()
+              ? index + 1 == changes.size()
+                  || changes.get(index + 1).isRead()
+                  || changes.get(index + 1).followsDelete()
               : change.hasUnavailableValue();
       if (seenKeys.add(change.getKey(keyIndexes)) && needsOldRow) {
         requests.put(change.getKey(keyIndexes), change);
