@@ -437,6 +437,43 @@ class DebeziumReplayTest extends RunningClusterTest {
   }
 
   @Test
+  void repeatsAKeyChangeOntoARowWhoseDeleteIsMissing() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('c', 250, 300, 3, 3, "b"),
+            formatEvent('r', 0, 500, 9, 2, "a"),
+            formatEvent('d', 0, 600, 10, 2, ""),
+            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE));
+    assertImports("missing_delete", events, Map.of(3, "a"));
+  }
+
+  @Test
+  void refusesAKeyChangeBetweenRowsThatWereReadAfterIt() {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 2, "b"),
+            formatEvent('r', 0, 500, 9, 3, "a"),
+            formatEvent('d', 0, 600, 10, 2, ""),
+            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE));
+    assertThatThrownBy(() -> importEvents(createTable("later_reads"), events))
+        .hasMessageContaining("line=7 has a key change that precedes a snapshot's row");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: a read does not tell that it is later than a following key change",
+      withExceptions = AssertionError.class)
+  void movesTheValueThatALaterReadHasReplaced() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 2, "b"),
+            formatEvent('d', 0, 600, 10, 2, ""),
+            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
+            formatEvent('c', 650, 700, 11, 2, "b"));
+    assertImports("later_read", events, Map.of(2, "b", 3, "a"));
+  }
+
+  @Test
   void readsAPositionOfVersion1() throws IOException {
     Table table = createTable("version1");
     String position =

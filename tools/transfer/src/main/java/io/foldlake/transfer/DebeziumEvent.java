@@ -26,6 +26,10 @@ record DebeziumEvent(
     return operation == 'r' && !source.path("snapshot").asText().equals("incremental");
   }
 
+  boolean isFirstSnapshotRead() {
+    return operation == 'r' && source.path("snapshot").asText().startsWith("first");
+  }
+
   /** Returns those of the source's server, database, schema and table that {@code source} names. */
   static String getSourceTable(JsonNode source) {
     StringJoiner name = new StringJoiner(".");

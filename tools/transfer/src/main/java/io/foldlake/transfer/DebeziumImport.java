@@ -201,6 +201,10 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
       return;
     }
     compareSkippedChanges();
+    if (event.isFirstSnapshotRead()) {
+      commitChanges();
+      unavailableValues.clearReadKeys();
+    }
     if (decoded.isEmpty()) {
       truncateTable(
           event,

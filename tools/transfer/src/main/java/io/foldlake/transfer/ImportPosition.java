@@ -9,8 +9,8 @@ package io.foldlake.transfer;
  *     lower LSN, as in a rebuilt source
  * @param hasMovedValues whether a key change has taken unavailable values from its old key.
  *     Repeated events could destroy those, and cannot bring them back
- * @param hasSnapshot whether a snapshot was applied from its first row, so that no row of the
- *     source is later than {@code event}
+ * @param hasSnapshot whether a snapshot was applied from its first row, which replaces the rows of
+ *     imports without a position
  */
 record ImportPosition(
     int version,

@@ -115,8 +115,7 @@ final class PositionRegistry {
             ? createInitialPosition(event)
             : last;
     boolean canSplitKeyChange = last.kind() == Kind.DELETE && order == Order.EQUAL;
-    boolean hasFirstRow =
-        last.event().lsn() != 0 || read.source().path("snapshot").asText().startsWith("first");
+    boolean hasFirstRow = last.event().lsn() != 0 || read.isFirstSnapshotRead();
     position =
         new ImportPosition(
             ImportPosition.VERSION,

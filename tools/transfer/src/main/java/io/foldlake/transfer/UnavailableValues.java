@@ -9,10 +9,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * state, which is in the same batch or in the table.
  */
 final class UnavailableValues {
+  /** Bounds the memory of {@link #readKeyHashes}. */
+  private static final int MAX_READ_KEY_COUNT = 200_000;
+
+  /** The latest keys whose last change is a read, which can be later than the streamed events. */
+  private final SequencedSet<UUID> readKeyHashes = new LinkedHashSet<>();
+
   private final int[] keyIndexes;
   private final DebeziumOptions options;
   private final RowLookup lookup;
@@ -62,6 +71,7 @@ final class UnavailableValues {
     if ((streamed.isEmpty() || !streamed.getLast().isDelete())
         && changes.stream().noneMatch(DebeziumChange::hasUnavailableValue)) {
       changes.forEach(unconfirmedValues::removeReplacedValues);
+      changes.forEach(this::trackReadKey);
       deletedRow = streamed.isEmpty() ? deletedRow : null;
       return changes;
     }
@@ -75,12 +85,28 @@ final class UnavailableValues {
               ? fillChange(change, change.followsDelete() ? findMovedRow(change, oldRow) : oldRow)
               : change;
       trackDeletedRow(change, oldRow);
+      trackReadKey(change);
       if (filled != null) {
         rows.put(change.getKey(keyIndexes), change.isDelete() ? null : filled.values());
         completed.add(filled);
       }
     }
     return completed;
+  }
+
+  void clearReadKeys() {
+    readKeyHashes.clear();
+  }
+
+  private void trackReadKey(DebeziumChange change) {
+    if (change.isRead()) {
+      readKeyHashes.addLast(unconfirmedValues.hashKey(change));
+      if (readKeyHashes.size() > MAX_READ_KEY_COUNT) {
+        readKeyHashes.removeFirst();
+      }
+    } else if (!readKeyHashes.isEmpty()) {
+      readKeyHashes.remove(unconfirmedValues.hashKey(change));
+    }
   }
 
   private void trackDeletedRow(DebeziumChange change, @Nullable String @Nullable [] oldRow) {
@@ -143,8 +169,8 @@ final class UnavailableValues {
 
   /**
    * Returns the row that a key change moves. Its new key has {@code targetRow} in a replay that was
-   * not skipped, in which the deleted row can be another one, or if a new snapshot has replaced the
-   * events that deleted it.
+   * not skipped, in which the deleted row can be another one, after a later read, or if a new
+   * snapshot has replaced the events that deleted it.
    */
   private @Nullable String @Nullable [] findMovedRow(
       DebeziumChange change, @Nullable String @Nullable [] targetRow) {
@@ -153,16 +179,22 @@ final class UnavailableValues {
       return targetRow;
     }
     boolean hasSnapshot = change.position() != null && change.position().hasSnapshot();
-    if (targetRow != null && !hasSnapshot && !options.reappliesEvents()) {
+    boolean isTargetRead = readKeyHashes.contains(unconfirmedValues.hashKey(change));
+    if (targetRow != null && (isTargetRead || !hasSnapshot) && !options.reappliesEvents()) {
       List<@Nullable String[]> candidates =
           lookup.normalizeRows(
               List.of(copyValues(sourceRow, change), copyValues(targetRow, change)));
       if (!Arrays.equals(candidates.getFirst(), candidates.getLast())) {
         throw FoldlakeException.invalidArgument(
-            "line=%d repeats a key change whose position is not recorded, and its two keys have"
-                + " different TOAST values; continue after the last imported event, or repeat from"
-                + " a snapshot of the source table with --reapply-events",
-            change.lineNumber());
+            "line=%d %s, and its two keys have"
+                + " different TOAST values; %s snapshot of the source table with --reapply-events",
+            change.lineNumber(),
+            isTargetRead
+                ? "has a key change that precedes a snapshot's row"
+                : "repeats a key change whose position is not recorded",
+            isTargetRead
+                ? "import a new"
+                : "continue after the last imported event, or repeat from a");
       }
     }
     return sourceRow;

@@ -56,7 +56,7 @@ final class UnconfirmedValues {
         hashKey(change),
         (_, entry) -> {
           entry.columns().and(change.findUnavailableColumns());
-          return entry.columns().isEmpty() ? null : entry;
+          return (change.followsDelete() || entry.columns().isEmpty()) ? null : entry;
         });
   }
 
@@ -100,7 +100,7 @@ final class UnconfirmedValues {
         entry.cause().explanation);
   }
 
-  private UUID hashKey(DebeziumChange change) {
+  UUID hashKey(DebeziumChange change) {
     return UUID.nameUUIDFromBytes(
         ArrowValues.formatValue(change.getKey(keyIndexes)).getBytes(UTF_8));
   }
