@@ -31,6 +31,7 @@ public final class TestNetwork {
   private final Set<List<String>> blockedLinks = ConcurrentHashMap.newKeySet();
   private final Map<String, AtomicInteger> responseLossCounts = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> responseBytes = new ConcurrentHashMap<>();
+  private volatile Duration requestDelay = Duration.ZERO;
 
   /** Replaces any earlier endpoint at {@code address}. */
   public Endpoint openEndpoint(String address) {
@@ -55,6 +56,10 @@ public final class TestNetwork {
   /** Loses the requests of one method to {@code destination}. */
   public void loseRequests(String methodName, String destination) {
     blockedLinks.add(List.of(methodName, destination));
+  }
+
+  public void setRequestDelay(Duration delay) {
+    requestDelay = delay;
   }
 
   public void healLinks() {
@@ -134,6 +139,8 @@ public final class TestNetwork {
           target.scheduler.execute(
               () -> deliverRequest(target, method, copy, new CompletableFuture<>()));
           response.completeExceptionally(new RpcException("Connection reset", null));
+        } else if (requestDelay.isPositive()) {
+          scheduler.schedule(requestDelay, () -> deliverRequest(target, method, copy, response));
         } else {
           target.scheduler.execute(() -> deliverRequest(target, method, copy, response));
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.ReplicatedLog;
 import io.foldlake.coordinator.TableState;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RatisGroupTest {
@@ -116,6 +118,18 @@ class RatisGroupTest {
       }
       group.network.healLinks();
       group.assertMemberHoldsAllCommits(leader);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the round-trip time exceeds the election timeout",
+      withExceptions = FoldlakeException.class)
+  void continuesWithARoundTripTimeOf600Millis() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.network.setRequestDelay(Duration.ofMillis(600));
+      group.commitSnapshots(3);
+      assertThat(group.getClient().listTables()).hasSize(1);
     }
   }
 
