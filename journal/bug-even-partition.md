@@ -17,7 +17,11 @@ the others. The longest gap of the reproducer is 2.9 s. A heartbeat carries up t
 A tie-break on each node would cover two against two, but not three sides or a sample that differs from the whole.
 Against flapping, a late answer counts, a chosen side needs two nodes and wins later ties, and a saturated cluster excludes no further side.
 
-A file whose copies are all on an excluded side stays unavailable until the partition ends.
+## Still open
+
+A side can publish a commit with two copies before it is excluded. The chosen side then cannot read the manifest, and the table stops until the
+partition ends. With six tables and committers on both sides, that stopped two tables in one of three runs. No fix was attempted. `ReplicatedPut`
+would have to wait for a third copy, or for the leader's choice, while a live node answers no probe.
 
 ## Test
 
