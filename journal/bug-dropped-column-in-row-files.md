@@ -10,3 +10,5 @@ Deleting idle row files instead would have made lookups slow after every pause. 
 The cache of S3 objects had the same mistake: only the deleting node emptied its own. Its segments now expire after an hour, so a hot one is downloaded that often.
 
 **Tests:** `RowFileTest.deletesTheCopyOfADeletedDataFile`, `RemoteObjectStoreTest.erasesAnObjectThatAnotherNodeHasDeleted`.
+
+A second test showed that a row file which a restarted node has not opened stays longer. Its name is a hash, so it cannot be checked, and it is deleted 10 minutes after the start.

@@ -49,7 +49,11 @@ public final class TableRestore {
   private long deleteCount;
 
   /** The commit in {@code snapshotId} undid the changes up to {@code baseSnapshotId}. */
-  public record Result(long snapshotId, long baseSnapshotId, long upsertCount, long deleteCount) {}
+  public record Result(long snapshotId, long baseSnapshotId, long upsertCount, long deleteCount) {
+    Result(long snapshotId, RestoreSummary summary) {
+      this(snapshotId, summary.baseSnapshotId(), summary.upsertCount(), summary.deleteCount());
+    }
+  }
 
   private TableRestore(TableHandle table, TableDefinition definition, CommitBuilder commit) {
     this.table = table;
@@ -97,11 +101,7 @@ public final class TableRestore {
       if (summary != null
           && summary.targetSnapshotId() == snapshotId
           && Objects.equals(baseSnapshotId, wasExact ? null : summary.baseSnapshotId())) {
-        return new Result(
-            original.snapshotId(),
-            summary.baseSnapshotId(),
-            summary.upsertCount(),
-            summary.deleteCount());
+        return new Result(original.snapshotId(), summary);
       }
       throw new FoldlakeException(
           ErrorCode.COMMIT_UNKNOWN,
@@ -171,6 +171,18 @@ public final class TableRestore {
               commit.submitRestore(
                   new RestoreSummary(snapshotId, baseId, restore.upsertCount, restore.deleteCount),
                   isExact));
+      RestoreSummary original =
+          result.isDuplicate() && writerId != null
+              ? table
+                  .readHead()
+                  .snapshot()
+                  .getLastWriterCommit(writerId)
+                  .map(WriterCommit::restore)
+                  .orElse(null)
+              : null;
+      if (original != null) {
+        return new Result(result.snapshotId(), original);
+      }
       if (result.isDuplicate() && baseSnapshotId == null) {
         // An earlier attempt was published meanwhile.
         return commitDifference(

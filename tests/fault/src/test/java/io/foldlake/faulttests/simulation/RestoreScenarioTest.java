@@ -6,7 +6,9 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,5 +124,35 @@ class RestoreScenarioTest {
   private static TableRestore.Result restoreTable(Scenario scenario, long targetId) {
     return scenario.queryTable(
         table -> TableRestore.restoreTable(table, targetId, null, "restore"));
+  }
+
+  @Test
+  void repeatsTheReplyOfARestoreThatACompactionPreceded() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          long targetId = scenario.commitRows(put(1, "a"), put(2, "a"), put(3, "a"), put(4, "a"));
+          scenario.commitRows(put(1, "b"), put(5, "b"));
+          TableRestore.Result original =
+              scenario.queryTable(table -> {
+                var compactedTable =
+                    (TableHandle)
+                        Proxy.newProxyInstance(
+                            getClass().getClassLoader(),
+                            new Class<?>[] {TableHandle.class},
+                            (_, method, arguments) -> {
+                              if (method.getName().equals("beginCommit")) {
+                                table.compactTable();
+                              }
+                              return method.invoke(table, arguments);
+                            });
+                return TableRestore.restoreTable(compactedTable, targetId, null, "restore");
+              });
+          assertThat(original.baseSnapshotId()).isLessThan(original.snapshotId() - 1);
+          TableRestore.Result repeated =
+              scenario.queryTable(
+                  table -> TableRestore.restoreTable(table, targetId, null, "restore"));
+          assertThat(repeated).isEqualTo(original);
+        });
   }
 }
