@@ -10,13 +10,13 @@ not be restored after a column was widened. A stop at `scan.stop-snapshot-id` le
 The protocol's type notation could not express such a name. `TypeName` now reads a name in double quotes, and the catalog writes
 it so. The test is `FlinkSinkTest.addsRowColumnWithAnyFieldNames`.
 
-## Pending lookups
-
-Flink's asynchronous operators put pending rows into the checkpoint, and the source's consumer cannot see them. Behind a source with a stop snapshot, the sink now replaces
-them with subclasses that finish those rows before each barrier. Their state is unchanged. Checkpoints of such a job wait for its slowest lookup, retries included.
-The test is `FlinkStopResultTest.writesRowThatWaitsInAsyncOperatorAtStop`.
-
 ## Still open
+
+Flink's asynchronous operators put pending rows into the savepoint, and the source's consumer cannot see them.
+`FlinkKnownIssueTest.writesRowThatWaitsInAsyncOperatorAtStop` is expected to fail.
+
+6af2c0ae made checkpoints wait for those rows, and was undone after an independent test. Flink completes a failed lookup with an empty result, so the waiting checkpoint
+lost the row for good. A lookup that retries until the same job commits its row also delayed that commit, and found nothing.
 
 A widening removes a cast from the plan, which changes Flink's operator ids, and changes the types in an aggregate's state. Fixed ids
 would help only a copy, and would make every existing savepoint unusable. Flink refuses the savepoint before any code of the connector runs in the job, and a

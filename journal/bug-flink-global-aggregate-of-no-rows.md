@@ -1,4 +1,4 @@
-# WRONG-2: a Flink aggregate of no rows writes no row
+# WRONG-2: a Flink aggregate of no rows writes no row (open)
 
 ## Symptom
 
@@ -8,19 +8,16 @@ Independent tests of the connectors and of the clients found it. `SELECT 1, COUN
 
 Flink's streaming aggregate emits nothing before its first row, and deletes its result with the last one.
 
-## Fix
+## A failed attempt
 
-The sink cannot compute the missing row, since any expression can follow the aggregate. So it wraps the aggregate's own operator. `EmptyRowFactory` emits the row of no
-input at the job's start and after Flink's delete, and retracts it before the next result. It replaces a private field of Flink's transformation, because another
-operator would change the ids in existing savepoints. A job that d310476 left with empty input gets the row only when its input next becomes empty.
+The sink cannot compute the missing row, since any expression can follow the aggregate. So 6af2c0ae wrapped the aggregate's operator, and emitted the row at the
+job's start and after Flink's delete, if the operators up to the sink seemed unable to fail on it.
 
-## Still open
+An independent test of that change found jobs that now failed although their input was never empty. A cast of a default value can fail, and another connector's
+statement can share the aggregate, which the sink cannot see. The change was undone.
 
-Every job starts with empty input. `10 / COUNT(*)`, or `MAX(id)` as the key, would fail on that row although the query is right for its real input. `EmptyAggregates` therefore
-adds it only for built-in aggregates and a list of operators that cannot fail. A refusal of the others would stop queries that are right while their input has a row.
-
-The first version took nullability from the types at the sink, which Flink's implicit casts make nullable.
+A refusal would stop every global aggregate and scalar subquery, which are right while their input has a row.
 
 ## Tests
 
-`FlinkStopResultTest.writesCountOfEmptyInput` and its neighbours. `FlinkKnownIssueTest.writesQuotientOfEmptyInput` is expected to fail.
+`FlinkKnownIssueTest.writesCountOfEmptyInput` is expected to fail. `FlinkStopResultTest.runsQueryThatWouldFailOnEmptyInput` has the regression.

@@ -214,8 +214,6 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
         if (!context.isBounded()) {
           checkCheckpointing(input);
           checkPlan(plan);
-          EmptyAggregates.addEmptyRows(plan.input(), listRequiredIndexes());
-          PendingLookups.drainAtCheckpoints(plan.input());
         }
         boolean canRetract = !context.isBounded() && !inputMode.containsOnly(RowKind.INSERT);
         if (canRetract) {
@@ -237,25 +235,12 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
         .orElse(input);
   }
 
-  private List<Integer> listRequiredIndexes() {
-    return Arrays.stream(fieldIndexes)
-        .filter(index ->
-            !rowType.getTypeAt(index).isNullable()
-                || isRequired(rowType.getFieldNames().get(index)))
-        .boxed()
-        .toList();
-  }
-
-  private boolean isRequired(String columnName) {
-    return columnName.equals(getVersionColumn())
-        || description.columns().stream()
-            .anyMatch(column -> column.name().equals(columnName) && !column.isNullable());
-  }
-
   private void checkColumns() {
     List<String> written = listWrittenColumns();
     for (TableDescription.ColumnDescription column : description.columns()) {
-      if ((!canOmitColumns() || isRequired(column.name())) && !written.contains(column.name())) {
+      boolean isRequired =
+          !canOmitColumns() || !column.isNullable() || column.name().equals(getVersionColumn());
+      if (isRequired && !written.contains(column.name())) {
         throw new ValidationException(
             "A sink of table=%s with merge_rule=%s must write column=%s"
                 .formatted(table.name(), getMergeRule(), column.name()));

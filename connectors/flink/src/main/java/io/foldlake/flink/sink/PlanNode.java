@@ -1,7 +1,6 @@
 package io.foldlake.flink.sink;
 
 import io.foldlake.flink.SerializedFields;
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,15 +8,12 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.UdfStreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
-import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.runtime.operators.rank.RetractableTopNFunction;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
-import org.apache.flink.table.types.logical.LogicalType;
 
 /**
  * An operator of the query that a sink writes. A sink sees no logical plan, so this reads the
@@ -130,41 +126,9 @@ final class PlanNode {
             .anyMatch(found -> value.equals(String.valueOf(found)));
   }
 
-  boolean hasOperatorFactory(Class<?> type) {
-    return transformation instanceof OneInputTransformation
-        && type.isInstance(getOperatorFactory());
-  }
-
-  /** Needs an operator with one input. */
-  @SuppressWarnings("unchecked")
-  StreamOperatorFactory<RowData> getOperatorFactory() {
-    return ((OneInputTransformation<?, RowData>) transformation).getOperatorFactory();
-  }
-
-  /**
-   * Replaces the factory in place, since a further operator would change the ids of the job's
-   * state.
-   */
-  void setOperatorFactory(StreamOperatorFactory<RowData> factory) {
-    try {
-      Field field = OneInputTransformation.class.getDeclaredField("operatorFactory");
-      field.setAccessible(true);
-      field.set(transformation, factory);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException(
-          "Could not replace the factory of operator=" + description, e);
-    }
-  }
-
   /** Returns the transformations of this operator and of all before it. */
   List<Transformation<?>> listTransformations() {
     return transformation.getTransitivePredecessors();
-  }
-
-  List<LogicalType> getColumnTypes() {
-    return transformation.getOutputType() instanceof InternalTypeInfo<?> type
-        ? type.toRowType().getChildren()
-        : List.of();
   }
 
   List<PlanNode> getInputs() {
@@ -218,13 +182,6 @@ final class PlanNode {
     return beginsWithInputColumns && columnIndex < inputColumns.size()
         ? columnIndex
         : DERIVED_COLUMN;
-  }
-
-  /** Returns whether a derived column of a {@code Calc} is a number or a string constant. */
-  boolean isLiteral(int columnIndex) {
-    List<String> expressions = isCalc() ? parseProjection().expressions() : List.of();
-    return columnIndex < expressions.size()
-        && expressions.get(columnIndex).matches("(CAST\\()*(-?\\d|').*");
   }
 
   private static String removeCasts(String expression) {

@@ -15,10 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
-import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.source.DynamicTableSource;
@@ -79,13 +77,6 @@ public final class FoldlakeTableSource
               requireNonNullElse(settings.snapshotId(), description.snapshotId()))
           .checkTable(table.name(), table.tableId(), description.maxDroppedSnapshotId());
     }
-  }
-
-  /** Returns whether {@code step} is a Foldlake source with {@code scan.stop-snapshot-id}. */
-  public static boolean hasStopSnapshot(Transformation<?> step) {
-    return step instanceof SourceTransformation<?, ?, ?> scan
-        && scan.getSource() instanceof FoldlakeSource source
-        && source.settings().stopSnapshotId() != null;
   }
 
   @Override
