@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs in which the changes of one key can take different paths to the sink. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -81,9 +80,6 @@ class FlinkChangeOrderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without before-images, the sink cannot count the rows of a key",
-      withExceptions = AssertionError.class)
   void keepsKeyThatMovesWithoutBeforeImages() throws Exception {
     List.of("open_rows", "closed_rows", "all_rows")
         .forEach(name -> createTable(name, "'bucket_count' = '2'"));

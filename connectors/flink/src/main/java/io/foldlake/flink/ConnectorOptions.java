@@ -57,6 +57,10 @@ public final class ConnectorOptions {
   public static final ConfigOption<Boolean> SINK_BEFORE_IMAGES =
       key("sink.before-images").booleanType().noDefaultValue();
 
+  /** Declares that no other statement of the job writes this statement's keys. */
+  public static final ConfigOption<Boolean> SINK_DISJOINT_KEYS =
+      key("sink.disjoint-keys").booleanType().defaultValue(false);
+
   /** The catalog's name for the bucket count, beside the table's own options. */
   public static final String BUCKET_COUNT = "bucket_count";
 

@@ -55,6 +55,7 @@ public final class FoldlakeTableFactory
             ConnectorOptions.SCAN_SKIP_UNCHANGED_UPDATES,
             ConnectorOptions.SINK_ALLOW_REPLAY,
             ConnectorOptions.SINK_BEFORE_IMAGES,
+            ConnectorOptions.SINK_DISJOINT_KEYS,
             LookupOptions.CACHE_TYPE,
             LookupOptions.PARTIAL_CACHE_MAX_ROWS,
             LookupOptions.PARTIAL_CACHE_EXPIRE_AFTER_ACCESS,
@@ -83,7 +84,8 @@ public final class FoldlakeTableFactory
         getRowType(context),
         context.getCatalogTable().getResolvedSchema().getColumnNames(),
         table.options().get(ConnectorOptions.SINK_ALLOW_REPLAY),
-        table.options().getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null));
+        table.options().getOptional(ConnectorOptions.SINK_BEFORE_IMAGES).orElse(null),
+        table.options().get(ConnectorOptions.SINK_DISJOINT_KEYS));
   }
 
   private static RowType getRowType(Context context) {

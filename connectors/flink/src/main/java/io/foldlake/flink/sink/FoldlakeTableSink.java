@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
@@ -15,8 +14,6 @@ import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
-import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
-import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
@@ -39,6 +36,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   private final List<String> declaredColumns;
   private final boolean isReplayAllowed;
   private final @Nullable Boolean requestsBeforeImages;
+  private final boolean hasDisjointKeys;
   private int[] fieldIndexes;
 
   /** The changes that the query can have. Flink does not report them for a compiled plan. */
@@ -54,13 +52,15 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
       RowType rowType,
       List<String> declaredColumns,
       boolean isReplayAllowed,
-      @Nullable Boolean requestsBeforeImages) {
+      @Nullable Boolean requestsBeforeImages,
+      boolean hasDisjointKeys) {
     this.table = table;
     this.description = description;
     this.rowType = rowType;
     this.declaredColumns = declaredColumns;
     this.isReplayAllowed = isReplayAllowed;
     this.requestsBeforeImages = requestsBeforeImages;
+    this.hasDisjointKeys = hasDisjointKeys;
     fieldIndexes = IntStream.range(0, rowType.getFieldCount()).toArray();
     for (Map.Entry<String, String> option : description.options().entrySet()) {
       if (isReplayAllowed
@@ -79,6 +79,10 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
 
   private boolean canOmitColumns() {
     return List.of("partial_update", "aggregation").contains(getMergeRule());
+  }
+
+  private boolean acceptsOnlyInserts() {
+    return List.of("aggregation", "first_row").contains(getMergeRule());
   }
 
   private String getVersionColumn() {
@@ -114,8 +118,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
     inputMode = requestedMode;
-    if (requestedMode.containsOnly(RowKind.INSERT)
-        || List.of("aggregation", "first_row").contains(getMergeRule())) {
+    if (requestedMode.containsOnly(RowKind.INSERT) || acceptsOnlyInserts()) {
       return ChangelogMode.insertOnly();
     }
     checkRetractableColumns();
@@ -289,41 +292,28 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             isOrderedByVersion(),
             plan.hasNormalizer()
                 && description.rowCount() > 0
-                && !Boolean.TRUE.equals(requestsBeforeImages));
-    DataStream<RowData> rows = input;
-    if (plan.endsWithUnion() && needsBeforeImages() && canRetract) {
-      rows = StatementMergeOperator.addOperator(rows, settings);
-      provider.generateUid("foldlake-statement-merge").ifPresent(rows.getTransformation()::setUid);
-    }
-    if (getMergeRule().equals("partial_update")
-        && !getVersionColumn().isEmpty()
-        && needsBeforeImages()
-        && canRetract) {
-      rows = VersionResetOperator.addOperator(rows, settings);
-      provider.generateUid("foldlake-version-reset").ifPresent(rows.getTransformation()::setUid);
-    }
-    return addWriter(provider, rows, settings);
-  }
-
-  private DataStreamSink<?> addWriter(
-      ProviderContext provider, DataStream<RowData> input, SinkSettings settings) {
-    SingleOutputStreamOperator<Void> writer =
-        input.transform(asSummaryString(), Types.VOID, new SinkOperator(settings));
-    DataStreamSink<Void> end = writer.sinkTo(new DiscardingSink<>()).name("end");
-    // With another parallelism, Flink would distribute the changes of a key among subtasks.
-    boolean isConfigured = input.getTransformation().isParallelismConfigured();
-    writer.getTransformation().setParallelism(input.getParallelism(), isConfigured);
-    end.getTransformation().setParallelism(input.getParallelism(), isConfigured);
-    provider.generateUid("foldlake-sink").ifPresent(writer::uid);
-    provider.generateUid("foldlake-end").ifPresent(end::uid);
-    return end;
+                && !Boolean.TRUE.equals(requestsBeforeImages),
+            !hasDisjointKeys && !isOrderedByVersion() && !acceptsOnlyInserts());
+    boolean needsVersionReset =
+        getMergeRule().equals("partial_update")
+            && !getVersionColumn().isEmpty()
+            && needsBeforeImages()
+            && canRetract;
+    return new StatementSink(provider, input, settings, canRetract)
+        .addOperators(asSummaryString(), needsVersionReset);
   }
 
   @Override
   public DynamicTableSink copy() {
     FoldlakeTableSink copy =
         new FoldlakeTableSink(
-            table, description, rowType, declaredColumns, isReplayAllowed, requestsBeforeImages);
+            table,
+            description,
+            rowType,
+            declaredColumns,
+            isReplayAllowed,
+            requestsBeforeImages,
+            hasDisjointKeys);
     copy.inputMode = inputMode;
     copy.fieldIndexes = fieldIndexes;
     return copy;

@@ -13,6 +13,7 @@ import org.apache.flink.table.types.logical.RowType;
  * @param versionFieldIndex the field that is the table's version column, or -1
  * @param isOrderedByVersion whether a delete is an event with a version, and not a retraction
  * @param needsRestoredState whether a new job would drop its deletes of the table's existing rows
+ * @param needsStatementMerge whether a retraction could remove the row of another statement
  */
 record SinkSettings(
     TableReference table,
@@ -23,5 +24,6 @@ record SinkSettings(
     int versionFieldIndex,
     boolean isReplayAllowed,
     boolean isOrderedByVersion,
-    boolean needsRestoredState)
+    boolean needsRestoredState,
+    boolean needsStatementMerge)
     implements Serializable {}

@@ -47,7 +47,7 @@ final class UpsertCopy {
     return keepsEveryRow
         ? removeNormalizer(
                 getInput(step), keyIndexes.stream().map(node::traceColumn).toList(), provider)
-            .map(input -> copyOperator(step, input, provider))
+            .map(input -> copyOperator(step, input, provider.generateUid("foldlake-copy")))
         : Optional.empty();
   }
 
@@ -56,8 +56,8 @@ final class UpsertCopy {
     return (Transformation<RowData>) step.getInputs().get(0);
   }
 
-  private static Transformation<RowData> copyOperator(
-      Transformation<RowData> step, Transformation<RowData> input, ProviderContext provider) {
+  static Transformation<RowData> copyOperator(
+      Transformation<RowData> step, Transformation<RowData> input, Optional<String> uidPrefix) {
     @SuppressWarnings("unchecked")
     var operator = (OneInputTransformation<RowData, RowData>) step;
     Transformation<RowData> copy =
@@ -70,9 +70,7 @@ final class UpsertCopy {
             input.isParallelismConfigured());
     copy.setDescription(step.getDescription());
     // Another sink can copy the same operator.
-    provider
-        .generateUid("foldlake-copy")
-        .ifPresent(uid -> copy.setUid(uid + "-" + copy.getTransitivePredecessors().size()));
+    uidPrefix.ifPresent(uid -> copy.setUid(uid + "-" + copy.getTransitivePredecessors().size()));
     return copy;
   }
 }
