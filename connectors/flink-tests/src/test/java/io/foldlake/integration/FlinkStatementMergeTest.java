@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.ExplainDetail;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,13 +72,13 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
 
   @Test
   void keepsRowOfInsertOnlyStatement() throws Exception {
+    var streams = (StreamTableEnvironment) tables;
+    streams.createTemporaryView("inserts", streams.toChangelogStream(streams.from("kept")));
     runAcrossDelete(
         "'merge_rule' = 'last_write'",
-        "VALUES (2, 5, 5)",
-        "SELECT id, weight, 1 FROM deleted",
-        "(id, weight) SELECT * FROM kept");
-    assertThat(cluster.scanRows(targetName))
-        .containsExactlyInAnyOrder(Arrays.asList(1, 10, null), List.of(2, 5, 5));
+        "SELECT id, weight, 2 FROM inserts",
+        "SELECT id, weight, 1 FROM deleted");
+    assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 10, 2));
   }
 
   @Test
