@@ -132,7 +132,7 @@ def split_batches(rows):
     sender = threading.current_thread()
     yield from rows.to_batches()
     signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
-    time.sleep(2)
+    time.sleep(5)
 
 foldlake.writer.split_batches = split_batches
 signal.signal(signal.SIGINT, signal.default_int_handler)

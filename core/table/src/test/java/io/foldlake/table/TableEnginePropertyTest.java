@@ -139,6 +139,7 @@ final class TableEnginePropertyTest {
       table.store.putListener = name -> {};
       table.omittedBucket = -1;
       tasks.forEach(CompactionTask::runTask);
+      List<BucketState> formerBuckets = List.copyOf(table.getHead().buckets());
       table.finishCompactions(engines[ownerIndex], true);
       table.checkVersion(engines[ownerIndex], table.getHead());
       long tombstoneCount = 0;
@@ -150,10 +151,16 @@ final class TableEnginePropertyTest {
         assertThat(
                 slices.stream().mapToLong(slice -> slice.rowCount() - slice.tombstoneCount()).sum())
             .isEqualTo(bucket.liveRowCount());
-        tombstoneCount += slices.stream().mapToLong(Slice::tombstoneCount).sum();
+        long unversionedCount = slices.stream().mapToLong(Slice::tombstoneCount).sum();
+        tombstoneCount += unversionedCount;
         for (var keys = engines[ownerIndex].scanDeletedKeys(table.definition, bucket);
             keys.hasNext(); ) {
-          versionedCount += keys.next().rowCount();
+          int rowCount = keys.next().rowCount();
+          versionedCount += rowCount;
+          unversionedCount -= rowCount;
+        }
+        if (formerBuckets.get(bucket.bucket()).runs().size() > 1) {
+          assertThat(unversionedCount).isZero();
         }
       }
       assertThat(versionedCount)

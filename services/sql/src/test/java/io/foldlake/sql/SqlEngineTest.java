@@ -539,14 +539,27 @@ class SqlEngineTest {
   }
 
   /** The kill stands for the exit of a process in which an allocation of the JVM has failed. */
+  @Test
+  void refusesToRepeatAQueryThatRanAlone() {
+    assertThatThrownBy(() -> runQueryAcrossProcessExit("FROM range(5000000)", true))
+        .hasMessageContaining("LIMIT_EXCEEDED");
+  }
+
   private List<String> runQueryAcrossProcessExit(String sql) {
-    try (SqlEngine engine = createEngine(2, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
+    return runQueryAcrossProcessExit(sql, false);
+  }
+
+  private List<String> runQueryAcrossProcessExit(String sql, boolean runsAlone) {
+    try (SqlEngine engine =
+        createEngine(runsAlone ? 1 : 2, LONG_TIMEOUT, ProcessMemory.UNLIMITED)) {
       var sink = new CollectingSink();
       sink.readiness = new CompletableFuture<>();
       var running = engine.executeQuery(null, sql, List.of(), sink);
       CompletableFuture.anyOf(sink.firstBatch, running).join();
       // A query that has run alone has itself caused the exit, and is not repeated.
-      runQuery(engine, "SELECT 1");
+      if (!runsAlone) {
+        runQuery(engine, "SELECT 1");
+      }
       listChildProcesses()
           .forEach(child -> {
             child.destroy();

@@ -173,6 +173,31 @@ class RecoveryGuardScenarioTest {
   }
 
   @Test
+  void unconfirmedTableIsNotNamedOutsideItsOwnState() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          byte[] oldState = copyCoordinatorState(scenario);
+          String tableId = createTable(scenario, "secret");
+          String name =
+              readCoordinator(scenario, coordinator -> coordinator.getTable(tableId))
+                  .headManifest();
+          scenario.cluster.getNodes().forEach(node -> node.damageCopy(name));
+          scenario.cluster.revertCoordinators(oldState);
+
+          assertThat(recoverTables(scenario, false))
+              .extracting(RecoveryReport::tableName)
+              .containsExactly("secret");
+          assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+              .isNull();
+          assertThatThrownBy(
+                  () -> readCoordinator(scenario, coordinator -> coordinator.getTable(tableId)))
+              .hasMessageContaining(name)
+              .hasMessageNotContaining("secret");
+        });
+  }
+
+  @Test
   void onlyTheRecoveryReportNamesTheTableThatFailsTheCheck() {
     runScenario(
         Map.of(),
