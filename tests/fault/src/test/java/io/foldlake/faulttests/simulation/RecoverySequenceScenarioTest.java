@@ -9,6 +9,7 @@ import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -396,6 +398,47 @@ class RecoverySequenceScenarioTest {
           assertThat(recoverTables(scenario, true))
               .flatExtracting(RecoveryReport::notes)
               .isNotEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Garbled unsynced copies equal damaged copies of an acknowledged manifest",
+      withExceptions = AssertionError.class)
+  void servesATableAfterAPowerLossGarblesItsUnsyncedManifest() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String tableId = createTable(scenario, OTHER);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          var manifestPut = new CompletableFuture<Void>();
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().equals("put")
+                && call.arguments[0] instanceof String name
+                && name.startsWith(tableId)
+                && name.endsWith(".manifest")
+                && !manifestPut.isDone()) {
+              nodes.forEach(node -> node.getDisk().stallSyncs(name));
+              manifestPut.complete(null);
+            }
+            return call.invokeMethod();
+          });
+          SimulatedNode gateway = nodes.getFirst();
+          var commit = gateway.getProcess().submit(() -> commitKey(gateway.getTableService(), 2));
+          manifestPut.join();
+          scenario.cluster.getClient().sleep(Duration.ofMillis(100));
+          int copyCount =
+              nodes.stream().mapToInt(node -> node.getDisk().garbleStalledAppends()).sum();
+          assertThat(copyCount).isGreaterThanOrEqualTo(2);
+          assertThat(commit).isNotDone();
+          scenario.cluster.cutPower();
+          nodes.forEach(node -> node.getDisk().stallSyncs(null));
+          scenario.sleepSeconds(60);
+
+          assertThatCode(
+                  () -> scenario.cluster.callGateway(gateway, service -> commitKey(service, 3)))
+              .doesNotThrowAnyException();
+          assertThat(scanTable(scenario, OTHER)).containsOnlyKeys(1L, 3L);
         });
   }
 

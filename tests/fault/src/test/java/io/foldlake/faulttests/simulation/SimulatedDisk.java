@@ -5,6 +5,7 @@ import io.foldlake.storage.StoredCopies.CopyRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ final class SimulatedDisk {
   private long maxLatencyNanos = 1_000_000;
   private boolean isFull;
   private Duration lookupLatency = Duration.ZERO;
+  private String stalledObjectName;
 
   private static final class FileContent {
     byte[] bytes = new byte[0];
@@ -155,6 +157,31 @@ final class SimulatedDisk {
     }
   }
 
+  /** No sync of an append that contains {@code objectName} ends. Null stalls no further sync. */
+  void stallSyncs(String objectName) {
+    stalledObjectName = objectName;
+  }
+
+  private boolean isSyncStalled(FileContent file) {
+    return stalledObjectName != null
+        && new String(file.bytes, StandardCharsets.ISO_8859_1)
+                .indexOf(stalledObjectName, file.syncedLength)
+            >= 0;
+  }
+
+  /**
+   * Persists each stalled append with a wrong last byte, as a power loss can. Returns the count.
+   */
+  int garbleStalledAppends() {
+    List<FileContent> stalledFiles = files.values().stream().filter(this::isSyncStalled).toList();
+    for (FileContent file : stalledFiles) {
+      int offset = file.bytes.length - 1;
+      file.bytes[offset] = (byte) (file.bytes[offset] == 1 ? 2 : 1);
+      file.syncedLength = file.bytes.length;
+    }
+    return stalledFiles.size();
+  }
+
   void flipBit(String path, int offset) {
     files.get(path).bytes[offset] ^= 1;
   }
@@ -268,6 +295,9 @@ final class SimulatedDisk {
 
         @Override
         public void sync() throws IOException {
+          if (isSyncStalled(file)) {
+            new CompletableFuture<Void>().join();
+          }
           awaitDevice(file.bytes.length - file.syncedLength);
           file.syncedLength = file.bytes.length;
         }
