@@ -122,7 +122,7 @@ final class CopyFetcher {
     long startNanos = scheduler.getNanoTime();
     List<CopyState> states = new ArrayList<>();
     for (String name : request.names()) {
-      states.add(objects.verifyCopy(name, rateLimiter) ? CopyState.PRESENT : CopyState.MISSING);
+      states.add(objects.checkCopy(name, rateLimiter));
       if (scheduler.getNanoTime() - startNanos > MAX_OFFER_NANOS) {
         break;
       }

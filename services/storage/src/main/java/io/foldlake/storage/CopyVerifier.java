@@ -3,8 +3,6 @@ package io.foldlake.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.Placement;
-import io.foldlake.common.ErrorCode;
-import io.foldlake.common.FoldlakeException;
 import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.StorageProtocol.Names;
 import java.time.Duration;
@@ -24,36 +22,40 @@ final class CopyVerifier {
   private final Set<String> answeredNodeIds = ConcurrentHashMap.newKeySet();
   private final Map<String, List<String>> namesByNodeId = new TreeMap<>();
   private final Set<String> intactNames = ConcurrentHashMap.newKeySet();
+  private final Set<String> failedNodeIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, String> failuresByName = new ConcurrentHashMap<>();
 
-  CopyVerifier(StorageCluster cluster) {
+  CopyVerifier(StorageCluster cluster, Set<String> skippedNodeIds) {
     this.cluster = cluster;
+    failedNodeIds.addAll(skippedNodeIds);
   }
 
   /** Implements {@link ObjectStore#findLostObjects}. */
-  List<String> findLostObjects(List<String> names) {
+  ObjectStore.Verification findLostObjects(List<String> names) {
     List<String> unconfirmedNames = askHolders(names);
-    if (unconfirmedNames.isEmpty()) {
-      return unconfirmedNames;
+    if (!unconfirmedNames.isEmpty()) {
+      // A second round covers a stale map, and a copy that moved during the first.
+      cluster.refreshView();
+      unconfirmedNames = askHolders(unconfirmedNames);
     }
-    // A second round covers a stale map, and a copy that moved during the first.
-    cluster.refreshView();
-    List<String> lostNames = askHolders(unconfirmedNames);
     namesByNodeId.forEach((nodeId, nodeNames) -> {
-      nodeNames.removeIf(intactNames::contains);
-      if (!answeredNodeIds.contains(nodeId) && !nodeNames.isEmpty()) {
-        throw new FoldlakeException(
-            ErrorCode.DATA_UNAVAILABLE,
-            "No intact copy of object %s is reachable, and nodeId=%s did not answer"
-                .formatted(nodeNames.getFirst(), nodeId));
+      if (!answeredNodeIds.contains(nodeId)) {
+        String failure = "nodeId=%s did not answer".formatted(nodeId);
+        nodeNames.forEach(name -> failuresByName.putIfAbsent(name, failure));
       }
     });
-    return lostNames;
+    failuresByName.keySet().removeAll(intactNames);
+    return new ObjectStore.Verification(
+        unconfirmedNames.stream().filter(name -> !failuresByName.containsKey(name)).toList(),
+        failuresByName,
+        failedNodeIds);
   }
 
   /** Returns those of {@code names} for which no holder confirmed a copy. */
   private List<String> askHolders(List<String> names) {
     namesByNodeId.clear();
     answeredNodeIds.clear();
+    failuresByName.clear();
     Placement placement = cluster.getPlacement();
     for (String name : names) {
       for (String nodeId :
@@ -66,6 +68,10 @@ final class CopyVerifier {
   }
 
   private void askHolder(String nodeId) {
+    // The node counts as failed until it has answered every call.
+    if (!failedNodeIds.add(nodeId)) {
+      return;
+    }
     List<String> names = requireNonNull(namesByNodeId.get(nodeId));
     for (int index = 0; index < names.size(); ) {
       var request =
@@ -75,10 +81,13 @@ final class CopyVerifier {
           cluster.awaitResponse(nodeId, StorageProtocol.VERIFY, request, CALL_TIMEOUT).states()) {
         if (state == CopyState.PRESENT) {
           intactNames.add(names.get(index));
+        } else if (state == CopyState.UNREADABLE) {
+          failuresByName.put(names.get(index), "nodeId=%s had an I/O error".formatted(nodeId));
         }
         index++;
       }
     }
     answeredNodeIds.add(nodeId);
+    failedNodeIds.remove(nodeId);
   }
 }

@@ -4,6 +4,7 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.segment.BodyState;
 import io.foldlake.storage.segment.PackedStore;
 import java.io.IOException;
@@ -164,21 +165,26 @@ final class LocalObjects {
     }
   }
 
-  /**
-   * Reads a whole copy past the page cache, updates its damage mark, and returns whether it exists
-   * and is intact.
-   */
+  /** Runs {@link #checkCopy}, and returns whether the copy exists and is intact. */
   boolean verifyCopy(String name, RateLimiter rateLimiter) {
+    return checkCopy(name, rateLimiter) == CopyState.PRESENT;
+  }
+
+  /** Reads a whole copy past the page cache, and updates its damage mark. */
+  CopyState checkCopy(String name, RateLimiter rateLimiter) {
     try (ObjectFileReader reader = openCopy(name, disk::openUncachedFile)) {
       reader.verifyContent(rateLimiter);
       isCorruptByDamagedName.remove(name);
-      return true;
+      return CopyState.PRESENT;
     } catch (MissingCopyException e) {
       isCorruptByDamagedName.remove(name);
+      return CopyState.MISSING;
     } catch (IOException e) {
       markDamaged(name, e);
+      return e instanceof ObjectFormat.CorruptFileException
+          ? CopyState.MISSING
+          : CopyState.UNREADABLE;
     }
-    return false;
   }
 
   private ObjectFileReader openCopy(String name) throws IOException {

@@ -102,11 +102,19 @@ public interface ObjectStore {
   }
 
   /**
-   * Reads every stored copy of {@code names} past all caches, and returns the names without an
-   * intact one. Throws DATA_UNAVAILABLE if an unreachable copy leaves that open.
+   * @param lostNames the objects whose copies are all absent or corrupt
+   * @param failuresByName for each other object without a confirmed copy, why a copy was not read
+   * @param failedNodeIds the storage nodes that were skipped, or whose call failed
    */
-  default List<String> findLostObjects(List<String> names) {
-    return names.stream().filter(this::isLost).toList();
+  record Verification(
+      List<String> lostNames, Map<String, String> failuresByName, Set<String> failedNodeIds) {}
+
+  /**
+   * Reads every stored copy of {@code names} past all caches, except those on {@code
+   * skippedNodeIds}. A store without nodes throws if it is unreachable.
+   */
+  default Verification findLostObjects(List<String> names, Set<String> skippedNodeIds) {
+    return new Verification(names.stream().filter(this::isLost).toList(), Map.of(), Set.of());
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
@@ -101,7 +102,7 @@ public final class RemoteObjectStore implements ObjectStore {
   }
 
   @Override
-  public List<String> findLostObjects(List<String> names) {
+  public Verification findLostObjects(List<String> names, Set<String> skippedNodeIds) {
     List<String> lostNames = new ArrayList<>();
     for (List<String> group :
         names.stream().gather(Gatherers.windowFixed(MAX_CONCURRENT_VERIFY_COUNT)).toList()) {
@@ -112,7 +113,7 @@ public final class RemoteObjectStore implements ObjectStore {
         }
       }
     }
-    return lostNames;
+    return new Verification(lostNames, Map.of(), Set.of());
   }
 
   /** Downloads an object again, and returns whether it is intact. */

@@ -195,8 +195,8 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public List<String> findLostObjects(List<String> names) {
-    return new CopyVerifier(cluster).findLostObjects(names);
+  public Verification findLostObjects(List<String> names, Set<String> skippedNodeIds) {
+    return new CopyVerifier(cluster, skippedNodeIds).findLostObjects(names);
   }
 
   @Override

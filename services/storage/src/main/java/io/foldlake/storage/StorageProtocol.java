@@ -127,6 +127,8 @@ final class StorageProtocol {
     UPLOADING,
     /** Missing or damaged. */
     MISSING,
-    DELETED
+    DELETED,
+    /** An I/O error left the content unknown. Only a response to {@link #VERIFY} has it. */
+    UNREADABLE
   }
 }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -101,10 +102,10 @@ class RemoteObjectStoreTest implements RemoteFiles {
 
   @Test
   void findsLostObjectsThatTheCacheHides() {
-    assertThat(store.findLostObjects(List.of(NAME))).isEmpty();
+    assertThat(store.findLostObjects(List.of(NAME), Set.of()).lostNames()).isEmpty();
     remoteBytes.get(NAME)[2_999_999] ^= 1;
     assertThat(store.readObject(NAME)).isEqualTo(ByteBuffer.wrap(content));
-    assertThat(store.findLostObjects(List.of(NAME))).containsExactly(NAME);
+    assertThat(store.findLostObjects(List.of(NAME), Set.of()).lostNames()).containsExactly(NAME);
   }
 
   @Test

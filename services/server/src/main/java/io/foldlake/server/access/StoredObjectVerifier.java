@@ -1,5 +1,7 @@
 package io.foldlake.server.access;
 
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.api.TableHandle;
@@ -10,6 +12,8 @@ import io.foldlake.table.retention.GarbageCollector.Retention;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -26,6 +30,9 @@ final class StoredObjectVerifier {
   private final SnapshotResolver resolver;
   private final GarbageCollector collector;
   private final Set<String> lostNames = new LinkedHashSet<>();
+
+  /** Skipped while other nodes confirm the objects, since each call can take its whole timeout. */
+  private Set<String> failedNodeIds = Set.of();
 
   StoredObjectVerifier(LocalTable table, ObjectStore store, SnapshotResolver resolver) {
     tableId = table.tableId();
@@ -51,10 +58,35 @@ final class StoredObjectVerifier {
   }
 
   private void verifyObjects(BiConsumer<Retention, Consumer<ObjectRef>> selection) {
-    List<String> names = store.findLostObjects(List.copyOf(listRetainedNames(selection)));
-    if (!names.isEmpty()) {
-      names.stream().filter(listRetainedNames(selection)::contains).forEach(lostNames::add);
+    SortedMap<String, String> failuresByName = verifyNames(listRetainedNames(selection), selection);
+    if (failuresByName.isEmpty()) {
+      return;
     }
+    // A node that failed earlier can have the only intact copy.
+    failedNodeIds = Set.of();
+    var failure = verifyNames(failuresByName.keySet(), selection).firstEntry();
+    if (failure != null) {
+      throw new FoldlakeException(
+          ErrorCode.DATA_UNAVAILABLE,
+          "No intact copy of object %s is reachable, and %s"
+              .formatted(failure.getKey(), failure.getValue()));
+    }
+  }
+
+  /**
+   * Of the objects that are still retained, records the lost ones and returns the undecided ones.
+   */
+  private SortedMap<String, String> verifyNames(
+      Set<String> names, BiConsumer<Retention, Consumer<ObjectRef>> selection) {
+    ObjectStore.Verification result = store.findLostObjects(List.copyOf(names), failedNodeIds);
+    failedNodeIds = result.failedNodeIds();
+    SortedMap<String, String> failuresByName = new TreeMap<>(result.failuresByName());
+    if (!result.lostNames().isEmpty() || !failuresByName.isEmpty()) {
+      Set<String> retainedNames = listRetainedNames(selection);
+      result.lostNames().stream().filter(retainedNames::contains).forEach(lostNames::add);
+      failuresByName.keySet().retainAll(retainedNames);
+    }
+    return failuresByName;
   }
 
   private Set<String> listRetainedNames(BiConsumer<Retention, Consumer<ObjectRef>> selection) {

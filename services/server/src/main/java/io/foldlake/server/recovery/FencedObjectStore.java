@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A store without nodes, which two running clusters can share. It acknowledges and deletes nothing
@@ -86,8 +87,8 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public List<String> findLostObjects(List<String> names) {
-    return store.findLostObjects(names);
+  public Verification findLostObjects(List<String> names, Set<String> skippedNodeIds) {
+    return store.findLostObjects(names, skippedNodeIds);
   }
 
   @Override
