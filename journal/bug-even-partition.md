@@ -17,7 +17,11 @@ the others. The longest gap of the reproducer is 2.9 s. A heartbeat carries up t
 A tie-break on each node would cover two against two, but not three sides or a sample that differs from the whole.
 Against flapping, a late answer counts, a chosen side needs two nodes and wins later ties, and a saturated cluster excludes no further side.
 
+A second test found that the leader could keep a side that was one failure domain, or had no gateway, which stopped every table. A side must now be able to commit.
+
 ## Still open
+
+Dedicated gateways probe no node, so they belong to no side, and none is chosen. A guess could exclude the only side that they reach.
 
 A side can publish a commit with two copies before it is excluded. The chosen side then cannot read the manifest, and the table stops until the
 partition ends. With six tables and committers on both sides, that stopped two tables in one of three runs. No fix was attempted. `ReplicatedPut`

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.cluster.PlacementMap;
+import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.coordinator.ReachabilityTracker.Reachability;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +54,8 @@ final class PartitionResolver {
     // The files of a committer's latest commits can be on its own side only.
     Set<String> chosenIds =
         components.stream()
-            .filter(ids -> countNodes(view, ids, peerRole) >= MIN_PEER_COUNT)
+            .filter(
+                ids -> countNodes(view, ids, peerRole) >= MIN_PEER_COUNT && canCommit(view, ids))
             .max(
                 Comparator.<Set<String>>comparingLong(ids -> countNodes(view, ids, peerRole))
                     .thenComparing(ids -> !excludedNodeIds.containsAll(ids))
@@ -69,6 +73,31 @@ final class PartitionResolver {
       LOG.info("The nodes outside the chosen side of a partition are now nodeIds={}", excludedIds);
     }
     excludedNodeIds = excludedIds;
+  }
+
+  /**
+   * Returns whether {@code nodeIds} have every data role of the cluster, and can acknowledge a put.
+   */
+  private static boolean canCommit(ClusterView view, Set<String> nodeIds) {
+    int replicaCount = view.placement().replicaCount();
+    List<Member> members =
+        PlacementMap.resolveFailureDomains(
+            view.nodes().values().stream()
+                .filter(node -> node.roles().contains(NodeRole.STORAGE))
+                .map(node -> new Member(node.nodeId(), node.failureDomain()))
+                .toList(),
+            replicaCount);
+    long domainCount =
+        members.stream()
+            .filter(member -> nodeIds.contains(member.nodeId()))
+            .map(Member::failureDomain)
+            .distinct()
+            .count();
+    return (members.isEmpty() || domainCount > replicaCount / 2)
+        && Stream.of(NodeRole.WORKER, NodeRole.GATEWAY)
+            .allMatch(role ->
+                countNodes(view, nodeIds, role) > 0
+                    || countNodes(view, view.nodes().keySet(), role) == 0);
   }
 
   private static boolean hasUnreachableNode(

@@ -16,12 +16,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class PartitionResolverTest {
   private final PartitionResolver resolver = new PartitionResolver();
   private String committerNodeId = "d";
   private boolean isSaturated;
+  private Function<String, List<NodeRole>> getRoles = _ -> List.of(NodeRole.WORKER);
+  private UnaryOperator<String> getDomain = id -> id;
 
   /** Each letter of {@code sides} is a node that reaches only the nodes of its string. */
   private Set<String> findExcludedNodes(String... sides) {
@@ -32,7 +36,8 @@ class PartitionResolverTest {
       List<String> sideIds = allIds.stream().filter(side::contains).toList();
       List<String> otherIds = allIds.stream().filter(id -> !side.contains(id)).toList();
       for (String id : sideIds) {
-        nodes.put(id, new NodeInfo(id, id + ":1", null, List.of(NodeRole.WORKER), id, false));
+        nodes.put(
+            id, new NodeInfo(id, id + ":1", null, getRoles.apply(id), getDomain.apply(id), false));
         reports.put(id, new Reachability(sideIds, otherIds));
       }
     }
@@ -58,6 +63,21 @@ class PartitionResolverTest {
   void choosesTheOtherSideOnceItIsLarger() {
     assertThat(findExcludedNodes("ab", "cd")).containsExactly("a", "b");
     assertThat(findExcludedNodes("ab", "d")).containsExactly("d");
+  }
+
+  @Test
+  void keepsNoSideThatIsOneFailureDomain() {
+    getRoles = _ -> List.of(NodeRole.STORAGE, NodeRole.WORKER);
+    getDomain = id -> id.equals("d") ? "c" : id;
+    assertThat(findExcludedNodes("ab", "cd")).containsExactly("c", "d");
+  }
+
+  @Test
+  void keepsNoSideWithoutAGateway() {
+    getRoles =
+        id ->
+            id.equals("a") ? List.of(NodeRole.WORKER, NodeRole.GATEWAY) : List.of(NodeRole.WORKER);
+    assertThat(findExcludedNodes("ab", "cd")).containsExactly("c", "d");
   }
 
   @Test

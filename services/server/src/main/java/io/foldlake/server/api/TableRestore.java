@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +93,7 @@ public final class TableRestore {
       if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED || writerId == null) {
         throw e;
       }
-      WriterCommit original =
-          table.readHead().snapshot().getLastWriterCommit(writerId).orElseThrow(() -> e);
+      WriterCommit original = findOriginal(table, writerId).orElseThrow(() -> e);
       RestoreSummary summary = original.restore();
       boolean wasExact =
           original.contentHash()
@@ -132,16 +132,18 @@ public final class TableRestore {
     }
   }
 
+  /** Returns the writer's first commit, or a later one if the table has forgotten that. */
+  private static Optional<WriterCommit> findOriginal(TableHandle table, String writerId) {
+    return table.readHead().snapshot().getWriterCommits(writerId).stream()
+        .filter(commit -> commit.sequence() > 0)
+        .findFirst();
+  }
+
   /** A repetition reports the row counts of the published restore, so it needs that one's base. */
   private static @Nullable Long findBaseOfOriginal(TableHandle table, @Nullable String writerId) {
     return writerId == null
         ? null
-        : table
-            .readHead()
-            .snapshot()
-            .getLastWriterCommit(writerId)
-            .map(original -> original.snapshotId() - 1)
-            .orElse(null);
+        : findOriginal(table, writerId).map(original -> original.snapshotId() - 1).orElse(null);
   }
 
   private static Result commitDifference(
@@ -173,12 +175,7 @@ public final class TableRestore {
                   isExact));
       RestoreSummary original =
           result.isDuplicate() && writerId != null
-              ? table
-                  .readHead()
-                  .snapshot()
-                  .getLastWriterCommit(writerId)
-                  .map(WriterCommit::restore)
-                  .orElse(null)
+              ? findOriginal(table, writerId).map(WriterCommit::restore).orElse(null)
               : null;
       if (original != null) {
         return new Result(result.snapshotId(), original);

@@ -149,6 +149,7 @@ class RestoreScenarioTest {
                 return TableRestore.restoreTable(compactedTable, targetId, null, "restore");
               });
           assertThat(original.baseSnapshotId()).isLessThan(original.snapshotId() - 1);
+          scenario.sendCommit(scenario.cluster.chooseNode(), "restore", 2, put(9, "later"));
           TableRestore.Result repeated =
               scenario.queryTable(
                   table -> TableRestore.restoreTable(table, targetId, null, "restore"));
