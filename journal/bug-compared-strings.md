@@ -46,6 +46,9 @@ Trying those showed that DuckDB also rounds a string column in an equality: `cod
 Replacing DuckDB's cast would change `'1.5'::INTEGER` too, since a cast function is not told whether it is implicit. What is left to try is to probe the types of
 every equality, `USING` included, and to compare such operands in an exact type. That would plan each key lookup several times.
 
+A further test saw each of these once. An integer compared with `split_part('1.5,2', ',', 1)` or a `VALUES` subquery is still rounded. Three comparisons that were right on d310476
+are refused: the year 9999 with `trim` of a nanosecond string, a `CASE` of `'0x2'` and `'7.5'`, and `?->>code` beside unrelated nanoseconds. `nullif('04:30:00.0000004', TIME '05:00')` returns a time, not a string.
+
 ## Tests
 
 In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.

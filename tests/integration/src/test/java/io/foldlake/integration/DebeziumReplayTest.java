@@ -335,6 +335,35 @@ class DebeziumReplayTest extends RunningClusterTest {
     }
   }
 
+  @Test
+  void appliesTheTransactionAfterARepeatedSnapshot() throws IOException {
+    Table table = createTable("repeated_snapshot");
+    importEvents(table, listEventsAfterKeyChange());
+    List<String> input =
+        List.of(
+            formatEvent('r', 0, 400, 9, 2, "a"),
+            formatEvent('d', 0, 300, 3, 2, ""),
+            formatEvent('c', 0, 310, 3, 3, "b"));
+    Source source = new Source();
+    source.rows.put(3, new Source.Row("b", 0, "null"));
+    for (int count = 0; count < 2; count++) {
+      importEvents(table, input);
+      assertRows(table, source);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: a partial redelivery looks like a late event",
+      withExceptions = FoldlakeException.class)
+  void acceptsAnInputThatEndsInsideARedelivery() throws IOException {
+    Table table = createTable("partly_redelivered");
+    Source source = createSwappedRows();
+    importEvents(
+        table, Stream.concat(source.events.stream(), source.events.stream().limit(2)).toList());
+    assertRows(table, source);
+  }
+
   /** All such events have one time, so only their LSNs order them. */
   private static String formatEvent(
       char operation, int previousCommitLsn, int lsn, int transactionId, int id, String document) {

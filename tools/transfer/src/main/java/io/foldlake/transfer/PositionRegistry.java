@@ -109,12 +109,13 @@ final class PositionRegistry {
       return null;
     }
     Order order = last.findLogOrder(event);
-    // A new row at an earlier LSN starts another stream, as from a rebuilt source.
+    boolean canSplitKeyChange = last.kind() == Kind.DELETE && order == Order.EQUAL;
+    // A new row at an earlier LSN starts another stream, as from a rebuilt source. So does a full
+    // snapshot, whose rows need every event that follows them in the input.
     ImportPosition start =
-        order == Order.EARLIER || (order == Order.UNKNOWN && read.isFullSnapshotRead())
+        order == Order.EARLIER || (order != Order.EQUAL && read.isFullSnapshotRead())
             ? createInitialPosition(event)
             : last;
-    boolean canSplitKeyChange = last.kind() == Kind.DELETE && order == Order.EQUAL;
     boolean hasFirstRow = last.event().lsn() != 0 || read.isFirstSnapshotRead();
     position =
         new ImportPosition(
