@@ -177,3 +177,23 @@ run_children(lambda: table.upsert_rows(ROWS))
 """)
     assert output == ""
     assert totals.get_row(1)["total"] == 3
+
+
+def test_settles_an_interrupted_commit_whose_reply_is_lost(run_program):
+    output = run_program("""
+run_attempt = table.pool.run_attempt
+results = []
+
+def lose_first_reply(*arguments):
+    results.append(run_attempt(*arguments))
+    if len(results) == 1:
+        raise KeyboardInterrupt
+    return results[-1]
+
+table.pool.run_attempt = lose_first_reply
+try:
+    table.upsert_rows(ROWS)
+except KeyboardInterrupt:
+    print([int(result.snapshot_id) for result in results])
+""")
+    assert output == "[1, 1]\n"

@@ -7,6 +7,7 @@ import os
 import threading
 import uuid
 from concurrent.futures import CancelledError
+from contextlib import suppress
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -22,7 +23,7 @@ from foldlake.conversion import (
     flatten_encodings,
     split_batches,
 )
-from foldlake.errors import InvalidArgumentError, SequenceError
+from foldlake.errors import FoldlakeError, InvalidArgumentError, SequenceError
 from foldlake.gateways import encode_request
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
@@ -141,6 +142,7 @@ class Writer:
         )
 
         interruption = threading.Event()
+        has_sent_marker = threading.Event()
 
         def check_call() -> None:
             """End an attempt, which has a thread of its own, after an exception such as KeyboardInterrupt."""
@@ -154,6 +156,7 @@ class Writer:
                     check_call()
                     writer.write_batch(batch)
                 check_call()
+                has_sent_marker.set()
                 writer.write_metadata(pa.py_buffer(marker))
                 writer.done_writing()
                 reply = replies.read()
@@ -161,4 +164,12 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        return self._table.pool.run_request(run_attempt, has_effect=True, interruption=interruption)
+        try:
+            return self._table.pool.run_request(run_attempt, has_effect=True, interruption=interruption)
+        except BaseException as error:
+            if has_sent_marker.is_set() and not isinstance(error, FoldlakeError):
+                # A paused gateway could publish the commit after the next one, unless it is a duplicate.
+                interruption.clear()
+                with suppress(FoldlakeError):
+                    self._table.pool.run_request(run_attempt)
+            raise
