@@ -8,3 +8,7 @@ An independent test of the operator's tools lost three of five disks, and with t
 **Fix.** The first table waits only until this cluster has begun a recovery of each lost one. That has imported the clock and the revocations. No cost.
 
 **Test:** `MissingNodeRecoveryScenarioTest.createsATableAfterARecoveryThatFoundNone`.
+
+A second test found two effects of such a first table. It accepted the lost table's positions, so a table that is not recovered now counts as dropped for its name.
+And when the missing nodes returned, the snapshots after the last catalog copy silently got later times. The check for such a shift now uses the head's time,
+and refuses unless the operator accepts it. That check has no test of its own.

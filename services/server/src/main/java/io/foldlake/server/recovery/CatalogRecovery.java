@@ -4,18 +4,22 @@ import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +145,18 @@ public final class CatalogRecovery {
     for (RecoveredTable table : plan.tables()) {
       boolean isReplaced = acceptsLoss && servedNames.contains(table.report().tableName());
       reports.add(importTable(table, isReplaced));
+      if (table.state() == null) {
+        // A later table of this name must not accept the lost one's positions.
+        context
+            .coordinator()
+            .importDroppedNames(
+                new DroppedNames.Image(
+                    new TreeMap<>(
+                        Map.of(
+                            table.report().tableName(), ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID)),
+                    0,
+                    List.of()));
+      }
       // The files of a table that is given up stay, in case an operator has a use for them.
       boolean isGivenUp =
           acceptsLoss
@@ -213,7 +229,9 @@ public final class CatalogRecovery {
   private static void checkClockSteps(List<RecoveredTable> tables, ClockSteps steps) {
     for (RecoveredTable table : tables) {
       CatalogCopy copy = table.cluster().newestCopy();
-      long shiftMillis = steps.convertToWallTime(copy.timeMillis()) - copy.getWallTimeMillis();
+      long shiftMillis =
+          steps.convertToWallTime(table.timeMillis())
+              - copy.getClockSteps().convertToWallTime(table.timeMillis());
       if (Math.abs(shiftMillis) > ClockSteps.TOLERANCE_MILLIS) {
         throw FoldlakeException.invalidArgument(
             "the snapshot times of table=%s would move by shift_ms=%d, because other tables were created while its files were out of reach; back up and drop those tables, or accept the shift with --allow-missing-nodes",

@@ -72,8 +72,10 @@ class MissingNodeRecoveryScenarioTest {
                       SimulatedTable.NAME,
                       null,
                       Scenario.TABLE.createDefinition(2, Map.of()),
-                      true));
+                      false));
           assertThat(scenario.commitRows(put(0, "restored"))).isEqualTo(1);
+          assertThatThrownBy(() -> scenario.readState().checkPosition(null, 1))
+              .hasMessageStartingWith("TABLE_NOT_FOUND");
         });
   }
 
