@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foldlake.client.FoldlakeClient;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,21 +54,29 @@ final class ProcessCluster implements AutoCloseable {
     IOException failure = null;
     for (int block = PORT_BLOCK_COUNT - 1; block >= 0; block--) {
       int firstPort = FIRST_PORT + block * 10 * MAX_NODE_COUNT;
-      ServerSocket reservation = new ServerSocket();
       try {
-        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), firstPort + 9));
-        for (int port = firstPort; port < firstPort + 10 * MAX_NODE_COUNT; port++) {
-          if (port != reservation.getLocalPort()) {
-            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-          }
-        }
-        return reservation;
+        return reservePortBlock(firstPort, 10 * MAX_NODE_COUNT);
       } catch (IOException e) {
-        reservation.close();
         failure = e;
       }
     }
     throw failure;
+  }
+
+  /** Binds {@code firstPort + 9}, or throws if any of the {@code portCount} ports is in use. */
+  static ServerSocket reservePortBlock(int firstPort, int portCount) throws IOException {
+    ServerSocket reservation = new ServerSocket(firstPort + 9, 1, InetAddress.getLoopbackAddress());
+    try {
+      for (int port = firstPort; port < firstPort + portCount; port++) {
+        if (port != reservation.getLocalPort()) {
+          new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        }
+      }
+      return reservation;
+    } catch (IOException e) {
+      reservation.close();
+      throw e;
+    }
   }
 
   int getBasePort() {

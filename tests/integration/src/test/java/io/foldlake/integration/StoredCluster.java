@@ -1,5 +1,6 @@
 package io.foldlake.integration;
 
+import com.google.common.io.Closer;
 import io.foldlake.client.ArrowValues;
 import io.foldlake.client.ChangelogBatch;
 import io.foldlake.client.ChangelogReader;
@@ -12,8 +13,6 @@ import io.foldlake.client.TableScanner;
 import io.foldlake.node.Node;
 import io.foldlake.node.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,33 +34,39 @@ final class StoredCluster implements AutoCloseable {
   private static final int PORT = 23_000;
 
   final FoldlakeClient client;
-  private final Node node;
-  private ServerSocket portReservation;
+  private final Closer resources = Closer.create();
 
-  StoredCluster(Path directory) throws InterruptedException {
+  StoredCluster(Path directory) throws InterruptedException, IOException {
     // Another checkout can hold the port for all its tests. The caller's timeout bounds the wait.
     while (!reservePorts()) {
       Thread.sleep(50);
     }
-    node =
-        new Node(
-            NodeConfig.parseArguments(
-                List.of(
-                    "--id=n0",
-                    "--data-dir=" + directory.resolve("n0"),
-                    "--port=" + PORT,
-                    "--replicas=1",
-                    "--memory=1g")));
-    ProcessCluster.waitUntil(() -> node.getView().placement().containsNode("n0"));
-    client =
-        FoldlakeClient.connectTo(
-            ClientOptions.forEndpoints(List.of(getEndpoint()))
-                .withRetryTimeout(Duration.ofSeconds(90)));
+    try {
+      Node node =
+          new Node(
+              NodeConfig.parseArguments(
+                  List.of(
+                      "--id=n0",
+                      "--data-dir=" + directory.resolve("n0"),
+                      "--port=" + PORT,
+                      "--replicas=1",
+                      "--memory=1g")));
+      resources.register(node::close);
+      ProcessCluster.waitUntil(() -> node.getView().placement().containsNode("n0"));
+      client =
+          FoldlakeClient.connectTo(
+              ClientOptions.forEndpoints(List.of(getEndpoint()))
+                  .withRetryTimeout(Duration.ofSeconds(90)));
+      resources.register(client::close);
+    } catch (RuntimeException | InterruptedException | AssertionError e) {
+      resources.close();
+      throw e;
+    }
   }
 
   private boolean reservePorts() {
     try {
-      portReservation = new ServerSocket(PORT + 9, 1, InetAddress.getLoopbackAddress());
+      resources.register(ProcessCluster.reservePortBlock(PORT, 10));
       return true;
     } catch (IOException e) {
       return false;
@@ -127,8 +132,6 @@ final class StoredCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    client.close();
-    node.close();
-    portReservation.close();
+    resources.close();
   }
 }
