@@ -4,6 +4,6 @@ An independent test of the core swapped two names while a restore took its diffe
 had been committed to the new name.
 
 **Cause.** Only commit streams passed their table name to the committer. **Fix.** Restores and alterations do too. The first fix left alterations out, since
-they carry no rows, and a second test then dropped a column of the renamed table. A late takeover only fences a writer, which gets an error. No cost.
+they carry no rows, and a second test then dropped a column of the renamed table. No cost.
 
 **Test:** `CommitOriginScenarioTest.publishesNoRestoreOrAlterationOfAFormerName`.

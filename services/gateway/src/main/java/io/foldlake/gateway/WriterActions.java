@@ -94,7 +94,11 @@ final class WriterActions {
       writers.stream()
           .filter(writer -> head.getLastWriterCommit(writer.writerId()).isEmpty())
           .map(writer ->
-              table.importWriter(writer.writerId(), writer.sequence(), writer.sourcePosition()))
+              table.importWriter(
+                  writer.writerId(),
+                  writer.sequence(),
+                  writer.sourcePosition(),
+                  request.getName("table")))
           .toList()
           .forEach(WriterActions::awaitTakeover);
     } catch (FoldlakeException e) {
@@ -113,7 +117,8 @@ final class WriterActions {
     String writerId = request.allowFields("writer_id", "expected_epoch").getName("writer_id");
     Long expectedEpoch = request.findLong("expected_epoch", 0, Long.MAX_VALUE);
     TableHandle table = context.openTable(request);
-    Long newEpoch = awaitTakeover(table.takeOverWriter(writerId, expectedEpoch));
+    Long newEpoch =
+        awaitTakeover(table.takeOverWriter(writerId, expectedEpoch, request.getName("table")));
     WriterCommit last;
     try {
       last = readLastCommit(table, writerId);

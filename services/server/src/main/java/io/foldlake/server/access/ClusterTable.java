@@ -127,18 +127,18 @@ final class ClusterTable implements TableHandle {
 
   @Override
   public CompletableFuture<CommitResult> takeOverWriter(
-      String writerId, @Nullable Long expectedEpoch) {
-    return beginCommitWithoutRows(writerId, 1).submitTakeover(expectedEpoch, false);
+      String writerId, @Nullable Long expectedEpoch, String tableName) {
+    return beginCommitWithoutRows(writerId, 1).submitTakeover(expectedEpoch, false, tableName);
   }
 
   @Override
   public CompletableFuture<CommitResult> importWriter(
-      String writerId, long sequence, @Nullable String sourcePosition) {
+      String writerId, long sequence, @Nullable String sourcePosition, String tableName) {
     StagingCommitBuilder commit = beginCommitWithoutRows(writerId, sequence);
     if (sourcePosition != null) {
       commit.setSourcePosition(sourcePosition);
     }
-    return commit.submitTakeover(0L, true);
+    return commit.submitTakeover(0L, true, tableName);
   }
 
   private StagingCommitBuilder beginCommitWithoutRows(@Nullable String writerId, long sequence) {
@@ -278,6 +278,11 @@ final class ClusterTable implements TableHandle {
   @Override
   public long getClusterTimeMillis() {
     return context.membership().getClusterTimeMillis();
+  }
+
+  @Override
+  public long getLocalTimeMillis() {
+    return context.scheduler().getCurrentTimeMillis();
   }
 
   @Override

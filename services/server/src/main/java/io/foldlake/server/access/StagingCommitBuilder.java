@@ -155,10 +155,16 @@ final class StagingCommitBuilder implements CommitBuilder {
   }
 
   /** Submits this commit, which has no rows, as a takeover of its writer. */
-  CompletableFuture<CommitResult> submitTakeover(@Nullable Long expectedEpoch, boolean isImport) {
+  CompletableFuture<CommitResult> submitTakeover(
+      @Nullable Long expectedEpoch, boolean isImport, String requiredName) {
     return submitDescriptor(
         staged
-            .sealCommit(writerId, sequence, expectedEpoch, null, sourcePosition)
+            .sealCommit(
+                writerId,
+                sequence,
+                expectedEpoch,
+                new CommitterProtocol.CommitOrigin(requiredName, null, false),
+                sourcePosition)
             .withTakeover(isImport));
   }
 

@@ -91,16 +91,18 @@ public interface TableHandle {
   /**
    * Publishes a commit without rows that has the writer's next sequence and its last source
    * position, and whose snapshot id becomes the writer's epoch. Fails with SEQUENCE_REUSED if
-   * {@code expectedEpoch} is set and is not the current one.
+   * {@code expectedEpoch} is set and is not the current one. It is published only while the table
+   * has {@code tableName}.
    */
-  CompletableFuture<CommitResult> takeOverWriter(String writerId, @Nullable Long expectedEpoch);
+  CompletableFuture<CommitResult> takeOverWriter(
+      String writerId, @Nullable Long expectedEpoch, String tableName);
 
   /**
    * Gives a writer without commits a sequence and a source position, by a takeover. Fails with
    * SEQUENCE_REUSED if it has a commit.
    */
   CompletableFuture<CommitResult> importWriter(
-      String writerId, long sequence, @Nullable String sourcePosition);
+      String writerId, long sequence, @Nullable String sourcePosition, String tableName);
 
   /** Opens a retained snapshot, or the latest for null. */
   SnapshotReader openSnapshot(@Nullable Long snapshotId);
@@ -158,6 +160,9 @@ public interface TableHandle {
 
   /** Returns the cluster time, against which the ages of snapshots and consumers are measured. */
   long getClusterTimeMillis();
+
+  /** Returns the wall-clock time of this node, which can be wrong. */
+  long getLocalTimeMillis();
 
   /** Returns the conversion of cluster times into the wall-clock times that users see. */
   ClockSteps getClockSteps();

@@ -56,7 +56,6 @@ public final class CommitterProtocol {
   /**
    * What the committer knows of a staged commit.
    *
-   * @param origin null for a commit that carries an alteration or a takeover
    * @param buckets the bit set of the buckets that have rows
    * @param samples for a spilled commit, the distribution of its rows; else none
    * @param keySamples random rows of those in memory, each for an equal size; mostly none

@@ -6,11 +6,13 @@ import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
+import io.foldlake.server.api.CommitTimes;
 import io.foldlake.server.api.TableHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +121,25 @@ class ClockScenarioTest {
       commitRow();
       assertSnapshotTimes(0);
       assertThat(scenario.queryTable(TableHandle::getClockSteps).steps()).isEmpty();
+    });
+  }
+
+  @Test
+  void reportsNoPastTimeAsFutureWhileTheClusterTimeLags() {
+    runSteps(() -> {
+      shiftClocks(3, Duration.ofMinutes(1));
+      long pastMillis = scenario.cluster.getClient().getCurrentTimeMillis() + 30_000;
+      Function<TableHandle, Long> findSnapshot =
+          table -> CommitTimes.findSnapshotAt(table, table.readHead().state(), pastMillis);
+      assertFailure(
+          ErrorCode.TEMPORARILY_REFUSED,
+          () ->
+              scenario.cluster.callGateway(
+                  scenario.cluster.getNodes().getFirst(),
+                  service -> findSnapshot.apply(service.openTable(SimulatedTable.NAME, null))));
+      shiftClocks(4, Duration.ofMinutes(1));
+      scenario.sleepSeconds(4);
+      assertThat(scenario.<Long>queryTable(findSnapshot)).isEqualTo(3);
     });
   }
 

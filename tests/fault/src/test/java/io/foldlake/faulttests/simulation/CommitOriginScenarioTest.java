@@ -75,7 +75,8 @@ class CommitOriginScenarioTest {
         Map.of(),
         scenario -> {
           sendCommit(scenario, 1, CommitBuilder::markUnordered);
-          scenario.queryTable(table -> Futures.join(table.takeOverWriter(WRITER_ID, null)));
+          scenario.queryTable(
+              table -> Futures.join(table.takeOverWriter(WRITER_ID, null, SimulatedTable.NAME)));
           assertFailure(
               ErrorCode.SEQUENCE_REUSED,
               () -> sendCommit(scenario, 3, CommitBuilder::markUnordered));
@@ -88,7 +89,8 @@ class CommitOriginScenarioTest {
     runScenario(
         Map.of(),
         scenario -> {
-          scenario.queryTable(table -> Futures.join(table.importWriter(WRITER_ID, 7, null)));
+          scenario.queryTable(
+              table -> Futures.join(table.importWriter(WRITER_ID, 7, null, SimulatedTable.NAME)));
           assertThat(sendCommit(scenario, 8, CommitBuilder::markUnordered).isDuplicate()).isFalse();
         });
   }
@@ -102,8 +104,8 @@ class CommitOriginScenarioTest {
           assertFailure(
               ErrorCode.SEQUENCE_REUSED,
               () ->
-                  scenario.queryTable(
-                      table -> Futures.join(table.importWriter(WRITER_ID, 100, null))));
+                  scenario.queryTable(table ->
+                      Futures.join(table.importWriter(WRITER_ID, 100, null, SimulatedTable.NAME))));
           assertThat(scenario.commitSequence(2, put(2, "a")).isDuplicate()).isFalse();
         });
   }
@@ -133,6 +135,32 @@ class CommitOriginScenarioTest {
                     .renameTable(table.getTableId(), SimulatedTable.NAME, 1);
               });
           assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
+        });
+  }
+
+  @Test
+  void publishesNoTakeoverOfAFormerName() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          long headId = scenario.commitRows(put(1, "a"));
+          scenario.cluster.callGateway(
+              scenario.cluster.chooseNode(),
+              service -> {
+                TableHandle table = service.openTable(SimulatedTable.NAME, null);
+                service.getCoordinator().renameTable(table.getTableId(), "renamed", 0);
+                assertFailure(
+                    ErrorCode.COMMIT_UNKNOWN,
+                    () -> Futures.join(table.takeOverWriter(WRITER_ID, null, SimulatedTable.NAME)));
+                assertFailure(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    () ->
+                        Futures.join(table.importWriter(WRITER_ID, 7, null, SimulatedTable.NAME)));
+                return service
+                    .getCoordinator()
+                    .renameTable(table.getTableId(), SimulatedTable.NAME, 1);
+              });
+          assertThat(scenario.readState().headSnapshotId()).isEqualTo(headId);
         });
   }
 

@@ -67,7 +67,8 @@ class FencingScenarioTest {
           List<CompletableFuture<CommitResult>> results =
               scenario.queryTable(table ->
                   List.of(
-                      table.takeOverWriter(WRITER_ID, 0L), table.takeOverWriter(WRITER_ID, 0L)));
+                      table.takeOverWriter(WRITER_ID, 0L, SimulatedTable.NAME),
+                      table.takeOverWriter(WRITER_ID, 0L, SimulatedTable.NAME)));
           long epoch = Futures.join(results.get(0)).snapshotId();
           assertFailure(ErrorCode.SEQUENCE_REUSED, () -> Futures.join(results.get(1)));
           assertThat(readLastCommit(scenario).writerEpoch()).isEqualTo(epoch);
@@ -87,7 +88,7 @@ class FencingScenarioTest {
                   commits.add(submitCommit(table, formerEpoch, sequence, put(sequence, "former")));
                 }
                 CompletableFuture<CommitResult> result =
-                    table.takeOverWriter(WRITER_ID, formerEpoch);
+                    table.takeOverWriter(WRITER_ID, formerEpoch, SimulatedTable.NAME);
                 // The former instance keeps four commits in flight until the takeover is published.
                 for (int index = 0; !result.isDone(); index++) {
                   commits.add(
@@ -132,7 +133,8 @@ class FencingScenarioTest {
 
   private static long takeOver(Scenario scenario, long expectedEpoch) {
     return scenario
-        .queryTable(table -> Futures.join(table.takeOverWriter(WRITER_ID, expectedEpoch)))
+        .queryTable(table ->
+            Futures.join(table.takeOverWriter(WRITER_ID, expectedEpoch, SimulatedTable.NAME)))
         .snapshotId();
   }
 
