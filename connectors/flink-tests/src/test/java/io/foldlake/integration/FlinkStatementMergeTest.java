@@ -70,6 +70,56 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 10, 2));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, weight, 1, 0",
+    "false, weight, 1, 0",
+    "true, weight + 1, 1, 0",
+    "false, weight + 1, 1, 0",
+    "true, weight + 1, 0, 1"
+  })
+  void deletesRowsAfterRestoreOfEditedStatements(
+      boolean hasBeforeImages, String restoredValue, int firstRemainder, int secondRemainder)
+      throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    String hint = "/*+ OPTIONS('sink.before-images' = '%b') */ ".formatted(hasBeforeImages);
+    String unchanged = hint + "SELECT * FROM kept WHERE MOD(id, 2) = 0";
+    String query = hint + "SELECT id, %s FROM deleted WHERE MOD(id, 2) = %d";
+    runStatements(unchanged, query.formatted("weight", 0), query.formatted("weight", 1));
+    cluster.commitRows(otherName, List.of(1, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements(
+        unchanged,
+        query.formatted(restoredValue, firstRemainder),
+        query.formatted(restoredValue, secondRemainder));
+    assertThat(cluster.scanRows(targetName)).isEmpty();
+  }
+
+  /** Edits the filter of a statement that shares key 1 with one whose row is then deleted. */
+  private void runAcrossFilterEdit(String restoredFilter) throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    runStatements("SELECT * FROM deleted", "SELECT * FROM kept WHERE MOD(id, 2) = 1");
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements("SELECT * FROM deleted", "SELECT * FROM kept WHERE " + restoredFilter);
+  }
+
+  @Test
+  void keepsSharedKeyThatEditedFilterIncludes() throws Exception {
+    runAcrossFilterEdit("MOD(id, 3) = 1");
+    assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restore does not apply an edited filter to earlier rows",
+      withExceptions = AssertionError.class)
+  void deletesSharedKeyThatEditedFilterExcludes() throws Exception {
+    runAcrossFilterEdit("MOD(id, 3) = 2");
+    assertThat(cluster.scanRows(targetName)).isEmpty();
+  }
+
   @Test
   void keepsRowOfInsertOnlyStatement() throws Exception {
     var streams = (StreamTableEnvironment) tables;

@@ -2,7 +2,10 @@ package io.foldlake.flink.sink;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.dag.Transformation;
@@ -24,11 +27,12 @@ import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
 import org.apache.flink.table.types.logical.IntType;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
+import org.apache.flink.types.RowKind;
 
 /**
  * Keeps a key that moves between statements. The new row can arrive before the retraction of the
  * old one, so each retraction is followed by the other statements' rows of its key. The last field
- * of an input row is the index of its statement.
+ * of an input row is the id of its statement.
  */
 @SuppressWarnings("NullAway.Init")
 final class StatementMergeOperator extends AbstractStreamOperator<RowData>
@@ -37,11 +41,15 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
 
   private final RowDataSerializer serializer;
   private final int[] columnIndexes;
+  private final RowDataSerializer valueSerializer;
+  private final List<Integer> statementIds;
 
   /** At most one row of each statement, in the order of arrival. */
   private transient ListState<RowData> liveRows;
 
-  private StatementMergeOperator(RowType indexedType) {
+  private StatementMergeOperator(RowType indexedType, RowType rowType, List<Integer> statementIds) {
+    this.statementIds = statementIds;
+    valueSerializer = new RowDataSerializer(rowType);
     serializer = new RowDataSerializer(indexedType);
     columnIndexes = IntStream.range(0, indexedType.getFieldCount() - 1).toArray();
   }
@@ -54,13 +62,15 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     List<LogicalType> fieldTypes = new ArrayList<>(settings.rowType().getChildren());
     fieldTypes.add(new IntType());
     RowType indexedType = RowType.of(fieldTypes.toArray(LogicalType[]::new));
+    List<Integer> statementIds = computeStatementIds(statements);
     List<Transformation<RowData>> inputs = new ArrayList<>();
     for (Transformation<RowData> statement : statements) {
       int index = inputs.size();
+      int statementId = statementIds.get(index);
       Transformation<RowData> indexed =
           new DataStream<>(environment, statement)
               .<RowData>map(
-                  row -> new JoinedRowData(row.getRowKind(), row, GenericRowData.of(index)),
+                  row -> new JoinedRowData(row.getRowKind(), row, GenericRowData.of(statementId)),
                   InternalTypeInfo.of(indexedType))
               .name("StatementIndex")
               .getTransformation();
@@ -76,9 +86,33 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
             .transform(
                 "StatementMerge",
                 InternalTypeInfo.of(settings.rowType()),
-                new StatementMergeOperator(indexedType));
+                new StatementMergeOperator(indexedType, settings.rowType(), statementIds));
     provider.generateUid("foldlake-statement-merge").ifPresent(merged::uid);
     return merged;
+  }
+
+  /**
+   * Returns a distinct hash of each statement's operators. Ids are negative, since the state of
+   * 9376b3e5 has the statement's index in the same field.
+   */
+  private static List<Integer> computeStatementIds(List<Transformation<RowData>> statements) {
+    List<Integer> ids = new ArrayList<>();
+    for (Transformation<RowData> statement : statements) {
+      int id = hashPlan(new PlanNode(statement)) | Integer.MIN_VALUE;
+      while (ids.contains(id)) {
+        id = (id + 1) | Integer.MIN_VALUE;
+      }
+      ids.add(id);
+    }
+    return ids;
+  }
+
+  private static int hashPlan(PlanNode node) {
+    int hash = node.getDescription().hashCode();
+    for (PlanNode input : node.getInputs()) {
+      hash = 31 * hash + hashPlan(input);
+    }
+    return hash;
   }
 
   @Override
@@ -91,7 +125,7 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     RowData change = element.getValue();
     List<RowData> rows = new ArrayList<>();
     liveRows.get().forEach(rows::add);
-    rows.removeIf(row -> getStatementIndex(row) == getStatementIndex(change));
+    findReplacedRow(rows, change).ifPresent(index -> rows.remove(index));
     emitRow(change);
     if (RowDataUtil.isRetractMsg(change)) {
       rows.forEach(this::emitRow);
@@ -101,7 +135,39 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     liveRows.update(rows);
   }
 
-  private int getStatementIndex(RowData row) {
+  /**
+   * Returns the index in {@code rows} of the row that {@code change} replaces or retracts. A
+   * restored row whose id is not in {@code statementIds} can belong to any statement.
+   */
+  private OptionalInt findReplacedRow(List<RowData> rows, RowData change) {
+    int statementId = getStatementId(change);
+    Predicate<RowData> hasSameId = row -> getStatementId(row) == statementId;
+    Predicate<RowData> hasSameIndex =
+        row -> getStatementId(row) == statementIds.indexOf(statementId);
+    Predicate<RowData> hasUnknownId = row -> !statementIds.contains(getStatementId(row));
+    Predicate<RowData> isRetracted =
+        row ->
+            RowDataUtil.isRetractMsg(change)
+                && serializeValues(row).equals(serializeValues(change));
+    return Stream.of(
+            hasSameId,
+            hasSameIndex.and(isRetracted),
+            hasUnknownId.and(isRetracted),
+            hasSameIndex,
+            hasUnknownId.and(row -> getStatementId(row) < 0))
+        .flatMapToInt(
+            rule -> IntStream.range(0, rows.size()).filter(index -> rule.test(rows.get(index))))
+        .findFirst();
+  }
+
+  private RowData serializeValues(RowData row) {
+    RowData values =
+        valueSerializer.toBinaryRow(ProjectedRowData.from(columnIndexes).replaceRow(row)).copy();
+    values.setRowKind(RowKind.INSERT);
+    return values;
+  }
+
+  private int getStatementId(RowData row) {
     return row.getInt(columnIndexes.length);
   }
 
