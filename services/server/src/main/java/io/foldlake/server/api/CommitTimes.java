@@ -35,8 +35,8 @@ public final class CommitTimes {
       long aheadMillis =
           timeMillis - table.getClockSteps().convertToWallTime(table.getClusterTimeMillis());
       // The cluster time lags under a new leader, so this node's clock must agree.
-      if (Math.min(aheadMillis, timeMillis - table.getLocalTimeMillis())
-          > ClockSteps.TOLERANCE_MILLIS) {
+      if (aheadMillis > ClockSteps.TOLERANCE_MILLIS
+          && timeMillis - table.getLocalTimeMillis() > ClockSteps.TOLERANCE_MILLIS) {
         throw new FoldlakeException(
             ErrorCode.SNAPSHOT_NOT_FOUND,
             "table=%s time=%s is in the future, by ahead_ms=%d"
