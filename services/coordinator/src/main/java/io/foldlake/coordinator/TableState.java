@@ -122,6 +122,30 @@ public record TableState(
         unconfirmedReason);
   }
 
+  public TableState raiseMaxDroppedSnapshotId(long snapshotId) {
+    return new TableState(
+        tableId,
+        tableName,
+        definition,
+        createdAtMillis,
+        committerNodeId,
+        term,
+        headSnapshotId,
+        headManifest,
+        snapshotFloor,
+        changelogFloor,
+        collectionEpoch,
+        orphanFloor,
+        consumers,
+        tags,
+        Math.max(maxDroppedSnapshotId, snapshotId),
+        renameCount,
+        timestampFloor,
+        deletionVersion,
+        pinnedSnapshotIds,
+        unconfirmedReason);
+  }
+
   public TableState markUnconfirmed(String reason) {
     return new TableState(
         tableId,

@@ -37,7 +37,7 @@ final class TableRename {
       long renameCount = Objects.requireNonNullElse(expectedCount, state.renameCount());
       // Rights were checked for the name that the table has at its current count only.
       if (renameCount == state.renameCount()) {
-        state = coordinator.renameTable(state.tableId(), newName, renameCount);
+        state = context.tables().renameTable(state.tableId(), newName, renameCount);
         if (state.renameCount() == renameCount + 1 && state.tableName().equals(newName)) {
           return Map.of();
         }

@@ -32,6 +32,14 @@ public final class DroppedNames {
       retiredTableIds = Objects.requireNonNullElse(retiredTableIds, List.of());
     }
 
+    public static Image ofName(String tableName, long maxSnapshotId) {
+      return new Image(new TreeMap<>(Map.of(tableName, maxSnapshotId)), 0, List.of());
+    }
+
+    public long getMaxSnapshotId(String tableName) {
+      return snapshotIds.getOrDefault(tableName, evictedSnapshotId);
+    }
+
     /** Returns the commands that add these bounds to a coordinator's. */
     public List<Command> createMergeCommands() {
       List<Command> commands = new ArrayList<>();
@@ -67,8 +75,11 @@ public final class DroppedNames {
     return snapshotIds.getOrDefault(tableName, evictedSnapshotId);
   }
 
+  /** A table without commits has issued no id, and its predecessors have their own bounds. */
   void recordDrop(TableState table) {
-    raiseBound(table.tableName(), Math.max(table.headSnapshotId(), table.maxDroppedSnapshotId()));
+    if (table.headSnapshotId() > 0) {
+      raiseBound(table.tableName(), Math.max(table.headSnapshotId(), table.maxDroppedSnapshotId()));
+    }
   }
 
   /** Calls that are open can issue further snapshot ids under a name that a table has left. */

@@ -58,11 +58,18 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableHandle createTable(
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
-    newClusterGuard.prepareTableCreation(tableId);
+    boolean isNameLost = newClusterGuard.prepareTableCreation(tableName, tableId);
     return openTable(
         context
             .coordinator()
-            .createTable(tableName, tableId, definition.encodeDefinition(), isRestored));
+            .createTable(
+                tableName, tableId, definition.encodeDefinition(), isRestored || isNameLost));
+  }
+
+  @Override
+  public TableState renameTable(String tableId, String newName, long expectedRenameCount) {
+    newClusterGuard.prepareRename(newName);
+    return context.coordinator().renameTable(tableId, newName, expectedRenameCount);
   }
 
   @Override

@@ -26,6 +26,11 @@ public interface TableService {
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored);
 
   /**
+   * Applies {@link Coordinator#renameTable}, with the names of lost coordinators as former ones.
+   */
+  TableState renameTable(String tableId, String newName, long expectedRenameCount);
+
+  /**
    * Returns the table that has this name now. With {@code tableId}, a table with another id is
    * TABLE_NOT_FOUND.
    */

@@ -17,9 +17,7 @@ import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,22 +139,11 @@ public final class CatalogRecovery {
         context.coordinator().listTables().stream()
             .map(TableState::tableName)
             .collect(Collectors.toSet());
+    DroppedNames.Image formerNames = context.coordinator().getCatalog(null).droppedNames();
     Set<String> failedTableIds = new HashSet<>();
     for (RecoveredTable table : plan.tables()) {
       boolean isReplaced = acceptsLoss && servedNames.contains(table.report().tableName());
-      reports.add(importTable(table, isReplaced));
-      if (table.state() == null) {
-        // A later table of this name must not accept the lost one's positions.
-        context
-            .coordinator()
-            .importDroppedNames(
-                new DroppedNames.Image(
-                    new TreeMap<>(
-                        Map.of(
-                            table.report().tableName(), ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID)),
-                    0,
-                    List.of()));
-      }
+      reports.add(importTable(table, isReplaced, formerNames));
       // The files of a table that is given up stay, in case an operator has a use for them.
       boolean isGivenUp =
           acceptsLoss
@@ -164,6 +151,13 @@ public final class CatalogRecovery {
               && (isReplaced || table.cluster().missingNodeIds().isEmpty());
       if (reports.getLast().error() != null && !isGivenUp) {
         failedTableIds.add(table.tableId());
+      } else if (table.state() == null) {
+        // A later table of this name must not accept the positions of the one that is given up.
+        context
+            .coordinator()
+            .importDroppedNames(
+                DroppedNames.Image.ofName(
+                    table.report().tableName(), ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID));
       }
     }
     context.coordinator().copyCatalog(null);
@@ -288,14 +282,19 @@ public final class CatalogRecovery {
   }
 
   /** With {@code isReplaced}, another table has its name. */
-  private RecoveryReport importTable(RecoveredTable table, boolean isReplaced) {
+  private RecoveryReport importTable(
+      RecoveredTable table, boolean isReplaced, DroppedNames.Image formerNames) {
     RecoveryReport report = table.report();
     try {
       if (table.state() == null) {
         return report;
       }
       TableState state = isReplaced ? CatalogCopy.assignUniqueName(table.state()) : table.state();
-      context.coordinator().importTable(state);
+      // Another table can have issued snapshot ids under its name since the loss.
+      context
+          .coordinator()
+          .importTable(
+              state.raiseMaxDroppedSnapshotId(formerNames.getMaxSnapshotId(state.tableName())));
       return isReplaced
           ? report.addNote("its name is in use, so it is table=" + state.tableName())
           : report;

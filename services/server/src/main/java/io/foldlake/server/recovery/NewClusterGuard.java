@@ -1,8 +1,10 @@
 package io.foldlake.server.recovery;
 
 import io.foldlake.cluster.ClusterView;
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.runtime.Backoff;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.recovery.LostClusters.LostCluster;
@@ -27,17 +29,18 @@ public final class NewClusterGuard {
 
   /**
    * Refuses the id of a lost table, whose files the new table would delete as orphans. The first
-   * table needs every lost catalog, since it also fixes the cluster's time.
+   * table needs every lost catalog, since it also fixes the cluster's time. Returns whether a lost
+   * table has {@code tableName}.
    */
-  public void prepareTableCreation(@Nullable String tableId) {
+  public boolean prepareTableCreation(String tableName, @Nullable String tableId) {
     if (context.membership().getView().tables().isEmpty()) {
       awaitPlacement();
     } else if (!probe.hasLostCluster()) {
-      return;
+      return false;
     }
     var servedTables = context.membership().refreshView().tables();
     if (tableId != null && servedTables.containsKey(tableId)) {
-      return;
+      return false;
     }
     var survey = new StorageSurvey(context);
     List<LostCluster> clusters = readLostClusters(survey, !servedTables.isEmpty());
@@ -52,6 +55,38 @@ public final class NewClusterGuard {
     if (servedTables.isEmpty()) {
       new CatalogRecovery(context).inheritClusterTime(survey, clusters);
     }
+    return inheritName(clusters, tableName);
+  }
+
+  /** Makes a table that takes {@code newName} refuse the positions of lost tables of that name. */
+  public void prepareRename(String newName) {
+    if (probe.hasLostCluster()
+        && inheritName(readLostClusters(new StorageSurvey(context), true), newName)) {
+      context
+          .coordinator()
+          .importDroppedNames(
+              DroppedNames.Image.ofName(newName, ChangelogPosition.UNKNOWN_MAX_SNAPSHOT_ID));
+    }
+  }
+
+  /**
+   * Imports the bound of the former tables of {@code tableName}, and returns whether a lost table
+   * has that name. That table is no former one, since it accepts its positions once recovered.
+   */
+  private boolean inheritName(List<LostCluster> clusters, String tableName) {
+    boolean isNameLost = false;
+    for (LostCluster cluster : clusters) {
+      long maxSnapshotId = cluster.catalog().droppedNames().getMaxSnapshotId(tableName);
+      if (maxSnapshotId > 0) {
+        context
+            .coordinator()
+            .importDroppedNames(DroppedNames.Image.ofName(tableName, maxSnapshotId));
+      }
+      isNameLost |=
+          cluster.catalog().tables().stream()
+              .anyMatch(table -> table.tableName().equals(tableName));
+    }
+    return isNameLost;
   }
 
   /**

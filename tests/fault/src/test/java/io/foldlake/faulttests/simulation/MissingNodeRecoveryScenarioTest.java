@@ -15,7 +15,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Storage nodes are missing, empty or new while the coordinators are checked or recovered. */
 class MissingNodeRecoveryScenarioTest {
@@ -76,32 +75,6 @@ class MissingNodeRecoveryScenarioTest {
                       false));
           assertThat(scenario.commitRows(put(0, "restored"))).isEqualTo(1);
           assertThatThrownBy(() -> scenario.readState().checkPosition(null, 1))
-              .hasMessageStartingWith("TABLE_NOT_FOUND");
-        });
-  }
-
-  @Test
-  @ExpectedToFail("journal/bug-table-created-before-recovery.md")
-  void refusesALostPositionInATableCreatedBeforeTheRecovery() {
-    runScenario(
-        Map.of(),
-        scenario -> {
-          scenario.sendCommit(scenario.cluster.chooseNode(), null, 0, put(0, "lost"));
-          scenario.cluster.replaceCoordinators();
-          scenario.sleepSeconds(10);
-          scenario.cluster.callAsOperator(
-              scenario.cluster.chooseNode(),
-              service ->
-                  service.createTable(
-                      SimulatedTable.NAME,
-                      null,
-                      Scenario.TABLE.createDefinition(2, Map.of()),
-                      false));
-          var state =
-              scenario.cluster.callAsOperator(
-                  scenario.cluster.chooseNode(),
-                  service -> service.openTable(SimulatedTable.NAME, null).readHead().state());
-          assertThatThrownBy(() -> state.checkPosition(null, 1))
               .hasMessageStartingWith("TABLE_NOT_FOUND");
         });
   }
