@@ -13,4 +13,4 @@ That test also found that the failed attempt's frames kept gRPC running, so a fo
 **Tests:** `test_publishes_no_interrupted_commit`, `test_raises_an_interrupt_only_after_a_sent_request_has_ended`.
 
 A third test paused the gateway, so the attempt was abandoned without an outcome. An interrupted commit whose marker was sent is now repeated with its sequence
-before the interrupt is raised (`test_settles_an_interrupted_commit_whose_reply_is_lost`). Other requests are not repeated.
+before the interrupt is raised (`test_settles_an_interrupted_commit_whose_reply_is_lost`). [Other requests](bug-interrupted-python-restore.md) now follow the same rule.

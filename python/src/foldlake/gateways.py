@@ -9,11 +9,11 @@ import json
 import math
 import random
 import re
-import threading
 import time
 import traceback
 import uuid
 from collections.abc import Callable, Sequence
+from concurrent.futures import CancelledError
 from contextlib import AbstractContextManager
 from typing import Any, TypeVar
 
@@ -24,11 +24,13 @@ from foldlake.connections import LOCK, ConnectionCache
 from foldlake.credentials import Credentials
 from foldlake.errors import (
     CommitUnknownError,
+    FoldlakeError,
     InvalidArgumentError,
     TemporarilyRefusedError,
     UnauthenticatedError,
     parse_error,
 )
+from foldlake.mutation import Mutation
 from foldlake.nodes import NodeDirectory
 from foldlake.watchdog import Watchdog
 
@@ -69,6 +71,10 @@ def _convert_to_json(value: Any) -> Any:
     if hasattr(value, "tolist"):
         return _convert_to_json(value.tolist())
     raise InvalidArgumentError(f"value={value!r} of type={type(value).__name__} cannot be sent in a request")
+
+
+def _is_untrusted(cause: Exception) -> bool:
+    return "certificate verify failed" in str(cause).lower().replace("_", " ")
 
 
 class GatewayPool:
@@ -113,29 +119,73 @@ class GatewayPool:
                 self._index = next_index % len(self._endpoints)
 
     def run_request(
-        self,
-        request: Callable[[flight.FlightClient], Result],
-        *,
-        has_effect: bool = False,
-        interruption: threading.Event | None = None,
+        self, request: Callable[[flight.FlightClient], Result], *, has_effect: bool = False
     ) -> Result:
         """Run `request` until it succeeds. One that `has_effect` must be safe to repeat."""
-        if has_effect and interruption is None:
-            interruption = threading.Event()
-        retry = RetryPolicy(self, has_effect=has_effect)
+        if not has_effect:
+            return self._repeat_request(request, RetryPolicy(self), None)
+        mutation = Mutation()
+
+        def send_request(connection: flight.FlightClient) -> Result:
+            mutation.record_sending()
+            return request(connection)
+
+        return self.run_mutation(send_request, mutation)
+
+    def run_mutation(self, request: Callable[[flight.FlightClient], Result], mutation: Mutation) -> Result:
+        """Run a request with an effect, which calls `mutation.record_sending` and is safe to repeat.
+
+        A paused gateway could apply an unanswered attempt after the caller's next request, unless it is a
+        duplicate by then. So an exception such as KeyboardInterrupt is raised only once a sent request has
+        an outcome. After a second one or the retry timeout, its `__cause__` is a `CommitUnknownError`.
+        """
+        retry = RetryPolicy(self, has_effect=True)
+        try:
+            try:
+                result = self._repeat_request(request, retry, mutation)
+            except FoldlakeError:
+                raise
+            except BaseException as error:
+                mutation.record_interrupt(error)
+                mutation.check_interrupt()
+                retry.is_outcome_unknown = True
+                result = self._repeat_request(request, retry, mutation)
+        except BaseException as error:
+            if mutation.interrupt is None:
+                raise
+            if not isinstance(error, FoldlakeError | CancelledError):
+                mutation.interrupt = error
+        if mutation.interrupt is None:
+            return result
+        if mutation.is_outcome_unknown():
+            raise mutation.interrupt from CommitUnknownError("the interrupted request can still take effect")
+        raise mutation.interrupt
+
+    def _repeat_request(
+        self, request: Callable[[flight.FlightClient], Result], retry: RetryPolicy, mutation: Mutation | None
+    ) -> Result:
         while True:
             endpoint = self.get_endpoint()
             try:
-                return self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request, interruption)
+                result = self.run_attempt(endpoint, retry.get_ping_timeout_seconds(), request, mutation)
             except CALL_ERRORS as error:
+                if mutation is not None:
+                    retry.record_outcome(error)
+                    if not retry.is_outcome_unknown:
+                        mutation.sent_count = 0
+                    mutation.check_interrupt()
                 retry.wait_for_retry(endpoint, error)
+            else:
+                if mutation is not None:
+                    mutation.is_applied = True
+                return result
 
     def run_attempt(
         self,
         endpoint: str,
         ping_timeout_seconds: int,
         request: Callable[[flight.FlightClient], Result],
-        interruption: threading.Event | None = None,
+        mutation: Mutation | None = None,
     ) -> Result:
         """Run `request` once, and abandon it if its gateway fails."""
 
@@ -143,7 +193,7 @@ class GatewayPool:
             with self.use_connection(endpoint, ping_timeout_seconds) as connection:
                 return request(connection)
 
-        return self.watchdog.run_call(endpoint, send_request, interruption)
+        return self.watchdog.run_call(endpoint, send_request, mutation)
 
     def run_action(self, name: str, fields: dict[str, Any], *, has_effect: bool = False) -> dict[str, Any]:
         action = flight.Action(name, encode_request(fields))
@@ -189,7 +239,7 @@ class RetryPolicy:
     def __init__(self, pool: GatewayPool, *, has_effect: bool = False) -> None:
         self._pool = pool
         self._has_effect = has_effect
-        self._is_outcome_unknown = False
+        self.is_outcome_unknown = False
         self._deadline: float | None = None
         self._delay_seconds = _FIRST_RETRY_DELAY_SECONDS
         self._ping_timeout_index = 0
@@ -202,19 +252,24 @@ class RetryPolicy:
         self._deadline = None
         self._delay_seconds = _FIRST_RETRY_DELAY_SECONDS
 
+    def record_outcome(self, cause: Exception) -> None:
+        """Set `is_outcome_unknown` if the attempt that failed with `cause` can take effect."""
+        error = parse_error(str(cause))
+        was_sent = "failed to connect to all addresses" not in str(cause) and not _is_untrusted(cause)
+        if self._has_effect and (was_sent if error is None else isinstance(error, CommitUnknownError)):
+            self.is_outcome_unknown = True
+
     def wait_for_retry(self, endpoint: str, cause: Exception) -> None:
         """Return when the request should be repeated, or raise its typed error."""
         # The frames of a failed attempt refer to its gRPC call, which would keep gRPC running across a fork.
         traceback.clear_frames(cause.__traceback__)
         error = parse_error(str(cause))
-        if error is None and "certificate verify failed" in str(cause).lower().replace("_", " "):
+        if error is None and _is_untrusted(cause):
             error = UnauthenticatedError(
                 f"the certificate of endpoint={endpoint} is not trusted; "
                 "set FOLDLAKE_CA_FILE to the cluster's ca.crt"
             )
-        was_sent = "failed to connect to all addresses" not in str(cause)
-        if self._has_effect and (was_sent if error is None else isinstance(error, CommitUnknownError)):
-            self._is_outcome_unknown = True
+        self.record_outcome(cause)
         if error is None:
             is_ping_timeout = _PING_TIMEOUT_PATTERN.search(str(cause))
             if is_ping_timeout and self._ping_timeout_index + 1 < len(_PING_TIMEOUTS_SECONDS):
@@ -224,7 +279,7 @@ class RetryPolicy:
         if self._deadline is None:
             self._deadline = time.monotonic() + self._pool.retry_timeout_seconds
         if not error.is_retryable or time.monotonic() >= self._deadline:
-            if self._is_outcome_unknown:
+            if self.is_outcome_unknown:
                 raise CommitUnknownError(
                     f"an attempt may have taken effect; last failure: {error}"
                 ) from cause

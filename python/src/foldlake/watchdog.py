@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol, TypeVar
 
 from foldlake.connections import LOCK
+from foldlake.mutation import Mutation
 from foldlake.nodes import NodeDirectory
 
 Result = TypeVar("Result")
@@ -72,13 +73,10 @@ class Watchdog:
                 monitor.waits.discard(wait)
                 monitor.last_reply_time = time.monotonic()
 
-    def run_call(
-        self, endpoint: str, call: Callable[[], Result], interruption: threading.Event | None
-    ) -> Result:
+    def run_call(self, endpoint: str, call: Callable[[], Result], mutation: Mutation | None) -> Result:
         """Run a call that pyarrow cannot cancel on a thread of its own, so that it can be abandoned.
 
-        With `interruption`, an exception such as KeyboardInterrupt sets it and is raised once the call has
-        ended, so that the call cannot take effect after the caller's next one.
+        The first exception such as KeyboardInterrupt is recorded in `mutation`, and the wait continues.
         """
         if sys.is_finalizing():
             return call()
@@ -104,12 +102,10 @@ class Watchdog:
             try:
                 thread.start()
                 future.exception()
-            except BaseException:
-                if interruption is not None:
-                    interruption.set()
-                    if thread.is_alive():
-                        future.exception()
-                raise
+            except BaseException as error:
+                if mutation is None or not (thread.is_alive() or future.done()):
+                    raise
+                mutation.record_interrupt(error)
             return future.result()
 
 

@@ -6,8 +6,6 @@ import json
 import os
 import threading
 import uuid
-from concurrent.futures import CancelledError
-from contextlib import suppress
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -25,6 +23,7 @@ from foldlake.conversion import (
 )
 from foldlake.errors import FoldlakeError, InvalidArgumentError, SequenceError
 from foldlake.gateways import encode_request
+from foldlake.mutation import Mutation
 from foldlake.positions import SnapshotId
 from foldlake.reference import TableReference
 from foldlake.schema import SchemaVersion
@@ -48,6 +47,14 @@ class WriterDescription:
     source_position: str | None
 
 
+@dataclass(frozen=True)
+class _InterruptedCommit:
+    """A commit that is or can be published, although its caller got no result."""
+
+    sequence: int
+    source_position: str | None
+
+
 class Writer:
     """Commits in order, each commit once. Thread-safe.
 
@@ -55,6 +62,10 @@ class Writer:
 
     After an error the sequence is unchanged. After `CommitUnknownError`, repeat the same rows to learn the
     outcome; other rows get `SequenceError` if the first ones were published.
+
+    After an exception such as KeyboardInterrupt, `next_sequence` and `source_position` have advanced if the
+    commit was published. They are unchanged if its outcome is unknown, and the next commit then gets
+    `SequenceError` if it was published, unless it repeats its rows and its source position.
 
     A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
     caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
@@ -78,6 +89,7 @@ class Writer:
         self.schema_version = schema_version
         self._table = table
         self._lock = threading.Lock()
+        self._interrupted_commit: _InterruptedCommit | None = None
 
     def upsert_rows(self, rows: Rows, *, source_position: str | None = None) -> CommitResult:
         """Commit whole rows atomically. Rows whose optional column `_op` is `D` are deletes."""
@@ -111,24 +123,64 @@ class Writer:
                 )
             self._renew_writer_id()
         with self._lock:
+            if result := self._repeat_interrupted_commit(rows, source_position):
+                return result
             try:
-                result = self._send_commit(rows, source_position)
+                return self._commit_next_sequence(rows, source_position)
             except SequenceError as error:
                 if not self._is_anonymous or error.code != "SEQUENCE_GAP":
                     raise
                 # The table has forgotten the writer id after `writer_retention`.
                 self._renew_writer_id()
-                result = self._send_commit(rows, source_position)
-            self.next_sequence += 1
-            self.source_position = source_position
+                return self._commit_next_sequence(rows, source_position)
+
+    def _repeat_interrupted_commit(self, rows: pa.Table, source_position: str | None) -> CommitResult | None:
+        """Return the result of a published, interrupted commit that has these rows and this position."""
+        sequence = self.next_sequence - 1
+        if source_position is None or self._interrupted_commit != _InterruptedCommit(
+            sequence, source_position
+        ):
+            return None
+        try:
+            result = self._send_commit(rows, source_position, sequence, Mutation())
+        except SequenceError:
+            return None
+        self._interrupted_commit = None
+        return result
+
+    def _commit_next_sequence(self, rows: pa.Table, source_position: str | None) -> CommitResult:
+        sequence = self.next_sequence
+        mutation = Mutation()
+        follows_unknown_commit = self._interrupted_commit == _InterruptedCommit(sequence, None)
+        try:
+            result = self._send_commit(rows, source_position, sequence, mutation)
+            if follows_unknown_commit and result.is_duplicate and mutation.sent_count == 1:
+                # Without a source position, a repetition cannot be told from a new commit of equal rows.
+                error = SequenceError(
+                    f"writer_id={self.writer_id} sequence={sequence} was published by an interrupted commit"
+                    f" of equal rows in snapshot_id={int(result.snapshot_id)}; open the writer again"
+                )
+                error.code = "SEQUENCE_REUSED"
+                raise error
+            self.next_sequence, self.source_position = sequence + 1, source_position
             return result
+        except FoldlakeError:
+            raise
+        except BaseException:
+            if mutation.is_applied:
+                self.next_sequence, self.source_position = sequence + 1, source_position
+            if mutation.sent_count > 0:
+                self._interrupted_commit = _InterruptedCommit(sequence, source_position)
+            raise
 
     def _renew_writer_id(self) -> None:
         self.writer_id = str(uuid.uuid4())
         self.next_sequence = 1
         self._process_id = os.getpid()
 
-    def _send_commit(self, rows: pa.Table, source_position: str | None) -> CommitResult:
+    def _send_commit(
+        self, rows: pa.Table, source_position: str | None, sequence: int, mutation: Mutation
+    ) -> CommitResult:
         batches = split_batches(rows)
         marker = encode_request({"commit": True, "source_position": source_position})
         # An abandoned attempt can outlive this call, so it must not read the writer's fields.
@@ -137,26 +189,17 @@ class Writer:
             writer_id=self.writer_id,
             writer_epoch=self._writer_epoch,
             ordered=True,
-            sequence=self.next_sequence,
+            sequence=sequence,
             schema_snapshot_id=self.schema_version.snapshot_id,
         )
-
-        interruption = threading.Event()
-        has_sent_marker = threading.Event()
-
-        def check_call() -> None:
-            """End an attempt, which has a thread of its own, after an exception such as KeyboardInterrupt."""
-            if interruption.is_set():
-                raise CancelledError
 
         def run_attempt(connection: flight.FlightClient) -> CommitResult:
             writer, replies = connection.do_put(flight.FlightDescriptor.for_command(command), rows.schema)
             with writer:
                 for batch in batches:
-                    check_call()
+                    mutation.check_interrupt()
                     writer.write_batch(batch)
-                check_call()
-                has_sent_marker.set()
+                mutation.record_sending()
                 writer.write_metadata(pa.py_buffer(marker))
                 writer.done_writing()
                 reply = replies.read()
@@ -164,12 +207,4 @@ class Writer:
             snapshot_id = SnapshotId(fields["snapshot_id"], self._table.table_id)
             return CommitResult(snapshot_id, fields["commit_index"], fields["duplicate"])
 
-        try:
-            return self._table.pool.run_request(run_attempt, has_effect=True, interruption=interruption)
-        except BaseException as error:
-            if has_sent_marker.is_set() and not isinstance(error, FoldlakeError):
-                # A paused gateway could publish the commit after the next one, unless it is a duplicate.
-                interruption.clear()
-                with suppress(FoldlakeError):
-                    self._table.pool.run_request(run_attempt)
-            raise
+        return self._table.pool.run_mutation(run_attempt, mutation)
