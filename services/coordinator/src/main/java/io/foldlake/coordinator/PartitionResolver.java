@@ -3,6 +3,7 @@ package io.foldlake.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.cluster.ClusterView;
+import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.PlacementMap.Member;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,22 +41,33 @@ final class PartitionResolver {
   }
 
   /**
-   * @param reports by id, for the nodes of {@code view} that send heartbeats
+   * @param allReports by id, for the nodes of {@code view} that send heartbeats
    * @param isSaturated whether overload can explain missing answers, so that no side is newly
    *     excluded
    */
-  void applyReports(Map<String, Reachability> reports, ClusterView view, boolean isSaturated) {
+  void applyReports(Map<String, Reachability> allReports, ClusterView view, boolean isSaturated) {
     if (excludedNodeIds.isEmpty()
-        && !hasUnreachableNode(reports, reports.keySet(), reports.keySet())) {
+        && !hasUnreachableNode(allReports, allReports.keySet(), allReports.keySet())) {
       return;
     }
+    // A dedicated gateway can reach several sides without connecting them.
+    Map<String, Reachability> reports = new HashMap<>();
+    Set<String> gatewayTargetIds = new HashSet<>();
+    allReports.forEach((nodeId, report) -> {
+      if (PeerMonitor.isDedicatedGateway(requireNonNull(view.nodes().get(nodeId)))) {
+        gatewayTargetIds.addAll(report.reachableNodeIds());
+      } else {
+        reports.put(nodeId, report);
+      }
+    });
     NodeRole peerRole = PeerMonitor.getPeerRole(view);
     List<Set<String>> components = findConnectedComponents(reports);
     // The files of a committer's latest commits can be on its own side only.
     Set<String> chosenIds =
         components.stream()
-            .filter(
-                ids -> countNodes(view, ids, peerRole) >= MIN_PEER_COUNT && canCommit(view, ids))
+            .filter(ids ->
+                countNodes(view, ids, peerRole) >= MIN_PEER_COUNT
+                    && canCommit(view, ids, gatewayTargetIds))
             .max(
                 Comparator.<Set<String>>comparingLong(ids -> countNodes(view, ids, peerRole))
                     .thenComparing(ids -> !excludedNodeIds.containsAll(ids))
@@ -77,13 +89,16 @@ final class PartitionResolver {
 
   /**
    * Returns whether {@code nodeIds} have every data role of the cluster, and can acknowledge a put.
+   * {@code gatewayTargetIds} are the nodes that a dedicated gateway reaches.
    */
-  private static boolean canCommit(ClusterView view, Set<String> nodeIds) {
+  private static boolean canCommit(
+      ClusterView view, Set<String> nodeIds, Set<String> gatewayTargetIds) {
     int replicaCount = view.placement().replicaCount();
     List<Member> members =
         PlacementMap.resolveFailureDomains(
             view.nodes().values().stream()
-                .filter(node -> node.roles().contains(NodeRole.STORAGE))
+                .filter(
+                    node -> node.roles().contains(NodeRole.STORAGE) && acceptsCopies(view, node))
                 .map(node -> new Member(node.nodeId(), node.failureDomain()))
                 .toList(),
             replicaCount);
@@ -94,10 +109,21 @@ final class PartitionResolver {
             .distinct()
             .count();
     return (members.isEmpty() || domainCount > replicaCount / 2)
-        && Stream.of(NodeRole.WORKER, NodeRole.GATEWAY)
-            .allMatch(role ->
-                countNodes(view, nodeIds, role) > 0
-                    || countNodes(view, view.nodes().keySet(), role) == 0);
+        && hasRole(view, nodeIds, NodeRole.WORKER)
+        && (hasRole(view, nodeIds, NodeRole.GATEWAY)
+            || !Collections.disjoint(nodeIds, gatewayTargetIds));
+  }
+
+  private static boolean acceptsCopies(ClusterView view, NodeInfo node) {
+    return !node.isDraining()
+        || view.placement().getCurrentGeneration().members().stream()
+            .anyMatch(member -> member.nodeId().equals(node.nodeId()));
+  }
+
+  /** Also true for a role that no node of the cluster has. */
+  private static boolean hasRole(ClusterView view, Set<String> nodeIds, NodeRole role) {
+    return countNodes(view, nodeIds, role) > 0
+        || countNodes(view, view.nodes().keySet(), role) == 0;
   }
 
   private static boolean hasUnreachableNode(

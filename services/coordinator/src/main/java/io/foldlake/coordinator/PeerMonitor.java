@@ -99,6 +99,12 @@ final class PeerMonitor {
         : NodeRole.WORKER;
   }
 
+  static boolean isDedicatedGateway(NodeInfo node) {
+    return node.roles().contains(NodeRole.GATEWAY)
+        && !node.roles().contains(NodeRole.WORKER)
+        && !node.roles().contains(NodeRole.STORAGE);
+  }
+
   void runRound(ClusterView view) {
     long endNanos = scheduler.getNanoTime() + ROUND_INTERVAL.toNanos();
     cutOffRoundCount = isLeaderCutFromNodes(view) ? cutOffRoundCount + 1 : 0;
@@ -109,6 +115,11 @@ final class PeerMonitor {
       reachabilityTracker.addProbes(
           probeSample(
               view, node -> node.roles().contains(peerRole) && !view.isAlive(node.nodeId())));
+    }
+    if (isDedicatedGateway(localNode)) {
+      // Shows the sides of a partition that clients can use, also the excluded ones.
+      reachabilityTracker.addProbes(
+          probeSample(view, node -> node.roles().contains(NodeRole.WORKER)));
     }
     storageFailureRoundCount = !isPeer && isCutFromStorage(view) ? storageFailureRoundCount + 1 : 0;
     var found =

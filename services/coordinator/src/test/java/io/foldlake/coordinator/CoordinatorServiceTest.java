@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the real service, client and membership over an in-memory log. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -278,6 +280,27 @@ class CoordinatorServiceTest {
     waitUntil(
         "no node is suspected",
         () -> client.getClusterStatus().view().suspectedNodeIds().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void choosesASideThatADedicatedGatewayReaches(boolean reachesBothSides) {
+    Stream.of("n0", "n1", "n2", "n3").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
+    startNode("g", NodeRole.GATEWAY);
+    for (String address : List.of("n0:1", "n1:1")) {
+      network.blockLink(address, "n2:1");
+      network.blockLink(address, "n3:1");
+      if (!reachesBothSides) {
+        network.blockLink(address, "g:1");
+      }
+    }
+    List<Set<String>> expectedIds =
+        reachesBothSides
+            ? List.of(Set.of("n0", "n1"), Set.of("n2", "n3"))
+            : List.of(Set.of("n0", "n1"));
+    waitUntil(
+        "the other side is suspected",
+        () -> expectedIds.contains(client.getClusterStatus().view().suspectedNodeIds()));
   }
 
   @Test

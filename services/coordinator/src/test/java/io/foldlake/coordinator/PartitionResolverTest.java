@@ -24,6 +24,7 @@ class PartitionResolverTest {
   private final PartitionResolver resolver = new PartitionResolver();
   private String committerNodeId = "d";
   private boolean isSaturated;
+  private String drainedNodeId = "";
   private Function<String, List<NodeRole>> getRoles = _ -> List.of(NodeRole.WORKER);
   private UnaryOperator<String> getDomain = id -> id;
 
@@ -37,7 +38,14 @@ class PartitionResolverTest {
       List<String> otherIds = allIds.stream().filter(id -> !side.contains(id)).toList();
       for (String id : sideIds) {
         nodes.put(
-            id, new NodeInfo(id, id + ":1", null, getRoles.apply(id), getDomain.apply(id), false));
+            id,
+            new NodeInfo(
+                id,
+                id + ":1",
+                null,
+                getRoles.apply(id),
+                getDomain.apply(id),
+                id.equals(drainedNodeId)));
         reports.put(id, new Reachability(sideIds, otherIds));
       }
     }
@@ -77,6 +85,13 @@ class PartitionResolverTest {
     getRoles =
         id ->
             id.equals("a") ? List.of(NodeRole.WORKER, NodeRole.GATEWAY) : List.of(NodeRole.WORKER);
+    assertThat(findExcludedNodes("ab", "cd")).containsExactly("c", "d");
+  }
+
+  @Test
+  void keepsNoSideWhoseSecondFailureDomainIsDrained() {
+    getRoles = _ -> List.of(NodeRole.STORAGE, NodeRole.WORKER);
+    drainedNodeId = "c";
     assertThat(findExcludedNodes("ab", "cd")).containsExactly("c", "d");
   }
 

@@ -32,6 +32,7 @@ final class SimulatedNetwork {
   private final EventLoop loop;
   private final Map<String, Endpoint> endpoints = new HashMap<>();
   private final Set<List<String>> blockedLinks = new HashSet<>();
+  private final Set<List<String>> blockedDataLinks = new HashSet<>();
   private double faultProbability;
   private long addedDelayNanos;
   private final Map<String, Traffic> trafficByMethod = new HashMap<>();
@@ -69,6 +70,11 @@ final class SimulatedNetwork {
     blockedLinks.add(List.of(from, to));
   }
 
+  /** Loses all requests but those to a coordinator, as if that were on a machine of its own. */
+  void blockDataLink(String from, String to) {
+    blockedDataLinks.add(List.of(from, to));
+  }
+
   boolean isConnected(String first, String second) {
     return !blockedLinks.contains(List.of(first, second))
         && !blockedLinks.contains(List.of(second, first));
@@ -76,6 +82,7 @@ final class SimulatedNetwork {
 
   void healLinks() {
     blockedLinks.clear();
+    blockedDataLinks.clear();
   }
 
   /**
@@ -175,7 +182,8 @@ final class SimulatedNetwork {
       if (target.equals(address)) {
         invokeHandler(
             method, request, (response, failure) -> completeCall(result, response, failure));
-      } else {
+      } else if (method.name().startsWith("coordinator.")
+          || !blockedDataLinks.contains(List.of(address, target))) {
         byte[] message = encodeMessage(method, request);
         getTraffic(method.name()).requestCount++;
         for (int copy = method.equals(duplicatedMethod) ? 2 : 1; copy > 0; copy--) {
