@@ -19,14 +19,23 @@ Against flapping, a late answer counts, a chosen side needs two nodes and wins l
 
 A second test found that the leader could keep a side that was one failure domain, or had no gateway, which stopped every table. A side must now be able to commit.
 
-## Still open
+## Dedicated gateways and drained nodes
 
-Dedicated gateways probe no node, so they belong to no side, and none is chosen. A guess could exclude the only side that they reach.
+Dedicated gateways probed no node, so they belonged to no side, and none was chosen. They now probe four workers. They are no vertices of the graph, since a
+gateway that reaches both sides does not connect them. A side also counted the failure domain of a drained node, which takes no copy.
 
-A side can publish a commit with two copies before it is excluded. The chosen side then cannot read the manifest, and the table stops until the
-partition ends. With six tables and committers on both sides, that stopped two tables in one of three runs. No fix was attempted. `ReplicatedPut`
-would have to wait for a third copy, or for the leader's choice, while a live node answers no probe.
+## Commits on the excluded side
+
+A side could publish a commit with two copies before it was excluded. The chosen side could not read the manifest, so the table stopped until the partition ended.
+A put that settles for a majority now first probes the nodes without a copy, if they could form a side. While they are live and silent, it waits for the
+leader's choice, which deposes a committer of the excluded side.
+
+Waiting for a third copy would stop commits while two of four disks are stalled or full, so the probe involves no disk. The wait ends 5 s after a silence
+began, since the leader need not choose: a worker that reaches two of four storage nodes is not suspected. With three storage nodes, no put waits.
+With more, commits pause until the suspicion when all but two fail together.
+
+With six or more storage nodes, all three copies of a file can be on the excluded side. Its reads then get `DATA_UNAVAILABLE`, as G17 allows.
 
 ## Test
 
-`CoordinatorServiceTest.suspectsOneSideOfAnEvenPartition` and `PartitionResolverTest`.
+`CoordinatorServiceTest.suspectsOneSideOfAnEvenPartition` and `choosesASideThatADedicatedGatewayReaches`, `PartitionResolverTest` and `EvenPartitionScenarioTest`.

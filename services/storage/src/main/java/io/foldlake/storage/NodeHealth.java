@@ -25,6 +25,10 @@ final class NodeHealth {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final long MAX_HEALTHY_PROBE_NANOS = Duration.ofMillis(200).toNanos();
   private static final long READ_PENALTY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Longer than the coordinator takes to choose a side of a partition. */
+  private static final long PARTITION_CHOICE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final long MAX_DETACHED_BYTES = 64L << 20;
 
   /** The conditions of a node, in order of preference for a put. */
@@ -41,6 +45,9 @@ final class NodeHealth {
     volatile boolean isSlow;
     volatile boolean isBelowReserve;
     volatile OptionalLong lateReadNanos = OptionalLong.empty();
+
+    /** When the probe of {@link #probeLink} was sent, until the node answers. */
+    volatile OptionalLong silentSinceNanos = OptionalLong.empty();
   }
 
   private final Scheduler scheduler;
@@ -108,7 +115,28 @@ final class NodeHealth {
     NodeState state = states.get(nodeId);
     if (state != null) {
       state.isSlow = false;
+      state.silentSinceNanos = OptionalLong.empty();
     }
+  }
+
+  /** Sends a probe that involves no disk, unless an earlier one is unanswered. */
+  void probeLink(String nodeId) {
+    NodeState state = getState(nodeId);
+    if (state.silentSinceNanos.isEmpty()) {
+      state.silentSinceNanos = OptionalLong.of(scheduler.getNanoTime());
+      var _ =
+          cluster
+              .callNode(nodeId, StorageProtocol.PROBE, new ProbeRequest(false), PROBE_TIMEOUT)
+              .thenRun(() -> state.silentSinceNanos = OptionalLong.empty());
+    }
+  }
+
+  /** Returns whether the node is live but silent, and the coordinator can still choose its side. */
+  boolean canBePartitioned(String nodeId) {
+    OptionalLong sinceNanos = getState(nodeId).silentSinceNanos;
+    return cluster.isAlive(nodeId)
+        && sinceNanos.isPresent()
+        && scheduler.getNanoTime() - sinceNanos.getAsLong() < PARTITION_CHOICE_NANOS;
   }
 
   void recordBelowReserve(String nodeId) {
@@ -145,6 +173,7 @@ final class NodeHealth {
             Futures.join(
                 cluster.callNode(
                     nodeId, StorageProtocol.PROBE, new ProbeRequest(testsWrite), PROBE_TIMEOUT));
+        state.silentSinceNanos = OptionalLong.empty();
         state.isBelowReserve = response.isBelowReserve();
         if (testsWrite
             && scheduler.getNanoTime() - startNanos

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One put under one generation of the placement map, run by one task.
@@ -126,6 +128,7 @@ final class ReplicatedPut {
         }
       }
       if (copyCount >= quorumCount && collectDomains(true).size() == copyCount) {
+        awaitPartitionChoice();
         break;
       }
       if (pendingUploads.isEmpty()) {
@@ -146,6 +149,34 @@ final class ReplicatedPut {
       durableMembers.forEach(member -> cluster.requestRepair(member.nodeId(), object.getName()));
     }
     return true;
+  }
+
+  /**
+   * Waits while the nodes without a copy can be the side of a partition that continues. That side
+   * could not read this object, so a committer must be deposed before it publishes it.
+   */
+  private void awaitPartitionChoice() {
+    Set<String> durableDomains = collectDomains(false);
+    List<Member> others =
+        Stream.concat(group.replicas().stream(), group.spares().stream())
+            .filter(member -> !durableDomains.contains(member.failureDomain()))
+            .toList();
+    if (hasQuorum(others, cluster::isAlive)) {
+      others.forEach(member -> health.probeLink(member.nodeId()));
+      var backoff = new Backoff(scheduler, CHUNK_TIMEOUT);
+      while (hasQuorum(others, health::canBePartitioned) && backoff.hasTimeLeft()) {
+        scheduler.sleep(backoff.takeDelay());
+      }
+    }
+  }
+
+  private boolean hasQuorum(List<Member> members, Predicate<String> isCounted) {
+    return members.stream()
+            .filter(member -> isCounted.test(member.nodeId()))
+            .map(Member::failureDomain)
+            .distinct()
+            .count()
+        >= quorumCount;
   }
 
   private void collectResults() {

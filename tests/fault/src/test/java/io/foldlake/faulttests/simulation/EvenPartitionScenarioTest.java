@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four data nodes are split two and two, while all reach the coordinators. */
 class EvenPartitionScenarioTest {
@@ -24,7 +23,6 @@ class EvenPartitionScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-even-partition.md")
   void servesATableWhoseLastCommitWasOnTheExcludedSide() {
     assertThat(findStoppedTables(true)).isEmpty();
   }
