@@ -16,7 +16,7 @@ repeated key change reads a later row of its old key.
 
 ## Fix
 
-Each commit of PostgreSQL's events stores the position of its last one. Once a key change has moved a value, no event up to that position is applied again.
+Each commit of PostgreSQL's events stores the position of its last one. Once a key change has moved a value, no event up to that key change is applied again.
 
 Skipping alone would drop changes silently after a restore, or if events come from several Kafka partitions. So tables without such a key change
 still apply every event, and skipped events are compared with the table. When the input reaches the position, their net effect must equal the stored
@@ -34,8 +34,8 @@ A batch's last delete gets a snapshot of its own, and the next import reads the 
 
 Commits of PostgreSQL's events are not pipelined, and a batch that ends with a delete takes two. We did not measure that. A skipped event costs a lookup.
 
-Skipped events are counted on standard error, but a difference goes unreported if the input ends before the position, if more than 500,000 other keys
-differ at that moment, or if a restore has undone only a swap of rows that differ in nothing but TOAST values. An input that ends early cannot be told from an interrupted replay.
+Skipped events are counted on standard error, but a difference goes unreported if more than 500,000 other keys
+differ at that moment, or if a restore has undone only a swap of rows that differ in nothing but TOAST values. For an input that ends early, see [late events](bug-debezium-late-input.md).
 
 d310476 stored no position. A replay of its key changes stops if the two keys have different values.
 

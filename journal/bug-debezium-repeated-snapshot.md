@@ -5,6 +5,3 @@ The reads were applied again, the transaction was skipped, and the import then s
 
 **Cause.** The snapshot's LSN is above the transaction's, although it precedes it. **Fix.** An applied row of a full snapshot resets the position, so every event
 after it is applied. No cost. **Test:** `DebeziumReplayTest.appliesTheTransactionAfterARepeatedSnapshot`.
-
-**Open.** An input that ends inside a redelivery exits with 1. Not checking an unfinished replay fixed that, but then a late event at the end of an input was dropped
-silently (`refusesToSkipAnEventThatArrivesLate`), so it was undone. Expected failure: `acceptsAnInputThatEndsInsideARedelivery`.

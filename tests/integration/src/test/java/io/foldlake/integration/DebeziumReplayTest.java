@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -212,8 +213,10 @@ class DebeziumReplayTest extends RunningClusterTest {
       try {
         importEvents(table, source.events.subList(start, end));
       } catch (FoldlakeException e) {
-        // The input ends before the event that replaces an unavailable value.
-        assertThat(e).hasMessageFindingMatch("an unchanged TOAST value|--null-arrays");
+        // The input ends before the event that replaces an unavailable or a skipped value.
+        assertThat(e)
+            .hasMessageFindingMatch(
+                "an unchanged TOAST value|--null-arrays" + (seed % 2 == 1 ? "|ends inside" : ""));
       }
       importEvents(
           table, source.listEventsFrom(random.nextBoolean() ? end : random.nextInt(end + 1)));
@@ -273,16 +276,72 @@ class DebeziumReplayTest extends RunningClusterTest {
     Table table = createTable("late");
     Source source = createSwappedRows();
     source.insertRow(3);
-    source.insertRow(4);
+    source.changeKey(1, 4);
     source.events.add(source.events.remove(8));
     assertThatThrownBy(() -> importEvents(table, source.events))
-        .hasMessageContainingAll("line=10", "--reapply-events");
+        .hasMessageContainingAll("line=11", "--reapply-events");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Debezium: an input that ends before the position looks like an interrupted replay",
-      withExceptions = AssertionError.class)
+  void appliesALateEventAfterAKeyChange() throws IOException {
+    Table table = createTable("late_event");
+    Source source = createSwappedRows();
+    source.insertRow(3);
+    source.insertRow(4);
+    source.events.add(source.events.remove(8));
+    importEvents(table, source.events);
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesToSkipALateInputBeforeAKeyChange() throws IOException {
+    Table table = createTable("late_before_key_change");
+    Source source = createSwappedRows();
+    source.insertRow(3);
+    String lateEvent = source.events.removeLast();
+    source.changeKey(1, 4);
+    importEvents(table, source.events);
+    for (List<String> input : List.of(List.of(lateEvent), List.of(lateEvent, lateEvent))) {
+      assertThatThrownBy(() -> importEvents(table, input))
+          .hasMessageContainingAll("column=id differs", "--reapply-events");
+    }
+    String file = writeEvents(List.of(lateEvent)).toString();
+    cluster.runCommand(
+        "import", table.getName(), file, "--format=debezium-json", "--reapply-events");
+    assertRows(table, source);
+  }
+
+  @Test
+  void refusesToSkipALateTruncate() throws IOException {
+    Table table = createTable("late_truncate");
+    Source source = createSwappedRows();
+    source.truncateTable();
+    String lateEvent = source.events.removeLast();
+    source.insertRow(3);
+    source.changeKey(3, 4);
+    importEvents(table, source.events);
+    assertThatThrownBy(() -> importEvents(table, List.of(lateEvent)))
+        .hasMessageContainingAll("line=1 has a truncate", "--reapply-events");
+  }
+
+  /** The redelivery starts in the same input, or in the previous one. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 8", "0, 10", "10, 0", "10, 8", "10, 9", "10, 10"})
+  void completesAKeyChangeThatARedeliverySplits(int inputStart, int redeliveryStart)
+      throws IOException {
+    Table table = createTable("split" + inputStart + "_" + redeliveryStart);
+    Source source = createSwappedRows();
+    source.insertRow(3);
+    source.insertRow(4);
+    source.changeKey(1, 5);
+    importEvents(table, source.events.subList(0, inputStart));
+    List<String> input = new ArrayList<>(source.events.subList(inputStart, 11));
+    input.addAll(source.listEventsFrom(redeliveryStart));
+    importEvents(table, input);
+    assertRows(table, source);
+  }
+
+  @Test
   void appliesALateInputAfterAKeyChange() throws IOException {
     Table table = createTable("late_input");
     Source source = createSwappedRows();
@@ -353,15 +412,32 @@ class DebeziumReplayTest extends RunningClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Debezium: a partial redelivery looks like a late event",
-      withExceptions = FoldlakeException.class)
   void acceptsAnInputThatEndsInsideARedelivery() throws IOException {
     Table table = createTable("partly_redelivered");
     Source source = createSwappedRows();
-    importEvents(
-        table, Stream.concat(source.events.stream(), source.events.stream().limit(2)).toList());
-    assertRows(table, source);
+    List<String> input =
+        Stream.concat(source.events.stream(), source.events.stream().limit(2)).toList();
+    for (int count = 0; count < 2; count++) {
+      importEvents(table, input);
+      assertRows(table, source);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void equalsTheSourceWhereverARedeliveryEnds(int seed) throws IOException {
+    Random random = new Random(seed);
+    Source source = createSwappedRows();
+    while (source.events.size() < 24) {
+      source.runRandomStatement(random, source.events.size() < 16);
+    }
+    for (int end = 1; end < source.events.size(); end++) {
+      Table table = createTable("redelivery" + seed + "_" + end);
+      List<String> input = new ArrayList<>(source.events);
+      input.addAll(source.events.subList(random.nextInt(end), end));
+      importEvents(table, input);
+      assertRows(table, source);
+    }
   }
 
   /** All such events have one time, so only their LSNs order them. */
@@ -502,16 +578,40 @@ class DebeziumReplayTest extends RunningClusterTest {
     assertImports("later_read", events, Map.of(2, "b", 3, "a"));
   }
 
-  @Test
-  void readsAPositionOfVersion1() throws IOException {
-    Table table = createTable("version1");
-    String position =
-        "{'version':1,'event':{'database':'.','previousCommitLsn':55,'lsn':60,'transactionId':60,"
-            + "'timeMillis':60},'kind':'UPDATE','maxTimeMillis':60,'hasMovedValues':true}";
+  private static void commitPosition(Table table, String position) {
     try (var writer = table.openWriter("debezium-d41d8cd9-8f00-3204-a980-0998ecf8427e")) {
       writer.commitPosition(position.replace('\'', '"'));
     }
-    assertThat(importEvents(table, createSwappedRows().events).rowCount()).isZero();
+  }
+
+  @Test
+  void readsAPositionOfVersion1() {
+    Table table = createTable("version1");
+    commitPosition(
+        table,
+        "{'version':1,'event':{'database':'.','previousCommitLsn':55,'lsn':60,'transactionId':60,"
+            + "'timeMillis':60},'kind':'UPDATE','maxTimeMillis':60,'hasMovedValues':true}");
+    assertThatThrownBy(() -> importEvents(table, createSwappedRows().events))
+        .hasMessageContaining("differs from the table");
+    assertRows(table, new Source());
+  }
+
+  @Test
+  void readsAPositionOfVersion2() {
+    Table table = createTable("version2");
+    commitPosition(
+        table,
+        "{'version':2,'event':{'database':'.','previousCommitLsn':55,'lsn':60,'transactionId':60,"
+            + "'timeMillis':60},'kind':'UPDATE','maxTimeMillis':60,'hasMovedValues':true,"
+            + "'hasSnapshot':false,'lastSkippedEvent':{'database':'','previousCommitLsn':5,"
+            + "'lsn':10,'transactionId':10,'timeMillis':10}}");
+    Source source = new Source();
+    source.insertRow(1);
+    source.insertRow(2);
+    assertThatThrownBy(() -> importEvents(table, source.events))
+        .hasMessageContaining("line=1 column=id differs from the table");
+    source.rows.remove(1);
+    assertRows(table, source);
   }
 
   @Test

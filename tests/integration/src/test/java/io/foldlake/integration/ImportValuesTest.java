@@ -294,7 +294,9 @@ class ImportValuesTest extends RunningClusterTest {
     createTable("resumed", ArrowType.Utf8.INSTANCE);
     String insert = buildOrderedEvent('c', 1, 1, "a");
     importLines("resumed", ALL_EVENTS, insert, buildKeyChange(2, 1, 2));
-    importLines("resumed", ALL_EVENTS, insert);
+    // The table cannot tell this input from a late insert.
+    assertThatThrownBy(() -> importLines("resumed", ALL_EVENTS, insert))
+        .hasMessageContaining("if the input ends inside a replay, continue with its next event");
     importLines("resumed", ALL_EVENTS, buildKeyChange(2, 1, 2));
     assertThat(readColumn("resumed", "id")).containsExactly("2");
     assertThat(readColumn("resumed", "value")).containsExactly("a");

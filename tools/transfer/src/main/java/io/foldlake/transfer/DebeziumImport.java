@@ -8,6 +8,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.DebeziumOptions.NullArrayAction;
 import io.foldlake.transfer.ImportPosition.Kind;
 import io.foldlake.transfer.ImportPosition.Order;
+import io.foldlake.transfer.SeenEvents.EventId;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.BufferAllocator;
@@ -28,9 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies Debezium's change events to a table in order, one batch of events a commit. Once a key
- * change has moved unavailable values, events up to the table's position are skipped and compared
- * with the table. Before that they are applied again, so they need to be in order only for each
- * key.
+ * change has moved unavailable values, events up to it are skipped and compared with the table.
+ * Other repeated events are applied again, so they need to be in order only for each key.
  */
 final class DebeziumImport implements UnavailableValues.RowLookup {
   private static final int MAX_QUOTED_LENGTH = 60;
@@ -62,8 +63,10 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   /** Events of unknown order, which take that of the next event. */
   private final List<DebeziumEvent> deferredEvents = new ArrayList<>();
 
-  /** Whether an event of unknown order was skipped, and no event has proven it repeated. */
-  private boolean hasUnprovenRepetition;
+  private final SeenEvents seenEvents = new SeenEvents();
+
+  /** Whether the last event had occurred earlier in the input. */
+  private boolean isRedelivering;
 
   /** The last event other than a read, since reads can separate the halves of a key change. */
   private @Nullable DebeziumEvent previousEvent;
@@ -73,8 +76,8 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   /** Whether an event was repeated since the last one after the table's position. */
   private boolean isReplaying;
 
-  /** Whether the input has had an event at or after the table's position. */
-  private boolean hasReachedPosition;
+  /** Whether this replay has applied an event, so that the table needs the following ones too. */
+  private boolean hasReappliedEvent;
 
   DebeziumImport(
       Table table,
@@ -132,7 +135,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     }
     applyDeferredEvents(Order.UNKNOWN);
     compareSkippedChanges();
-    unconfirmedValues.checkValues(hasReachedPosition || hasUnprovenRepetition);
+    unconfirmedValues.checkValues();
   }
 
   /** Returns null for an invalid row, which is decoded again in order, when more is evident. */
@@ -191,16 +194,41 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     if (event.operation() != 'r') {
       previousEvent = event;
     }
-    // A last delete is applied again, since a repeated read at its LSN can have inserted the row.
+    EventId eventId = position == null ? null : createEventId(event, position, decoded);
+    boolean followsRedelivery = isRedelivering;
+    isRedelivering = eventId != null && seenEvents.containsEvent(eventId);
     if (isRepeated
         && last != null
         && last.hasMovedValues()
+        && isRedelivering
+        && !followsRedelivery) {
+      confirmSeenEvents(event.lineNumber());
+    }
+    // A last delete is applied again, since a repeated read at its LSN can have inserted the row.
+    if (isRepeated
+        && last != null
+        && position != null
+        && eventId != null
+        && last.hasMovedValues()
         && (order != Order.EQUAL || last.kind() != Kind.DELETE)) {
-      hasUnprovenRepetition = order == Order.UNKNOWN;
-      skipEvent(decoded);
-      return;
+      boolean isConfirmed = seenEvents.isConfirmed(eventId);
+      boolean canReapply =
+          order != Order.UNKNOWN && event.operation() != 'r' && last.isAfterSkippedEvents(position);
+      if (!canReapply || (isConfirmed && !hasReappliedEvent)) {
+        seenEvents.addSkippedEvent(eventId, event.lineNumber());
+        skipEvent(event, decoded, isConfirmed);
+        return;
+      }
     }
     compareSkippedChanges();
+    if (eventId != null) {
+      seenEvents.addAppliedEvent(eventId);
+    }
+    hasReappliedEvent |= isRepeated;
+    if (isRepeated && !changes.isEmpty() && !changes.getLast().isRepeated()) {
+      // A last delete needs a snapshot of its own, and a lookup of its row.
+      commitChanges();
+    }
     if (event.isFirstSnapshotRead()) {
       commitChanges();
       unavailableValues.clearReadKeys();
@@ -235,6 +263,24 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     }
   }
 
+  private EventId createEventId(
+      DebeziumEvent event, EventPosition position, List<DebeziumChange> decoded) {
+    return new EventId(
+        position.lsn(),
+        position.timeMillis(),
+        event.operation(),
+        decoded.isEmpty() ? new UUID(0, 0) : unconfirmedValues.hashKey(decoded.getLast()),
+        event.after().hashCode());
+  }
+
+  private void confirmSeenEvents(long lineNumber) {
+    commitChanges();
+    compareSkippedChanges();
+    if (unconfirmedValues.isEmpty()) {
+      seenEvents.confirmEventsBefore(lineNumber);
+    }
+  }
+
   private PositionRegistry openPositionRegistry(DebeziumEvent event) {
     if (positionRegistry == null) {
       Set<String> names = new TreeSet<>(debezium.sourceTables());
@@ -250,29 +296,35 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     // A read after the position can be a part of the replay.
     boolean isStreamed = event.operation() != 'r';
     boolean isLater = isStreamed && order == Order.LATER;
-    hasReachedPosition |=
-        isLater
-            || (isStreamed
-                && order == Order.EQUAL
-                && (event.operation() != 'd' || last.kind() == Kind.DELETE));
+    if (order == Order.EQUAL) {
+      unconfirmedValues.confirmTruncate();
+    }
     if (isLater && isReplaying) {
       commitChanges();
       compareSkippedChanges();
-      unconfirmedValues.checkValues(true);
+      unconfirmedValues.checkValues();
       isReplaying = false;
+      hasReappliedEvent = false;
     }
     boolean isRepeated = last.includesEvent(order, event.operation());
     isReplaying |= isRepeated;
     return isRepeated;
   }
 
-  private void skipEvent(List<DebeziumChange> decoded) {
+  private void skipEvent(DebeziumEvent event, List<DebeziumChange> decoded, boolean isConfirmed) {
     commitChanges();
     commits.countSkippedEvent();
-    decoded.forEach(change -> skippedChanges.add(change.markRepeated()));
     if (decoded.isEmpty()) {
       skippedChanges.clear();
       unconfirmedValues.removeAllValues();
+      if (!isConfirmed) {
+        unconfirmedValues.addTruncate(event.lineNumber());
+      }
+    } else if (isConfirmed) {
+      compareSkippedChanges();
+      decoded.forEach(unconfirmedValues::removeReplacedValues);
+    } else {
+      decoded.forEach(change -> skippedChanges.add(change.markRepeated()));
     }
   }
 

@@ -42,6 +42,11 @@ record EventPosition(
         : (previousCommitLsn != null && previousCommitLsn.equals(other.previousCommitLsn));
   }
 
+  /** Returns this position without {@code database}, whose name can be long. */
+  EventPosition removeDatabase() {
+    return new EventPosition("", previousCommitLsn, lsn, transactionId, timeMillis);
+  }
+
   EventPosition withPreviousCommitLsn(long commitLsn) {
     return new EventPosition(database, commitLsn, lsn, transactionId, timeMillis);
   }

@@ -1,5 +1,7 @@
 package io.foldlake.transfer;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The last streamed event that a table has applied. The LSN of a snapshot does not tell which
  * streamed events precede it in the input, so it is not recorded. Its JSON is stored; see
@@ -11,6 +13,9 @@ package io.foldlake.transfer;
  *     Repeated events could destroy those, and cannot bring them back
  * @param hasSnapshot whether a snapshot was applied from its first row, which replaces the rows of
  *     imports without a position
+ * @param lastSkippedEvent the last event that a replay skips if {@code hasMovedValues}: the last
+ *     key change that moved values, or the first streamed event after the last read. Null means
+ *     {@code event}
  */
 record ImportPosition(
     int version,
@@ -18,8 +23,9 @@ record ImportPosition(
     Kind kind,
     long maxTimeMillis,
     boolean hasMovedValues,
-    boolean hasSnapshot) {
-  static final int VERSION = 1;
+    boolean hasSnapshot,
+    @Nullable EventPosition lastSkippedEvent) {
+  static final int VERSION = 2;
 
   /** Decides which events can follow at the same LSN. */
   enum Kind {
@@ -49,6 +55,10 @@ record ImportPosition(
 
   /** Returns an LSN above all events of earlier transactions, and below the commit of the last. */
   long findTransactionBound() {
+    return findTransactionBound(event);
+  }
+
+  private static long findTransactionBound(EventPosition event) {
     return event.previousCommitLsn() != null ? event.previousCommitLsn() : event.lsn();
   }
 
@@ -56,7 +66,17 @@ record ImportPosition(
     return other.timeMillis() > maxTimeMillis ? Order.LATER : findLogOrder(other);
   }
 
+  /** Returns whether the streamed event {@code other} follows every event that a replay skips. */
+  boolean isAfterSkippedEvents(EventPosition other) {
+    return lastSkippedEvent != null && findLogOrder(lastSkippedEvent, other) == Order.LATER;
+  }
+
   Order findLogOrder(EventPosition other) {
+    return findLogOrder(event, other);
+  }
+
+  private static Order findLogOrder(EventPosition event, EventPosition other) {
+    long bound = findTransactionBound(event);
     if (other.lsn() == event.lsn()) {
       return Order.EQUAL;
     }
@@ -64,12 +84,9 @@ record ImportPosition(
       return other.lsn() < event.lsn() ? Order.EARLIER : Order.LATER;
     }
     if (other.previousCommitLsn() == null) {
-      return other.lsn() < findTransactionBound() ? Order.UNKNOWN : Order.LATER;
+      return other.lsn() < bound ? Order.UNKNOWN : Order.LATER;
     }
-    return other.previousCommitLsn() < findTransactionBound()
-            && other.lsn() <= findTransactionBound()
-        ? Order.EARLIER
-        : Order.LATER;
+    return other.previousCommitLsn() < bound && other.lsn() <= bound ? Order.EARLIER : Order.LATER;
   }
 
   boolean isAt(EventPosition other) {

@@ -39,10 +39,10 @@ final class PositionRegistry {
   }
 
   private static ImportPosition parsePosition(String text) {
-    String cause = "its version is not " + ImportPosition.VERSION;
+    String cause = "its version is not 1 or " + ImportPosition.VERSION;
     try {
       ImportPosition parsed = JsonLinesSource.MAPPER.readValue(text, ImportPosition.class);
-      if (parsed.version() == ImportPosition.VERSION) {
+      if (parsed.version() == 1 || parsed.version() == ImportPosition.VERSION) {
         return parsed;
       }
     } catch (JsonProcessingException e) {
@@ -80,14 +80,18 @@ final class PositionRegistry {
     if (!last.hasDatabase(event)) {
       return null;
     }
+    EventPosition next = event.withPreviousCommitLsn(computeTransactionBound(last, event));
     position =
         new ImportPosition(
             ImportPosition.VERSION,
-            event.withPreviousCommitLsn(computeTransactionBound(last, event)),
+            next,
             kind,
             Math.max(last.maxTimeMillis(), event.timeMillis()),
             movesValues || last.hasMovedValues(),
-            last.hasSnapshot());
+            last.hasSnapshot(),
+            movesValues || last.lastSkippedEvent() == null
+                ? next.removeDatabase()
+                : last.lastSkippedEvent());
     return position;
   }
 
@@ -124,7 +128,8 @@ final class PositionRegistry {
             canSplitKeyChange || start.kind() == Kind.INSERT ? start.kind() : Kind.READ,
             Math.max(last.maxTimeMillis(), event.timeMillis()),
             last.hasMovedValues(),
-            last.hasSnapshot() || (read.isFullSnapshotRead() && hasFirstRow));
+            last.hasSnapshot() || (read.isFullSnapshotRead() && hasFirstRow),
+            null);
     // The writer's last snapshot must remain the one that has the deleted row.
     return canSplitKeyChange ? null : position;
   }
@@ -132,7 +137,7 @@ final class PositionRegistry {
   /** Returns the position before every streamed event of the database of {@code event}. */
   private static ImportPosition createInitialPosition(EventPosition event) {
     EventPosition start = new EventPosition(event.database(), null, 0, 0, 0);
-    return new ImportPosition(ImportPosition.VERSION, start, Kind.INSERT, 0, false, false);
+    return new ImportPosition(ImportPosition.VERSION, start, Kind.INSERT, 0, false, false, null);
   }
 
   /**

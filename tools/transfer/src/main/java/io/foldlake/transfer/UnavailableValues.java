@@ -37,7 +37,10 @@ final class UnavailableValues {
   /** The row that the last change other than a read deleted. A key change inserts it again. */
   private @Nullable String @Nullable [] deletedRow;
 
-  private List<@Nullable String> deletedKey = List.of();
+  /** The row and key of the last delete that was not repeated. A replay can precede its insert. */
+  private @Nullable String @Nullable [] firstDeliveryRow;
+
+  private List<@Nullable String> firstDeliveryKey = List.of();
 
   /** Reads rows as text by column index. */
   interface RowLookup {
@@ -72,7 +75,7 @@ final class UnavailableValues {
         && changes.stream().noneMatch(DebeziumChange::hasUnavailableValue)) {
       changes.forEach(unconfirmedValues::removeReplacedValues);
       changes.forEach(this::trackReadKey);
-      deletedRow = streamed.isEmpty() ? deletedRow : null;
+      streamed.forEach(change -> trackDeletedRow(change, null));
       return changes;
     }
     List<DebeziumChange> completed = new ArrayList<>();
@@ -110,14 +113,17 @@ final class UnavailableValues {
   }
 
   private void trackDeletedRow(DebeziumChange change, @Nullable String @Nullable [] oldRow) {
-    if (change.isDelete()) {
-      List<@Nullable String> key = change.getKey(keyIndexes);
-      if (oldRow != null || !change.isRepeated() || !key.equals(deletedKey)) {
-        deletedRow = oldRow;
-      }
-      deletedKey = key;
-    } else if (!change.isRead()) {
-      deletedRow = null;
+    if (change.isRead()) {
+      return;
+    }
+    deletedRow = change.isDelete() ? oldRow : null;
+    if (!change.isRepeated()) {
+      firstDeliveryRow = deletedRow;
+      firstDeliveryKey = change.isDelete() ? change.getKey(keyIndexes) : List.of();
+    } else if (change.isDelete()
+        && oldRow == null
+        && change.getKey(keyIndexes).equals(firstDeliveryKey)) {
+      deletedRow = firstDeliveryRow;
     }
   }
 

@@ -26,8 +26,9 @@ final class UnconfirmedValues {
         "is null, which Debezium also sends for an unchanged array outside its row; give the source"
             + " table REPLICA IDENTITY FULL, and repeat from that line with --null-arrays ignore or store"),
     SKIPPED_EVENT(
-        "differs from the table, although the table has later events; if it was restored or"
-            + " edited, or the events are not in the source's order, repeat them with --reapply-events");
+        "differs from the table, which has later events and a key change, so the event was skipped;"
+            + " if the input ends inside a replay, continue with its next event; if the table was"
+            + " restored or edited, or the events arrived late, repeat them with --reapply-events");
 
     private final String explanation;
 
@@ -41,6 +42,9 @@ final class UnconfirmedValues {
   private final List<String> columnNames;
   private final int[] keyIndexes;
   private final SequencedMap<UUID, Entry> entriesByKeyHash = new LinkedHashMap<>();
+
+  /** The line of a skipped truncate, which cannot be compared with the table, or 0. */
+  private long truncateLineNumber;
 
   UnconfirmedValues(List<String> columnNames, int[] keyIndexes) {
     this.columnNames = columnNames;
@@ -64,6 +68,20 @@ final class UnconfirmedValues {
     entriesByKeyHash.clear();
   }
 
+  /** Adds a skipped truncate that only {@link #confirmTruncate} confirms. */
+  void addTruncate(long lineNumber) {
+    truncateLineNumber = lineNumber;
+  }
+
+  /** Records that a replay has reached the table's position, which a late input does not. */
+  void confirmTruncate() {
+    truncateLineNumber = 0;
+  }
+
+  boolean isEmpty() {
+    return entriesByKeyHash.isEmpty() && truncateLineNumber == 0;
+  }
+
   /** Adds {@code columns} of a change. Throws INVALID_ARGUMENT at once unless it is repeated. */
   void addValues(DebeziumChange change, BitSet columns, Cause cause) {
     if (columns.isEmpty()) {
@@ -80,15 +98,17 @@ final class UnconfirmedValues {
     }
   }
 
-  /**
-   * Throws INVALID_ARGUMENT for the first value. Skipped events can be compared with the table only
-   * if {@code isReplayComplete}.
-   */
-  void checkValues(boolean isReplayComplete) {
-    for (Entry entry : entriesByKeyHash.values()) {
-      if (isReplayComplete || entry.cause() != Cause.SKIPPED_EVENT) {
-        throw createError(entry);
-      }
+  /** Throws INVALID_ARGUMENT for the first value. */
+  void checkValues() {
+    if (truncateLineNumber != 0) {
+      throw FoldlakeException.invalidArgument(
+          "line=%d has a truncate that was skipped, since the table has later events and a key"
+              + " change; if the input ends inside a replay, continue with its next event; if the"
+              + " truncate arrived late, repeat it and all later events with --reapply-events",
+          truncateLineNumber);
+    }
+    if (!entriesByKeyHash.isEmpty()) {
+      throw createError(entriesByKeyHash.firstEntry().getValue());
     }
   }
 
