@@ -32,7 +32,9 @@ import io.foldlake.table.prepare.CommitFailureException;
 import io.foldlake.table.prepare.CommitRefusedException;
 import io.foldlake.table.prepare.EarlyChunk;
 import io.foldlake.table.prepare.EarlyCommit;
+import io.foldlake.table.prepare.LastWriteEarlyChunk;
 import io.foldlake.table.prepare.MergedChunkPreparer;
+import io.foldlake.table.prepare.MergedEarlyChunk;
 import io.foldlake.table.prepare.SortedChanges;
 import io.foldlake.table.read.BucketScan;
 import io.foldlake.table.read.BucketVerifier;
@@ -210,17 +212,26 @@ public final class TableEngine {
 
   /**
    * Prepares one chunk of a single commit that has no snapshot yet, and waits for its files. {@code
-   * rows} is not empty.
+   * rows} is not empty. Throws {@link CommitRefusedException}.
    */
   public EarlyChunk prepareEarlyChunk(PrepareBase base, List<CommitRows> rows) {
     TableDefinition definition = internDefinition(base.definition());
-    return EarlyChunk.prepareChunk(
-        sliceStore, definition, base.buckets(), base.epoch(), sortChanges(definition, rows));
+    SortedChanges incoming = sortChanges(definition, rows);
+    return definition.options().merge().rule() == MergeOptions.Rule.LAST_WRITE
+        ? LastWriteEarlyChunk.prepareChunk(
+            sliceStore, definition, base.buckets(), base.epoch(), incoming)
+        : MergedEarlyChunk.prepareChunk(
+            sliceStore,
+            definition,
+            base.buckets(),
+            base.epoch(),
+            incoming,
+            rows.getFirst().writeModes().getOrDefault(0, WriteMode.DEFAULT));
   }
 
   /**
    * Like {@link #finishPrepare}, for early chunks that were advanced to {@code base}. It installs
-   * no compaction.
+   * no compaction, and under a merge rule it can add several runs per bucket.
    */
   public PrepareResult finishEarlyPrepare(PrepareBase base, List<EarlyChunk> chunks) {
     ChunkOutput output = EarlyCommit.combineChunks(chunks, positionStore, base.epoch());

@@ -237,7 +237,13 @@ final class ModelTable {
         .map(chunk ->
             engine.prepareEarlyChunk(
                 createFullBase(),
-                List.of(new CommitRows(buildChanges(chunk), new int[chunk.size()]))))
+                List.of(
+                    new CommitRows(
+                        buildChanges(chunk),
+                        new int[chunk.size()],
+                        mergeModel == null
+                            ? Map.of()
+                            : Map.of(0, chunk.getFirst().input().mode())))))
         .toList();
   }
 
@@ -265,6 +271,11 @@ final class ModelTable {
    * form "+I value".
    */
   Map<Integer, List<String>> publishAttempt(Attempt attempt) {
+    return publishAttempt(attempt, false);
+  }
+
+  /** An early commit under a merge rule {@code canAddSeveralRuns}, up to max_sorted_runs. */
+  Map<Integer, List<String>> publishAttempt(Attempt attempt, boolean canAddSeveralRuns) {
     assertThat(attempt.snapshotId()).isEqualTo(history.size());
     Map<Integer, Long> values = new HashMap<>(getHead().values());
     Map<Integer, List<String>> expectedChanges = new TreeMap<>();
@@ -303,7 +314,9 @@ final class ModelTable {
     List<ObjectRef> addedFiles = new ArrayList<>();
     for (BucketState state : attempt.result().buckets()) {
       BucketState base = buckets.set(state.bucket(), state);
-      assertThat(state.runs().size()).isLessThanOrEqualTo(base.runs().size() + 1);
+      assertThat(state.runs().size())
+          .isLessThanOrEqualTo(
+              canAddSeveralRuns ? definition.options().maxSortedRuns() : base.runs().size() + 1);
       assertThat(state.version()).isNotIn(0L, base.version());
       assertThat(BucketDelta.computeDelta(base, state).applyTo(base)).isEqualTo(state);
       Map<Object, ObjectRef> addedParts = listFileParts(state);

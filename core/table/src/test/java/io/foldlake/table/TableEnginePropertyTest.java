@@ -62,6 +62,19 @@ final class TableEnginePropertyTest {
         .runSteps();
   }
 
+  @ParameterizedTest
+  @MethodSource("listMergeSeeds")
+  void matchesMergeModelWithEarlyCommits(int seed) {
+    MergeModel.Variant[] variants = MergeModel.Variant.values();
+    RandomHistory history =
+        new RandomHistory(
+            seed,
+            false,
+            new MergeModel(variants[seed % variants.length], new SplittableRandom(-seed)));
+    history.hasEarlyCommits = true;
+    history.runSteps();
+  }
+
   private static final class RandomHistory {
     private final SplittableRandom random;
     private final Scheduler scheduler;
@@ -80,9 +93,11 @@ final class TableEnginePropertyTest {
     private int nextKey;
     private int ownerIndex;
     private boolean isInTask;
+    private boolean hasEarlyCommits;
 
     RandomHistory(int seed, boolean altersColumns, MergeModel mergeModel) {
       this.altersColumns = altersColumns;
+      hasEarlyCommits = mergeModel == null;
       random = new SplittableRandom(seed);
       scheduler = new SeededScheduler(~seed);
       limits = new SizeLimits(choose(1024, 2048, 8192, 1 << 20), choose(2, 7, 64));
@@ -117,7 +132,7 @@ final class TableEnginePropertyTest {
       table.store.putListener = this::disturbPut;
       for (int step = 0; step < STEP_COUNT; step++) {
         int action = random.nextInt(100);
-        if (action < 12 && table.mergeModel == null) {
+        if (action < 12 && hasEarlyCommits) {
           ignoreInjectedFailure(this::advanceEarlyCommit);
         } else if (action < 55) {
           commitRandomWrites();
@@ -191,13 +206,17 @@ final class TableEnginePropertyTest {
                         random.nextInt(keyCount),
                         random.nextInt(100) < deletePercent ? null : nextValue++))
                 .toList();
+        if (table.mergeModel != null) {
+          earlyWrites = table.mergeModel.addInputs(earlyWrites, nextValue);
+        }
         earlyChunks = table.prepareEarlyChunks(engines[ownerIndex], earlyWrites, choose(1, 3));
       } else if (random.nextBoolean()) {
         earlyChunks = table.advanceChunks(earlyChunks);
       } else if (table.getHead().buckets().stream()
           .allMatch(bucket -> bucket.runs().size() < table.definition.options().maxSortedRuns())) {
         table.publishAttempt(
-            table.finishEarlyAttempt(engines[ownerIndex], earlyWrites, earlyChunks));
+            table.finishEarlyAttempt(engines[ownerIndex], earlyWrites, earlyChunks),
+            table.mergeModel != null);
         earlyChunks = List.of();
         table.checkVersion(engines[random.nextInt(2)], table.getHead());
       }

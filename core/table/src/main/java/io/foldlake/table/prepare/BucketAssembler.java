@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Builds the next bucket states from prepared chunks and finished compactions, and stores their new
@@ -55,7 +56,13 @@ public final class BucketAssembler {
                   .computeIfAbsent(change.bucket(), bucket -> new ArrayList<>())
                   .add(change));
     }
-    changesByBucket.forEach(this::addRun);
+    changesByBucket.forEach((bucket, changes) ->
+        changes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ChunkOutput.BucketChange::runIndex, TreeMap::new, Collectors.toList()))
+            .values()
+            .forEach(runChanges -> addRun(bucket, runChanges)));
     for (Compaction compaction : compactions) {
       if (!installCompaction(compaction)) {
         compaction.cancelMerge();
@@ -81,8 +88,7 @@ public final class BucketAssembler {
     if (base == null) {
       return false;
     }
-    BucketDraft draft =
-        drafts.containsKey(base.bucket()) ? drafts.get(base.bucket()) : createDraft(base, 0);
+    BucketDraft draft = getDraft(base);
     boolean isInstalled =
         compaction.installOutput(draft.runs(), positionStore, scheduler.generateRandomLong());
     if (isInstalled) {
@@ -109,15 +115,19 @@ public final class BucketAssembler {
             ? changes.getFirst().positions()
             : DeletedPositions.computeUnion(
                 changes.stream().map(ChunkOutput.BucketChange::positions).toList(), target -> true);
-    BucketDraft draft = createDraft(base, liveRowCountChange);
+    BucketDraft draft = getDraft(base);
     draft.runs().add(RunDraft.createRun(scheduler.generateRandomLong(), slices, positions, false));
-    drafts.put(bucket, draft);
+    drafts.put(bucket, new BucketDraft(draft.liveRowCount() + liveRowCountChange, draft.runs()));
   }
 
-  private static BucketDraft createDraft(BucketState base, long liveRowCountChange) {
+  private BucketDraft getDraft(BucketState base) {
+    BucketDraft draft = drafts.get(base.bucket());
+    if (draft != null) {
+      return draft;
+    }
     List<RunDraft> runs = new ArrayList<>(base.runs().size() + 1);
     base.runs().forEach(run -> runs.add(RunDraft.wrapPublishedRun(run)));
-    return new BucketDraft(base.liveRowCount() + liveRowCountChange, runs);
+    return new BucketDraft(base.liveRowCount(), runs);
   }
 
   private void storePositions() {

@@ -24,7 +24,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class ChangeResolver {
   /** The new row of a key that the chunk leaves as it is. */
-  private static final int UNCHANGED = -1;
+  static final int UNCHANGED = -1;
 
   private final Writes incomingWrites;
   private final SortedKeys keys;
@@ -120,6 +120,11 @@ final class ChangeResolver {
     return changes.count;
   }
 
+  /** Returns the write that supersedes the old row of a resolved key, or {@link #UNCHANGED}. */
+  int getNewRow(int key) {
+    return newRows[key];
+  }
+
   /**
    * Appends the new rows of the resolved keys {@code [fromKey, toKey)}, whose writes are {@code
    * source}, to the {@code firstIndex} selected ones; returns the total.
@@ -180,7 +185,8 @@ final class ChangeResolver {
         base.version(),
         List.copyOf(slices),
         new DeletedPositions(positions),
-        liveRowCountChange);
+        liveRowCountChange,
+        0);
   }
 
   private static final class Changes {

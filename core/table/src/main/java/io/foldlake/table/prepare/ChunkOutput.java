@@ -18,11 +18,13 @@ public record ChunkOutput(
    *
    * @param baseVersion the version of the state whose rows {@code positions} marks
    * @param positions the superseded rows and the new tombstones
+   * @param runIndex orders the runs that the snapshot adds to the bucket
    */
   public record BucketChange(
       int bucket,
       long baseVersion,
       List<Slice> slices,
       DeletedPositions positions,
-      int liveRowCountChange) {}
+      int liveRowCountChange,
+      int runIndex) {}
 }

@@ -88,11 +88,10 @@ public final class RowMerger {
    */
   public static ChangeBatch reduceRows(
       TableDefinition definition, WriteMode mode, List<ChangeBatch> batches) {
-    SortedChanges changes =
-        SortedChanges.sortChanges(
-            definition,
-            batches,
-            batches.stream().map(batch -> new int[batch.rows().rowCount()]).toList());
+    return reduceRows(definition, mode, SortedChanges.sortCommit(definition, batches));
+  }
+
+  static ChangeBatch reduceRows(TableDefinition definition, WriteMode mode, SortedChanges changes) {
     int keyCount = changes.keys().getKeyCount();
     int[] absentSources = new int[keyCount];
     Arrays.fill(absentSources, FetchedRows.ABSENT);

@@ -45,6 +45,14 @@ public record SortedChanges(ChangeBatch rows, int[] commitIndexes, SortedKeys ke
         new ChangeBatch(reorderRows(sources, rowOrder), deletes), commitIndexes, keys);
   }
 
+  /** Sorts consecutive batches of one commit, whose index is 0. */
+  static SortedChanges sortCommit(TableDefinition definition, List<ChangeBatch> batches) {
+    return sortChanges(
+        definition,
+        batches,
+        batches.stream().map(batch -> new int[batch.rows().rowCount()]).toList());
+  }
+
   private static RowBatch reorderRows(List<RowBatch> sources, int[] rowOrder) {
     if (sources.size() == 1) {
       return sources.getFirst().selectRows(rowOrder, 0, rowOrder.length);

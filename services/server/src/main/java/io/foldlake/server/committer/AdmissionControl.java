@@ -7,9 +7,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Bounds compaction debt. A snapshot adds at most one run to a bucket, and a bucket takes commits
- * only while it has fewer than {@code max_sorted_runs}, so no snapshot exceeds the bound. From
- * three quarters of it, each further run lengthens the pause between the bucket's commits.
+ * Bounds compaction debt. A snapshot adds several runs to a bucket only if they fit, and a bucket
+ * takes commits only while it has fewer than {@code max_sorted_runs}, so no snapshot exceeds the
+ * bound. From three quarters of it, each further run lengthens the pause between the bucket's
+ * commits.
  */
 final class AdmissionControl {
   private static final long PAUSE_PER_RUN_NANOS = CommitQueue.GROUP_INTERVAL_NANOS;

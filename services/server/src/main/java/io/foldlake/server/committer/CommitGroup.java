@@ -32,6 +32,7 @@ final class CommitGroup {
   private final String tableName;
   private final Snapshot base;
   private final Limits limits;
+  private final boolean areAlterationsBlocked;
   private final SortedMap<String, List<PendingCommit>> commitsByGateway = new TreeMap<>();
   private final Map<String, PendingCommit> lastCommitByWriter = new HashMap<>();
   private final Map<String, Optional<WriterCommit>> baseCommitByWriter = new HashMap<>();
@@ -71,6 +72,7 @@ final class CommitGroup {
     this.tableName = tableName;
     this.base = base;
     this.limits = limits;
+    areAlterationsBlocked = pendingCommits.stream().anyMatch(PendingCommit::blocksAlterations);
     for (PendingCommit commit : pendingCommits) {
       String writerId = commit.getDescriptor().writerId();
       if (writerId == null) {
@@ -255,6 +257,10 @@ final class CommitGroup {
 
   /** An alteration is admitted only to an empty group, and nothing follows it. */
   private boolean admitAlteration(PendingCommit commit, TableAlteration alteration) {
+    if (areAlterationsBlocked) {
+      delayCommit(commit, "earlier alterations have restarted a large commit that is in progress");
+      return false;
+    }
     if (commitCount > 0) {
       hasBacklog = true;
       return false;

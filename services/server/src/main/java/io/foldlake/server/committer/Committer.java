@@ -16,7 +16,6 @@ import io.foldlake.server.protocol.CommitterProtocol;
 import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.server.protocol.RoutingHints;
 import io.foldlake.table.manifest.SnapshotLog;
-import io.foldlake.table.metadata.MergeOptions;
 import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.prepare.CommitRefusedException;
@@ -501,10 +500,7 @@ final class Committer {
     }
     shouldDeferArrivals = false;
     refuseCommitsToFormerNames();
-    long largeCommitBytes =
-        head.getDefinition().options().merge().rule() == MergeOptions.Rule.LAST_WRITE
-            ? settings.largeCommitBytes()
-            : Long.MAX_VALUE;
+    long largeCommitBytes = settings.largeCommitBytes();
     refuseCommits(
         commit -> {
           boolean isSuspected = context.isSuspected(commit.getGatewayNodeId());
@@ -589,8 +585,10 @@ final class Committer {
       retryNanos = scheduler.getNanoTime() + RETRY_INTERVAL_NANOS;
       return;
     }
-    if (written != null && group.getNewDefinition() != null) {
+    LargeCommit current = largeCommit;
+    if (written != null && group.getNewDefinition() != null && current != null) {
       // The early chunks have the previous columns, so the large commit is prepared again.
+      current.getCommit().recordRestart();
       endLargeCommit();
     }
     if (written != null && updateHead(written, commits)) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A submitted commit. It gets exactly one outcome, from the committer's task. */
 final class PendingCommit {
   private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_RESTART_COUNT = 2;
 
   private final GatewaySession session;
   private final CommitterProtocol.CommitDescriptor descriptor;
@@ -20,6 +21,7 @@ final class PendingCommit {
   private boolean isResolved;
   private boolean isIsolated;
   private boolean canHaveManifest;
+  private int restartCount;
 
   /** The preceding commit of the stream, until this one is resolved. */
   private @Nullable PendingCommit predecessor;
@@ -73,6 +75,16 @@ final class PendingCommit {
 
   boolean isIsolated() {
     return isIsolated;
+  }
+
+  /** Records that an alteration has discarded the preparation of this large commit. */
+  void recordRestart() {
+    restartCount++;
+  }
+
+  /** Returns whether alterations must wait, since they could restart this commit for ever. */
+  boolean blocksAlterations() {
+    return !isResolved && restartCount >= MAX_RESTART_COUNT;
   }
 
   /**

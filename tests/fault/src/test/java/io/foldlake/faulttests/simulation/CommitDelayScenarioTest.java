@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bounds of the delay that other work causes to a commit. */
 class CommitDelayScenarioTest {
@@ -68,6 +67,35 @@ class CommitDelayScenarioTest {
   }
 
   @Test
+  void refusesARestoreThatDelaysAWriterTooLongUnderAMergeRule() {
+    runScenario(
+        Rule.PARTIAL_UPDATE,
+        scenario -> {
+          long targetId = scenario.commitRows(putRange(0, 40, "a".repeat(10_000)));
+          scenario.commitRows(putRange(0, 40, "b"));
+          scenario.sleepSeconds(5);
+          Scenario.HeldCall write = holdNextDataWrite(scenario);
+          var restore =
+              scenario.cluster.startTask(() ->
+                  assertFailure(
+                      ErrorCode.LIMIT_EXCEEDED,
+                      () ->
+                          scenario.queryTable(table ->
+                              TableRestore.restoreTable(table, targetId, null, "restore"))));
+          write.arrival().join();
+          var commit = scenario.cluster.startTask(() -> scenario.commitSequence(1, put(100, "c")));
+          scenario.sleepSeconds(20);
+
+          assertThat(commit).isCompleted();
+          write.release().complete(null);
+          restore.join();
+          assertThat(scenario.scanRows(null))
+              .containsEntry(0L, "b#null")
+              .containsEntry(100L, "c#null");
+        });
+  }
+
+  @Test
   void refusesARestoreWhosePreparationDelaysAWriterTooLong() {
     runScenario(
         Map.of(),
@@ -95,9 +123,6 @@ class CommitDelayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K30: only last write prepares a large commit in the background",
-      withExceptions = AssertionError.class)
   void publishesASmallCommitBesideALargeOneUnderAMergeRule() {
     List<Boolean> outcomes = new ArrayList<>();
     runScenario(
@@ -155,7 +180,7 @@ class CommitDelayScenarioTest {
     assertThat(outcomes).containsExactly(false, true);
   }
 
-  private static Scenario.HeldCall holdNextDataWrite(Scenario scenario) {
+  static Scenario.HeldCall holdNextDataWrite(Scenario scenario) {
     var held = new Scenario.HeldCall(new CompletableFuture<>(), new CompletableFuture<>());
     scenario.cluster.setInterceptor(call -> {
       if (isDataCall(call, "put") && held.arrival().complete(null)) {

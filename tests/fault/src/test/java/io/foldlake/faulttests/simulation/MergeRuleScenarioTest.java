@@ -10,6 +10,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
+import io.foldlake.server.protocol.OwnerProtocol;
 import io.foldlake.table.metadata.MergeOptions.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,125 @@ class MergeRuleScenarioTest {
           }
           scenario.commitRows(operations.toArray(Operation[]::new));
           assertThat(scenario.scanRows(null)).isEqualTo(Map.of(1L, firstRow, 2L, secondRow));
+        });
+  }
+
+  /** Starts a large commit of the keys 0 to 39, and runs {@code steps} during its first round. */
+  private static void commitAroundSteps(Scenario scenario, long number, Runnable steps) {
+    Scenario.HeldCall write = CommitDelayScenarioTest.holdNextDataWrite(scenario);
+    List<Operation> operations =
+        LongStream.range(0, 40)
+            .mapToObj(key -> put(key, key < 10 ? "large" : "x".repeat(10_000), number))
+            .toList();
+    var commit =
+        scenario.queryTable(
+            table -> scenario.simulatedTable.submitCommit(table, null, 0, operations));
+    write.arrival().join();
+    steps.run();
+    write.release().complete(null);
+    Futures.join(commit);
+  }
+
+  @Test
+  void mergesALargeCommitWithVersionsThatChangeDuringItsPreparation() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          commitAroundSteps(
+              scenario,
+              5,
+              () -> scenario.commitRows(put(1, "newer", 9), delete(2, 9), put(3, "older", 1)));
+          scenario.commitRows(put(1, "late", 8), put(2, "late", 9));
+          assertThat(scenario.scanRows(null))
+              .hasSize(39)
+              .containsEntry(1L, "newer#9")
+              .doesNotContainKey(2L)
+              .containsEntry(3L, "large#5");
+          compactTable(scenario);
+        });
+  }
+
+  @Test
+  void appliesALargeCommitAfterCompactionRemovedTheTombstoneOfItsBase() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          long targetId = scenario.commitRows(put(100, "a", 1));
+          scenario.commitRows(delete(1, 9));
+          compactTable(scenario);
+          commitAroundSteps(
+              scenario,
+              5,
+              () -> {
+                restoreTable(scenario, targetId);
+                compactTable(scenario);
+              });
+          assertThat(scenario.scanRows(null).get(1L)).isEqualTo("large#5");
+        });
+  }
+
+  @Test
+  void keepsARowThatIsWrittenWhileALargeRestoreResetsItsDeleteVersion() {
+    runScenario(
+        Rule.VERSION,
+        scenario -> {
+          commitAroundSteps(scenario, 5, () -> {});
+          long targetId = scenario.commitRows(delete(100, 3), delete(101, 3));
+          scenario.commitRows(delete(100, 8), delete(101, 8), delete(102, 8));
+          long baseId =
+              scenario.commitRows(
+                  LongStream.range(0, 40)
+                      .mapToObj(key -> put(key, "b", 6))
+                      .toArray(Operation[]::new));
+          compactTable(scenario);
+          long attemptCount = scenario.cluster.sumCounter("large_commit_attempts");
+          Scenario.HeldCall write = CommitDelayScenarioTest.holdNextDataWrite(scenario);
+          var restore =
+              scenario.cluster.startTask(() ->
+                  scenario.runTableTask(
+                      table -> TableRestore.restoreTable(table, targetId, baseId, null)));
+          write.arrival().join();
+          scenario.commitRows(put(1, "c", 9), put(100, "c", 9));
+          write.release().complete(null);
+          restore.join();
+
+          scenario.commitRows(put(101, "d", 3), put(102, "d", 1));
+          assertThat(scenario.cluster.sumCounter("large_commit_attempts"))
+              .isGreaterThan(attemptCount);
+          assertThat(scenario.scanRows(null))
+              .hasSize(42)
+              .containsEntry(1L, "large#5")
+              .containsEntry(100L, "c#9")
+              .containsEntry(102L, "d#1");
+        });
+  }
+
+  @Test
+  void refusesALargeCommitWhoseSumOverflowsOnlyOnALaterBase() {
+    runScenario(
+        Rule.AGGREGATION,
+        scenario -> {
+          assertFailure(
+              ErrorCode.INVALID_ARGUMENT,
+              () ->
+                  commitAroundSteps(
+                      scenario, 5, () -> scenario.commitRows(put(1, "a", Long.MAX_VALUE))));
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
+        });
+  }
+
+  @Test
+  void sendsMergedRoundsByAMethodThatEarlierOwnersLack() {
+    runScenario(
+        Rule.AGGREGATION,
+        scenario -> {
+          scenario.growToTwoOwners();
+          SimulatedNetwork network = scenario.cluster.getNetwork();
+
+          commitAroundSteps(scenario, 5, () -> {});
+
+          assertThat(network.getTraffic(OwnerProtocol.PREPARE_MERGED_ROUND.name()).requestCount)
+              .isPositive();
         });
   }
 

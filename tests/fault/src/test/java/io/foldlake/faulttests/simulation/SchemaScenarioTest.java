@@ -16,6 +16,7 @@ import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.table.metadata.ColumnChange;
+import io.foldlake.table.metadata.MergeOptions.Rule;
 import io.foldlake.table.metadata.TableAlteration;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
@@ -87,6 +88,33 @@ class SchemaScenarioTest {
 
           assertThat(scenario.scanRows(large.join().snapshotId())).hasSize(1000);
           assertThat(scenario.readChanges()).contains("-U 1=small");
+        });
+  }
+
+  @Test
+  void publishesLargeCommitDuringContinualAlterations() {
+    runScenario(
+        Rule.FIRST_ROW,
+        scenario -> {
+          scenario.cluster.setInterceptor(call -> {
+            if (call.getMethodName().startsWith("put")
+                && call.arguments[0].toString().endsWith(".parquet")) {
+              scenario.sleepSeconds(1);
+            }
+            return call.invokeMethod();
+          });
+          CompletableFuture<CommitResult> large =
+              scenario.queryTable(table ->
+                  scenario.simulatedTable.submitCommit(
+                      table, null, 0, List.of(putRange(0, 40, "a".repeat(10_000)))));
+
+          for (int index = 0; index < 60 && !large.isDone(); index++) {
+            alterTable(scenario, setOption("writer_retention", (100 + index) + "h"));
+            scenario.sleepSeconds(1);
+          }
+
+          assertThat(large).isCompleted();
+          assertThat(scenario.scanRows(null)).hasSize(40);
         });
   }
 
