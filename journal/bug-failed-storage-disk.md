@@ -24,10 +24,16 @@ The failed node's generation stays in the map while the node runs, because a dis
 At first only a file's first read changed threads, because a change for each would multiply the cost of cached reads. Now each read that misses the
 page cache pays it, and so does every read on a system without `RWF_NOWAIT`. A cached read of 256 bytes still takes 1.2 to 2.0 µs.
 
-**Partly open:** row files and the cache of S3 are still read on the calling thread. Row files are read in batches of asynchronous I/O and built during
-a takeover, so one guarded call does not cover them. That was not built.
+## Row files and the cache of S3
+
+Both caches stayed on the calling thread at first. A node now gives them a `TimeoutDisk`, which runs each call on a file in another task and abandons it after 1 s, or after a
+minute for the writes of a row file. While a call is late, others of its kind fail at once, so few threads block. The caller then reads the data file or S3. A row file is kept
+after a timeout, since rebuilding it takes far longer than most stalls. Deletions are queued and never dropped, because they erase expired values.
+
+**Cost**, not measured. A row file block that the operating system has not cached, and each batch of direct reads, takes a change of threads and a copy. A read of the S3 cache takes three changes.
+Spill files have no other source, so a large commit still waits for its gateway's disk.
 
 ## Test
 
 `FailedDiskTest.restoresTheCopiesOfAFailedDiskOnOtherNodes`, `firstReadOfAnObjectAvoidsAStalledLocalDisk` and `readOfAnOpenFileAvoidsAStalledLocalDisk`.
-`RowFileTest.fallsBackToTheDataFileWhileTheDiskIsStalled` is expected to fail.
+For the caches: `RowFileTest.fallsBackToTheDataFileWhileTheDiskIsStalled`, `RemoteObjectStoreTest.readsAndWritesWhileTheCacheDiskIsStalled` and `TimeoutDiskTest`.

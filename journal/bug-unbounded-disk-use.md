@@ -12,4 +12,7 @@ requested compaction rewrites every slice that has a tombstone. For the same rea
 until it is written and merged again. Counting them needs a new manifest format, which was not attempted. Those in data files of format 1 stay, since they hold a version.
 
 **Tests.** `UnboundedRetentionScenarioTest.dropsTombstonesWithoutAVersionInAFullCompaction`. `TableEnginePropertyTest` required every tombstone to stay.
-It now requires exactly the model's count of those with a version, and at most its total. The row files have no test.
+It now requires exactly the model's count of those with a version, and at most its total.
+
+**Row files are bounded.** They can fill their volume, as in that long run, but only down to its reserve. A row file also goes about a minute after its
+data file, even if nothing releases it. `RowFileTest.usesBoundedSpaceWhileDataFilesAreReplacedWithoutARelease` and `keepsTheReserveOfTheDiskWhileDataFilesAccumulate` pass without a change of the product.

@@ -16,6 +16,7 @@ import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SpannedDisk;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.TimeoutDisk;
 import io.foldlake.runtime.WorkClassCounter;
 import io.foldlake.s3.S3Files;
 import io.foldlake.s3.S3Location;
@@ -52,6 +53,9 @@ import org.slf4j.LoggerFactory;
 /** The running roles of one node. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** No request waits for the build of a row file, and a timeout discards all its work. */
+  private static final Duration ROW_FILE_WRITE_TIMEOUT = Duration.ofMinutes(1);
 
   private final NodeConfig config;
 
@@ -192,7 +196,7 @@ public final class Node implements AutoCloseable {
           new RemoteObjectStore(
               addComponent(S3Files.connectTo(location, scheduler)),
               scheduler,
-              openDisk("cache", statistics));
+              new TimeoutDisk(openDisk("cache", statistics), scheduler, TimeoutDisk.READ_TIMEOUT));
       statistics.addCounters(store::getCounters);
       return store;
     } catch (IOException e) {
@@ -216,7 +220,10 @@ public final class Node implements AutoCloseable {
             new TableServer(
                 context,
                 openDisk("spill", statistics),
-                SpannedDisk.spanRoots(openRoots("rows", statistics)),
+                new TimeoutDisk(
+                    SpannedDisk.spanRoots(openRoots("rows", statistics)),
+                    context.scheduler(),
+                    ROW_FILE_WRITE_TIMEOUT),
                 settings));
     statistics.addCounters(tableServer::getCounters);
     heapGovernorStart =

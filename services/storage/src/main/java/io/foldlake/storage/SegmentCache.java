@@ -212,11 +212,15 @@ final class SegmentCache {
 
   private void addSegment(SegmentKey key, byte[] bytes) {
     String path = Long.toString(fileNumber.incrementAndGet());
+    boolean isCreated = false;
     try (Disk.OutputFile file = disk.createFile(path)) {
+      isCreated = true;
       file.write(ByteBuffer.wrap(bytes));
     } catch (IOException e) {
       LOG.debug("Cannot cache a segment of object {}", key.name(), e);
-      deleteLocalFile(path);
+      if (isCreated) {
+        deleteLocalFile(path);
+      }
       return;
     }
     segments.put(key, new LocalSegment(path, bytes.length));

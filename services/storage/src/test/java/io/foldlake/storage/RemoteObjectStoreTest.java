@@ -3,9 +3,11 @@ package io.foldlake.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.TimeoutDisk;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -18,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -98,6 +102,45 @@ class RemoteObjectStoreTest implements RemoteFiles {
     }
     Files.delete(directory);
     assertThat(store.readObject(NAME)).isEqualTo(ByteBuffer.wrap(content));
+  }
+
+  @Test
+  void readsAndWritesWhileTheCacheDiskIsStalled() throws IOException {
+    var isStalled = new AtomicBoolean();
+    var stallEnd = new CompletableFuture<Void>();
+    Disk localDisk = new LocalDisk(directory);
+    var disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) -> {
+                  if (isStalled.get()) {
+                    stallEnd.join();
+                  }
+                  return method.invoke(localDisk, arguments);
+                });
+    store =
+        new RemoteObjectStore(
+            this, scheduler, new TimeoutDisk(disk, scheduler, TimeoutDisk.READ_TIMEOUT));
+    store.put(NAME, List.of(ByteBuffer.wrap(content)));
+    isStalled.set(true);
+
+    var objects =
+        scheduler.submit(() -> {
+          ByteBuffer first = store.readObject(NAME);
+          store.delete(List.of(NAME));
+          store.put("t/0/b", List.of(ByteBuffer.wrap(content)));
+          return List.of(first, store.readObject("t/0/b"));
+        });
+
+    try {
+      assertThat(objects)
+          .succeedsWithin(Duration.ofSeconds(30))
+          .isEqualTo(List.of(ByteBuffer.wrap(content), ByteBuffer.wrap(content)));
+    } finally {
+      stallEnd.complete(null);
+    }
   }
 
   @Test

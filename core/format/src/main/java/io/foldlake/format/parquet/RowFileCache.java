@@ -3,6 +3,7 @@ package io.foldlake.format.parquet;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.runtime.Disk;
+import io.foldlake.runtime.DiskTimeoutException;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -141,8 +142,11 @@ final class RowFileCache {
       }
     }
 
-    /** Deletes the copy after a failed read. */
+    /** Deletes the copy after a failed read, unless the disk was only slow. */
     void discardFile(RowFile failedFile, IOException failure) {
+      if (failure instanceof DiskTimeoutException) {
+        return;
+      }
       synchronized (RowFileCache.this) {
         if (failedFile.equals(file)) {
           LOG.warn(

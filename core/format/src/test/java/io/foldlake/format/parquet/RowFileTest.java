@@ -12,6 +12,8 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.TableSchema;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.runtime.TimeoutDisk;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -27,6 +29,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RowFileTest {
   private static final int ROW_COUNT = 50_000;
@@ -44,6 +46,7 @@ class RowFileTest {
   private static final int[] ROWS = {0, 77, 78, 20_000, ROW_COUNT - 1};
 
   private ManualScheduler scheduler = new ManualScheduler();
+  @AutoClose private final SystemScheduler diskScheduler = new SystemScheduler();
   private final MemoryFile stored = new MemoryFile(SHIPMENTS);
   private Path directory = Path.of("");
   private long freeBytes = 1L << 40;
@@ -59,22 +62,24 @@ class RowFileTest {
    * Returns a cache with room for the index and dictionaries of the file, but not for its pages.
    */
   private PageCache createCache() {
+    return new PageCache(1 << 20, createDisk(), scheduler);
+  }
+
+  private Disk createDisk() {
     Disk disk = new LocalDisk(directory);
-    Disk limitedDisk =
-        (Disk)
-            Proxy.newProxyInstance(
-                Disk.class.getClassLoader(),
-                new Class<?>[] {Disk.class},
-                (proxy, method, arguments) ->
-                    switch (method.getName()) {
-                      case "getFreeBytes" -> freeBytes;
-                      case "getMaxCachedFileCount" -> maxCachedFileCount;
-                      case "selectVolume" -> proxy;
-                      case "openRandomAccessFile" ->
-                          gateReads(disk.openRandomAccessFile((String) arguments[0]));
-                      default -> method.invoke(disk, arguments);
-                    });
-    return new PageCache(1 << 20, limitedDisk, scheduler);
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getFreeBytes" -> freeBytes - sumFileBytes();
+                  case "getMaxCachedFileCount" -> maxCachedFileCount;
+                  case "selectVolume" -> proxy;
+                  case "openRandomAccessFile" ->
+                      gateReads(disk.openRandomAccessFile((String) arguments[0]));
+                  default -> method.invoke(disk, arguments);
+                });
   }
 
   private Disk.InputFile gateReads(Disk.InputFile input) {
@@ -221,12 +226,10 @@ class RowFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K4: a row file is read on the calling thread",
-      withExceptions = AssertionError.class)
   void fallsBackToTheDataFileWhileTheDiskIsStalled() {
     readGate = CompletableFuture.completedFuture(null);
-    DataFile file = openCopiedFile(createCache());
+    Disk disk = new TimeoutDisk(createDisk(), diskScheduler, Duration.ofMinutes(1));
+    DataFile file = openCopiedFile(new PageCache(1 << 20, disk, scheduler));
     var expected = readRows(file);
     var gate = new CompletableFuture<Void>();
     readGate = gate;
@@ -234,6 +237,8 @@ class RowFileTest {
         CompletableFuture.supplyAsync(() -> readRows(file), Thread.ofPlatform().daemon()::start);
     try {
       assertThat(rows).succeedsWithin(Duration.ofSeconds(2)).isEqualTo(expected);
+      scheduler.advanceTime(Duration.ZERO);
+      assertThat(directory).isNotEmptyDirectory();
     } finally {
       gate.complete(null);
     }
@@ -282,6 +287,38 @@ class RowFileTest {
     scheduler.advanceTime(Duration.ZERO);
     assertThat(directory).isEmptyDirectory();
     assertThat(cache.getUsedBytes()).isZero();
+  }
+
+  private long sumFileBytes() {
+    return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
+  }
+
+  @Test
+  void usesBoundedSpaceWhileDataFilesAreReplacedWithoutARelease() {
+    PageCache cache = createCache();
+    for (int count = 0; count < 30; count++) {
+      MemoryFile source = new MemoryFile(stored.bytes);
+      readRows(source.openFile(cache));
+      scheduler.advanceTime(Duration.ofSeconds(30));
+      source.isDeleted = true;
+      assertThat(directory.toFile().list()).hasSizeLessThanOrEqualTo(3);
+    }
+    assertThat(cache.getCounters()).containsEntry("row_file_build_count", 30L);
+    scheduler.advanceTime(Duration.ofMinutes(1));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void keepsTheReserveOfTheDiskWhileDataFilesAccumulate() throws IOException {
+    long reserveBytes = Math.min(new LocalDisk(directory).getCapacityBytes() / 6, 5L << 30);
+    long spareBytes = 8L * SHIPMENTS.sizeBytes();
+    freeBytes = (long) (1.1 * reserveBytes) + spareBytes;
+    PageCache cache = createCache();
+    for (int count = 0; count < 30; count++) {
+      openCopiedFile(cache);
+      scheduler.advanceTime(Duration.ofSeconds(1));
+    }
+    assertThat(sumFileBytes()).isBetween(1L, spareBytes);
   }
 
   private Path findRowFile() {
