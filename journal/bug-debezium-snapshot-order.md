@@ -19,14 +19,7 @@ Only streamed events advance the position, and reads do not end a key change. Af
 Only LSNs make an event repeated. A time can only prove it new. If the LSNs do not decide, the event waits for the next one that they do order: a replay
 passes the position before it has a later event. Without such an event, the table must equal the waiting ones, or the import stops.
 
-After a snapshot from its first row, a key change takes its values from the old key even if the new key has a row, unless that row is among the import's last 200,000 reads.
-
-## Still open
-
-A first version lacked that exception. With four writers that reused keys, Debezium's reads were later than the events after them, both with `read.only=true` and with
-`snapshot.mode=always`. A key change then copied the TOAST value of a later row of its old key, as the code of d310476 does too. Neither the LSN nor the time of such a read shows that it is later.
-The import stops if it has read the new key with another value. If the snapshot lacks the new key, or another import applied that read, the wrong value is stored.
-The stop also affects an input in which later events would have replaced the wrong row. An event for a row that the later snapshot never had stops the import too.
+After a snapshot from its first row, a key change takes its values from the old key even if the new key has a row, unless that row is among the import's last 200,000 reads. See [later reads](bug-debezium-later-read.md).
 
 ## Limits
 
@@ -37,4 +30,4 @@ for one of a rebuilt source and applies the following events again, as d310476 d
 
 ## Tests
 
-The tests of `DebeziumReplayTest` that use `formatEvent`. Each failed before its fix. `movesTheValueThatALaterReadHasReplaced` is expected to fail.
+The tests of `DebeziumReplayTest` that use `formatEvent`. Each failed before its fix.

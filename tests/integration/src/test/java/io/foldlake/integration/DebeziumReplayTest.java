@@ -180,6 +180,10 @@ class DebeziumReplayTest extends RunningClusterTest {
   }
 
   private static void assertRows(Table table, Source source) {
+    assertRows(table, source.listRows());
+  }
+
+  private static void assertRows(Table table, List<String> expectedRows) {
     List<String> rows = new ArrayList<>();
     ScanRequest request =
         ScanRequest.ALL_ROWS.withColumns(List.of("id", "document", "revision", "weights"));
@@ -190,7 +194,7 @@ class DebeziumReplayTest extends RunningClusterTest {
         }
       }
     }
-    assertThat(rows).containsExactlyInAnyOrderElementsOf(source.listRows());
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(expectedRows);
   }
 
   /** An odd seed changes keys. */
@@ -241,6 +245,18 @@ class DebeziumReplayTest extends RunningClusterTest {
     }
     importEvents(table, input);
     assertRows(table, source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 23, 37})
+  void equalsTheSourceAfterSnapshotsAndRedeliveries(int seed) throws IOException {
+    Table table = createTable("history" + seed);
+    DebeziumHistory history = new DebeziumHistory(seed);
+    List<String> input = history.generateInput();
+    for (int start = 0; start < input.size(); start += 15) {
+      importEvents(table, input.subList(start, input.size()));
+      assertRows(table, history.listRows());
+    }
   }
 
   private static Source createSwappedRows() {
@@ -469,11 +485,16 @@ class DebeziumReplayTest extends RunningClusterTest {
         .toList();
   }
 
+  private static Source createSource(Map<Integer, String> documents) {
+    Source source = new Source();
+    documents.forEach((id, document) -> source.rows.put(id, new Source.Row(document, 0, "null")));
+    return source;
+  }
+
   /** Imports {@code events} as one input, as one input each, and again from each of them. */
   private void assertImports(String name, List<String> events, Map<Integer, String> documents)
       throws IOException {
-    Source expected = new Source();
-    documents.forEach((id, document) -> expected.rows.put(id, new Source.Row(document, 0, "null")));
+    Source expected = createSource(documents);
     Table table = createTable(name);
     importEvents(table, events);
     assertRows(table, expected);
@@ -552,16 +573,118 @@ class DebeziumReplayTest extends RunningClusterTest {
     assertImports("missing_delete", events, Map.of(3, "a"));
   }
 
+  /** Imports {@code events} as one input, twice. */
+  private void assertImport(String name, List<String> events, Map<Integer, String> documents)
+      throws IOException {
+    Table table = createTable(name);
+    for (int count = 0; count < 2; count++) {
+      importEvents(table, events);
+      assertRows(table, createSource(documents));
+    }
+  }
+
   @Test
-  void refusesAKeyChangeBetweenRowsThatWereReadAfterIt() {
+  void completesAKeyChangeBetweenRowsThatWereReadAfterIt() throws IOException {
     List<String> events =
         listEventsAfterKeyChange(
             formatEvent('r', 0, 500, 9, 2, "b"),
             formatEvent('r', 0, 500, 9, 3, "a"),
             formatEvent('d', 0, 600, 10, 2, ""),
-            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE));
-    assertThatThrownBy(() -> importEvents(createTable("later_reads"), events))
-        .hasMessageContaining("line=7 has a key change that precedes a snapshot's row");
+            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
+            formatEvent('c', 650, 700, 11, 2, "b"));
+    assertImport("later_reads", events, Map.of(2, "b", 3, "a"));
+  }
+
+  @Test
+  void completesAKeyChangeWhoseRowWasReadAfterAnUpdate() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 250, 200, 0, 3, "b"),
+            formatEvent('d', 250, 300, 3, 2, ""),
+            formatEvent('c', 250, 300, 3, 3, UNAVAILABLE),
+            formatEvent('u', 350, 400, 4, 3, "b"));
+    assertImport("read_after_update", events, Map.of(3, "b"));
+  }
+
+  @Test
+  void movesARowThroughAKeyThatWasReadWithALaterRow() throws IOException {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 250, 200, 0, 3, "b"),
+            formatEvent('d', 250, 300, 3, 2, ""),
+            formatEvent('c', 250, 300, 3, 3, UNAVAILABLE),
+            formatEvent('d', 350, 400, 4, 3, ""),
+            formatEvent('c', 350, 400, 4, 4, UNAVAILABLE),
+            formatEvent('c', 450, 500, 5, 3, "b"));
+    assertImport("moved_through", events, Map.of(3, "b", 4, "a"));
+    // Without the last insert, the read can show the moved row after a gap in the events.
+    assertThatThrownBy(() -> importEvents(createTable("moved_after_gap"), events.subList(0, 8)))
+        .hasMessageContaining("line=8 has a key change");
+  }
+
+  /** Returns events in which the row "a" leaves key 2, which was read with a later row. */
+  private static List<String> listEventsAfterLaterRead(String... laterEvents) {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 2, "b"),
+            formatEvent('d', 0, 600, 10, 2, ""),
+            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
+            formatEvent('c', 650, 700, 11, 2, "b"));
+    return Stream.concat(events.stream(), Stream.of(laterEvents)).toList();
+  }
+
+  @Test
+  void reportsAMovedValueThatALaterReadHasReplaced() throws IOException {
+    Table table = createTable("reported_later_read");
+    assertThatThrownBy(() -> importEvents(table, listEventsAfterLaterRead()))
+        .hasMessageContainingAll("line=6 has a key change", "key=[3]", "snapshot");
+    importEvents(table, List.of(formatEvent('r', 750, 800, 0, 3, "a")));
+    assertRows(table, createSource(Map.of(2, "b", 3, "a")));
+  }
+
+  @Test
+  void acceptsAMovedValueThatAnEventReplaces() throws IOException {
+    assertImport(
+        "replaced_by_read",
+        listEventsAfterLaterRead(formatEvent('r', 650, 700, 0, 3, "a")),
+        Map.of(2, "b", 3, "a"));
+    assertImport(
+        "replaced_by_update",
+        listEventsAfterLaterRead(formatEvent('u', 750, 800, 12, 3, "c")),
+        Map.of(2, "b", 3, "c"));
+    assertImport(
+        "replaced_by_delete",
+        listEventsAfterLaterRead(formatEvent('d', 750, 800, 12, 3, "")),
+        Map.of(2, "b"));
+  }
+
+  @Test
+  void acceptsAReusedKeyAfterAnEarlierRead() throws IOException {
+    String read = formatEvent('r', 0, 500, 9, 2, "a");
+    String delete = formatEvent('d', 0, 600, 10, 2, "");
+    String insert = formatEvent('c', 0, 600, 10, 3, UNAVAILABLE);
+    assertImport(
+        "other_row",
+        List.of(read, delete, insert, formatEvent('c', 650, 700, 11, 2, "b")),
+        Map.of(2, "b", 3, "a"));
+    assertImport(
+        "returned_row",
+        List.of(
+            read,
+            delete,
+            insert,
+            formatEvent('d', 650, 700, 11, 3, ""),
+            formatEvent('c', 650, 700, 11, 2, UNAVAILABLE)),
+        Map.of(2, "a"));
+    // A whole snapshot after the key change would have had key 3.
+    assertImport(
+        "equal_row",
+        List.of(
+            read.replace("\"true\"", "\"first\""),
+            delete,
+            insert,
+            formatEvent('c', 650, 700, 11, 2, "a")),
+        Map.of(2, "a", 3, "a"));
   }
 
   @Test
@@ -569,13 +692,51 @@ class DebeziumReplayTest extends RunningClusterTest {
       value = "Debezium: a read does not tell that it is later than a following key change",
       withExceptions = AssertionError.class)
   void movesTheValueThatALaterReadHasReplaced() throws IOException {
+    Table table = createTable("later_read");
+    for (String event : listEventsAfterLaterRead()) {
+      importEvents(table, List.of(event));
+    }
+    assertRows(table, createSource(Map.of(2, "b", 3, "a")));
+  }
+
+  @Test
+  void repeatsASnapshotWhoseOpenTransactionChangesAKey() throws IOException {
+    List<String> events =
+        List.of(
+            formatEvent('r', 0, 400, 3, 1, "a").replace("\"true\"", "\"first\""),
+            formatEvent('r', 0, 400, 3, 5, "e"),
+            formatEvent('d', 0, 300, 4, 1, ""),
+            formatEvent('c', 0, 300, 4, 2, UNAVAILABLE),
+            formatEvent('c', 0, 310, 4, 1, "b"));
+    assertImports("open_key_change", events, Map.of(1, "b", 2, "a", 5, "e"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'c', 'u', 'd'})
+  void repeatsEventsBeforeAFinalSnapshot(char lastOperation) throws IOException {
     List<String> events =
         listEventsAfterKeyChange(
-            formatEvent('r', 0, 500, 9, 2, "b"),
-            formatEvent('d', 0, 600, 10, 2, ""),
-            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
-            formatEvent('c', 650, 700, 11, 2, "b"));
-    assertImports("later_read", events, Map.of(2, "b", 3, "a"));
+            formatEvent('u', 210, 220, 3, 2, UNAVAILABLE),
+            formatEvent('d', 230, 240, 4, 2, ""),
+            formatEvent(lastOperation, 250, 260, 5, 5, "e"),
+            formatEvent('r', 0, 400, 7, 5, "f"),
+            formatEvent('r', 0, 400, 7, 6, "g"));
+    assertImports("final_snapshot_" + lastOperation, events, Map.of(5, "f", 6, "g"));
+  }
+
+  /** A connector that takes a new snapshot streams from its stored offset afterwards. */
+  @Test
+  void skipsARedeliveryAfterANewSnapshot() throws IOException {
+    Table table = createTable("redelivered_after_snapshot");
+    List<String> events = listEventsAfterKeyChange();
+    importEvents(table, events);
+    List<String> input = new ArrayList<>();
+    input.add(formatEvent('r', 0, 500, 9, 1, "b"));
+    input.add(formatEvent('r', 0, 500, 9, 2, "a"));
+    input.addAll(events);
+    input.add(formatEvent('c', 250, 300, 3, 1, "b"));
+    importEvents(table, input);
+    assertRows(table, createSource(Map.of(1, "b", 2, "a")));
   }
 
   private static void commitPosition(Table table, String position) {
@@ -603,7 +764,8 @@ class DebeziumReplayTest extends RunningClusterTest {
         table,
         "{'version':2,'event':{'database':'.','previousCommitLsn':55,'lsn':60,'transactionId':60,"
             + "'timeMillis':60},'kind':'UPDATE','maxTimeMillis':60,'hasMovedValues':true,"
-            + "'hasSnapshot':false,'lastSkippedEvent':{'database':'','previousCommitLsn':5,"
+            + "'hasSnapshot':false,'snapshotLsn':0,'followsSnapshot':true,"
+            + "'lastSkippedEvent':{'database':'','previousCommitLsn':5,"
             + "'lsn':10,'transactionId':10,'timeMillis':10}}");
     Source source = new Source();
     source.insertRow(1);

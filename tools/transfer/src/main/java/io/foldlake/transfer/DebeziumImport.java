@@ -53,6 +53,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   private final SourceRegistry sourceRegistry;
   private final DebeziumOptions debezium;
   private final UnconfirmedValues unconfirmedValues;
+  private final SnapshotRows snapshotRows;
 
   /** Empty unless {@link #changes} is. */
   private final List<DebeziumChange> skippedChanges = new ArrayList<>();
@@ -79,6 +80,11 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   /** Whether this replay has applied an event, so that the table needs the following ones too. */
   private boolean hasReappliedEvent;
 
+  /**
+   * Whether the last applied event is a row of a new snapshot, which supersedes repeated events.
+   */
+  private boolean followsNewSnapshot;
+
   DebeziumImport(
       Table table,
       ImportOptions options,
@@ -104,7 +110,9 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     keyIndexes = table.getPrimaryKey().stream().mapToInt(columnNames::indexOf).toArray();
     decoders = fields.stream().map(field -> new DebeziumValues(field, debezium)).toList();
     unconfirmedValues = new UnconfirmedValues(columnNames, keyIndexes);
-    unavailableValues = new UnavailableValues(keyIndexes, debezium, this, unconfirmedValues);
+    snapshotRows = new SnapshotRows(keyIndexes, this, unconfirmedValues);
+    unavailableValues =
+        new UnavailableValues(keyIndexes, debezium, this, unconfirmedValues, snapshotRows);
   }
 
   /** Throws INVALID_ARGUMENT unless the table's rows would follow those of the source. */
@@ -130,11 +138,16 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
         commitChanges();
       }
       compareSkippedChanges();
+      // A snapshot in progress can still replace an ambiguous row.
+      if (events.stream().noneMatch(event -> event.operation() == 'r')) {
+        snapshotRows.checkMovedRows();
+      }
       commits.checkCommits();
       progress.reportProgress(commits.getRowCount(), reader.getFraction());
     }
     applyDeferredEvents(Order.UNKNOWN);
     compareSkippedChanges();
+    snapshotRows.checkMovedRows();
     unconfirmedValues.checkValues();
   }
 
@@ -160,7 +173,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
       return;
     }
     Order order = last.findOrder(position);
-    if (order == Order.UNKNOWN && event.isFullSnapshotRead()) {
+    if (event.isFullSnapshotRead() && (order == Order.UNKNOWN || last.includesSnapshot(position))) {
       // A snapshot precedes every commit after its LSN.
       order = Order.EARLIER;
     }
@@ -211,7 +224,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
         && eventId != null
         && last.hasMovedValues()
         && (order != Order.EQUAL || last.kind() != Kind.DELETE)) {
-      boolean isConfirmed = seenEvents.isConfirmed(eventId);
+      boolean isConfirmed = followsNewSnapshot || seenEvents.isConfirmed(eventId);
       boolean canReapply =
           order != Order.UNKNOWN && event.operation() != 'r' && last.isAfterSkippedEvents(position);
       if (!canReapply || (isConfirmed && !hasReappliedEvent)) {
@@ -225,13 +238,16 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
       seenEvents.addAppliedEvent(eventId);
     }
     hasReappliedEvent |= isRepeated;
+    followsNewSnapshot = event.isFullSnapshotRead() && !isRepeated;
     if (isRepeated && !changes.isEmpty() && !changes.getLast().isRepeated()) {
       // A last delete needs a snapshot of its own, and a lookup of its row.
       commitChanges();
     }
     if (event.isFirstSnapshotRead()) {
       commitChanges();
-      unavailableValues.clearReadKeys();
+      snapshotRows.beginFullSnapshot();
+    } else if (event.operation() == 'r' && !event.isFullSnapshotRead()) {
+      snapshotRows.beginIncrementalSnapshot();
     }
     if (decoded.isEmpty()) {
       truncateTable(
@@ -525,6 +541,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
         sourceRegistry.checkTruncate(event);
       }
       unconfirmedValues.removeAllValues();
+      snapshotRows.clearRows();
       // The position comes first, since a truncate at the table's position is applied again.
       if (position != null) {
         commitBatch(List.of(), commits.getSubmittedEnd(), position);

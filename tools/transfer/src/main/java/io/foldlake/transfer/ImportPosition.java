@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last streamed event that a table has applied. The LSN of a snapshot does not tell which
- * streamed events precede it in the input, so it is not recorded. Its JSON is stored; see
+ * streamed events precede it in the input, so it is recorded apart. Its JSON is stored; see
  * docs/formats/debezium-position.md.
  *
  * @param maxTimeMillis the latest time of any applied event. An event after it is new even at a
@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     Repeated events could destroy those, and cannot bring them back
  * @param hasSnapshot whether a snapshot was applied from its first row, which replaces the rows of
  *     imports without a position
+ * @param snapshotLsn the LSN of the last snapshot that is not incremental, or 0
+ * @param followsSnapshot whether a new streamed event has followed that snapshot's rows
  * @param lastSkippedEvent the last event that a replay skips if {@code hasMovedValues}: the last
  *     key change that moved values, or the first streamed event after the last read. Null means
  *     {@code event}
@@ -24,6 +26,8 @@ record ImportPosition(
     long maxTimeMillis,
     boolean hasMovedValues,
     boolean hasSnapshot,
+    long snapshotLsn,
+    boolean followsSnapshot,
     @Nullable EventPosition lastSkippedEvent) {
   static final int VERSION = 2;
 
@@ -64,6 +68,15 @@ record ImportPosition(
 
   Order findOrder(EventPosition other) {
     return other.timeMillis() > maxTimeMillis ? Order.LATER : findLogOrder(other);
+  }
+
+  /**
+   * Returns whether {@code read} is a row of a snapshot that has ended. Its LSN can be above that
+   * of a later event, whose transaction was open during the snapshot.
+   */
+  boolean includesSnapshot(EventPosition read) {
+    return read.timeMillis() <= maxTimeMillis
+        && (read.lsn() < snapshotLsn || (read.lsn() == snapshotLsn && followsSnapshot));
   }
 
   /** Returns whether the streamed event {@code other} follows every event that a replay skips. */

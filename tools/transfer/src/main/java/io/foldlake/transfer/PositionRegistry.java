@@ -89,6 +89,8 @@ final class PositionRegistry {
             Math.max(last.maxTimeMillis(), event.timeMillis()),
             movesValues || last.hasMovedValues(),
             last.hasSnapshot(),
+            last.snapshotLsn(),
+            last.followsSnapshot() || !last.isAt(event),
             movesValues || last.lastSkippedEvent() == null
                 ? next.removeDatabase()
                 : last.lastSkippedEvent());
@@ -114,21 +116,30 @@ final class PositionRegistry {
     }
     Order order = last.findLogOrder(event);
     boolean canSplitKeyChange = last.kind() == Kind.DELETE && order == Order.EQUAL;
-    // A new row at an earlier LSN starts another stream, as from a rebuilt source. So does a full
-    // snapshot, whose rows need every event that follows them in the input.
+    // A new row at an earlier LSN starts another stream, as from a rebuilt source. So does a
+    // snapshot that --reapply-events repeats.
+    boolean isFull = read.isFullSnapshotRead();
     ImportPosition start =
-        order == Order.EARLIER || (order != Order.EQUAL && read.isFullSnapshotRead())
+        order == Order.EARLIER
+                || (isFull && (order == Order.UNKNOWN || last.includesSnapshot(event)))
             ? createInitialPosition(event)
             : last;
+    // A full snapshot at a later LSN is not older than the last update.
+    boolean keepsKind =
+        canSplitKeyChange
+            || start.kind() == Kind.INSERT
+            || (start.kind() == Kind.UPDATE && isFull && order == Order.LATER);
     boolean hasFirstRow = last.event().lsn() != 0 || read.isFirstSnapshotRead();
     position =
         new ImportPosition(
             ImportPosition.VERSION,
             start.event(),
-            canSplitKeyChange || start.kind() == Kind.INSERT ? start.kind() : Kind.READ,
+            keepsKind ? start.kind() : Kind.READ,
             Math.max(last.maxTimeMillis(), event.timeMillis()),
             last.hasMovedValues(),
-            last.hasSnapshot() || (read.isFullSnapshotRead() && hasFirstRow),
+            last.hasSnapshot() || (isFull && hasFirstRow),
+            isFull ? event.lsn() : start.snapshotLsn(),
+            !isFull && start.followsSnapshot(),
             null);
     // The writer's last snapshot must remain the one that has the deleted row.
     return canSplitKeyChange ? null : position;
@@ -137,7 +148,8 @@ final class PositionRegistry {
   /** Returns the position before every streamed event of the database of {@code event}. */
   private static ImportPosition createInitialPosition(EventPosition event) {
     EventPosition start = new EventPosition(event.database(), null, 0, 0, 0);
-    return new ImportPosition(ImportPosition.VERSION, start, Kind.INSERT, 0, false, false, null);
+    return new ImportPosition(
+        ImportPosition.VERSION, start, Kind.INSERT, 0, false, false, 0, false, null);
   }
 
   /**

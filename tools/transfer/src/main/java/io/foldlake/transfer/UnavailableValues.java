@@ -9,13 +9,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +20,11 @@ import org.jspecify.annotations.Nullable;
  * state, which is in the same batch or in the table.
  */
 final class UnavailableValues {
-  /** Bounds the memory of {@link #readKeyHashes}. */
-  private static final int MAX_READ_KEY_COUNT = 200_000;
-
-  /** The latest keys whose last change is a read, which can be later than the streamed events. */
-  private final SequencedSet<UUID> readKeyHashes = new LinkedHashSet<>();
-
   private final int[] keyIndexes;
   private final DebeziumOptions options;
   private final RowLookup lookup;
   private final UnconfirmedValues unconfirmedValues;
+  private final SnapshotRows snapshotRows;
 
   /** The row that the last change other than a read deleted. A key change inserts it again. */
   private @Nullable String @Nullable [] deletedRow;
@@ -58,11 +50,13 @@ final class UnavailableValues {
       int[] keyIndexes,
       DebeziumOptions options,
       RowLookup lookup,
-      UnconfirmedValues unconfirmedValues) {
+      UnconfirmedValues unconfirmedValues,
+      SnapshotRows snapshotRows) {
     this.keyIndexes = keyIndexes;
     this.options = options;
     this.lookup = lookup;
     this.unconfirmedValues = unconfirmedValues;
+    this.snapshotRows = snapshotRows;
   }
 
   /**
@@ -74,7 +68,7 @@ final class UnavailableValues {
     if ((streamed.isEmpty() || !streamed.getLast().isDelete())
         && changes.stream().noneMatch(DebeziumChange::hasUnavailableValue)) {
       changes.forEach(unconfirmedValues::removeReplacedValues);
-      changes.forEach(this::trackReadKey);
+      changes.forEach(change -> snapshotRows.trackChange(change, change));
       streamed.forEach(change -> trackDeletedRow(change, null));
       return changes;
     }
@@ -87,29 +81,15 @@ final class UnavailableValues {
           change.hasUnavailableValue()
               ? fillChange(change, change.followsDelete() ? findMovedRow(change, oldRow) : oldRow)
               : change;
-      trackDeletedRow(change, oldRow);
-      trackReadKey(change);
+      trackDeletedRow(
+          change, change.isDelete() ? snapshotRows.findDeletedRow(change, oldRow) : null);
       if (filled != null) {
+        snapshotRows.trackChange(change, filled);
         rows.put(change.getKey(keyIndexes), change.isDelete() ? null : filled.values());
         completed.add(filled);
       }
     }
     return completed;
-  }
-
-  void clearReadKeys() {
-    readKeyHashes.clear();
-  }
-
-  private void trackReadKey(DebeziumChange change) {
-    if (change.isRead()) {
-      readKeyHashes.addLast(unconfirmedValues.hashKey(change));
-      if (readKeyHashes.size() > MAX_READ_KEY_COUNT) {
-        readKeyHashes.removeFirst();
-      }
-    } else if (!readKeyHashes.isEmpty()) {
-      readKeyHashes.remove(unconfirmedValues.hashKey(change));
-    }
   }
 
   private void trackDeletedRow(DebeziumChange change, @Nullable String @Nullable [] oldRow) {
@@ -185,25 +165,26 @@ final class UnavailableValues {
       return targetRow;
     }
     boolean hasSnapshot = change.position() != null && change.position().hasSnapshot();
-    boolean isTargetRead = readKeyHashes.contains(unconfirmedValues.hashKey(change));
-    if (targetRow != null && (isTargetRead || !hasSnapshot) && !options.reappliesEvents()) {
-      List<@Nullable String[]> candidates =
-          lookup.normalizeRows(
-              List.of(copyValues(sourceRow, change), copyValues(targetRow, change)));
-      if (!Arrays.equals(candidates.getFirst(), candidates.getLast())) {
-        throw FoldlakeException.invalidArgument(
-            "line=%d %s, and its two keys have"
-                + " different TOAST values; %s snapshot of the source table with --reapply-events",
-            change.lineNumber(),
-            isTargetRead
-                ? "has a key change that precedes a snapshot's row"
-                : "repeats a key change whose position is not recorded",
-            isTargetRead
-                ? "import a new"
-                : "continue after the last imported event, or repeat from a");
-      }
+    boolean isTargetRead = snapshotRows.hasReadValues(change);
+    if (targetRow == null || (!isTargetRead && (hasSnapshot || options.reappliesEvents()))) {
+      return sourceRow;
     }
-    return sourceRow;
+    List<@Nullable String[]> candidates =
+        lookup.normalizeRows(List.of(copyValues(sourceRow, change), copyValues(targetRow, change)));
+    if (Arrays.equals(candidates.getFirst(), candidates.getLast())) {
+      return sourceRow;
+    }
+    if (isTargetRead) {
+      // The new key had no row before the key change, so its read is later.
+      snapshotRows.saveStreamedRow(change, sourceRow);
+      return targetRow;
+    }
+    throw FoldlakeException.invalidArgument(
+        "line=%d repeats a key change whose position is not recorded, or precedes an imported"
+            + " snapshot's row, and its two keys have different TOAST values; continue after the"
+            + " last imported event, or repeat from a snapshot of the source table with"
+            + " --reapply-events",
+        change.lineNumber());
   }
 
   /** Looks up the keys whose first change in the batch needs their stored row. */
