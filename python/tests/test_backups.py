@@ -1,6 +1,7 @@
 """Restores of new backups, and of the stored ones in `backups`, one for each format version."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -65,3 +66,25 @@ def test_refuses_a_damaged_manifest(run_command, tmp_path, version, old_text, ne
     path.write_text(path.read_text().replace(old_text, new_text))
 
     assert "backup.json is damaged" in run_command("backup", "restore", "backup", "--table=damaged").stderr
+
+
+def test_repeated_restore_changes_no_row_after_the_writer_retention(client, run_command):
+    table = client.create_table(
+        "expiring", {"id": [0], "value": [0]}, "id", options={"writer_retention": "1s"}
+    )
+    table.upsert_rows([{"id": 1, "value": 10}])
+    table.create_tag("nightly")
+    assert run_command("backup", "create", "expiring", "nightly", "backup").stderr == ""
+    assert run_command("backup", "restore", "backup", "--table=restored_expiring").stderr == ""
+    restored = client.open_table("restored_expiring")
+    restored.open_writer("probe").upsert_rows([{"id": 1, "value": 20}])
+    deadline = time.monotonic() + 60
+    while restored.describe_writer("probe").sequence > 0:
+        assert time.monotonic() < deadline
+        restored.upsert_rows([{"id": 1, "value": 20}])
+        restored.pool.run_action("run_maintenance", {"table": restored.name, "task": "expire"})
+
+    result = run_command("backup", "restore", "backup", "--table=restored_expiring")
+
+    assert restored.scan_rows().to_arrow().to_pylist() == [{"id": 1, "value": 20}]
+    assert "another writer has changed the table" in result.stderr

@@ -84,11 +84,15 @@ public interface Coordinator {
 
   /** Drops the table and adds its id to the dropped table ids. */
   default void dropTable(String tableId) {
-    dropTable(tableId, null);
+    dropTable(tableId, null, null);
   }
 
-  /** Returns false, and drops nothing, if {@code expectedSnapshotId} is set and is not the head. */
-  boolean dropTable(String tableId, @Nullable Long expectedSnapshotId);
+  /**
+   * Returns false, and drops nothing, if {@code expectedSnapshotId} is set and is not the head.
+   * Throws TABLE_NOT_FOUND if {@code tableName} is set and is not the table's name, as the changes
+   * of tags do.
+   */
+  boolean dropTable(String tableId, @Nullable Long expectedSnapshotId, @Nullable String tableName);
 
   /** Renames the table if it has {@code expectedRenameCount}. Throws TABLE_EXISTS. */
   TableState renameTable(String tableId, String newName, long expectedRenameCount);
@@ -240,21 +244,29 @@ public interface Coordinator {
    * names another snapshot.
    */
   default void createTag(String tableId, String tagName, long snapshotId) {
-    var _ = createTag(tableId, tagName, snapshotId, null);
+    var _ = createTag(tableId, tagName, snapshotId, null, null);
   }
 
   /** With an {@code expectedVersion}, has an effect only if the tag's name has that version. */
   TableState.ConsumerUpdate createTag(
-      String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion);
+      String tableId,
+      String tagName,
+      long snapshotId,
+      @Nullable Long expectedVersion,
+      @Nullable String tableName);
 
   /** With a {@code snapshotId}, deletes the tag only if it names that snapshot. */
   default void deleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
-    var _ = deleteTag(tableId, tagName, snapshotId, null);
+    var _ = deleteTag(tableId, tagName, snapshotId, null, null);
   }
 
   /** With an {@code expectedVersion}, has an effect only if the tag's name has that version. */
   TableState.ConsumerUpdate deleteTag(
-      String tableId, String tagName, @Nullable Long snapshotId, @Nullable Long expectedVersion);
+      String tableId,
+      String tagName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion,
+      @Nullable String tableName);
 
   /** Returns the same list instance for as long as the tokens and the leader are unchanged. */
   List<TokenState> listTokens();

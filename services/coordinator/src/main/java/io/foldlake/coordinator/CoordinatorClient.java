@@ -205,9 +205,10 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
-  public boolean dropTable(String tableId, @Nullable Long expectedSnapshotId) {
+  public boolean dropTable(
+      String tableId, @Nullable Long expectedSnapshotId, @Nullable String tableName) {
     boolean isApplied =
-        submitCommand(new Command.DropTable(tableId, expectedSnapshotId)).isApplied();
+        submitCommand(new Command.DropTable(tableId, expectedSnapshotId, tableName)).isApplied();
     copyCatalog(null);
     return isApplied;
   }
@@ -372,18 +373,28 @@ public final class CoordinatorClient implements Coordinator {
 
   @Override
   public TableState.ConsumerUpdate createTag(
-      String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion) {
+      String tableId,
+      String tagName,
+      long snapshotId,
+      @Nullable Long expectedVersion,
+      @Nullable String tableName) {
     Outcome outcome =
-        submitCommand(new Command.CreateTag(tableId, tagName, snapshotId, expectedVersion));
+        submitCommand(
+            new Command.CreateTag(tableId, tagName, snapshotId, expectedVersion, tableName));
     copyCatalog(tableId);
     return describeUpdate(outcome);
   }
 
   @Override
   public TableState.ConsumerUpdate deleteTag(
-      String tableId, String tagName, @Nullable Long snapshotId, @Nullable Long expectedVersion) {
+      String tableId,
+      String tagName,
+      @Nullable Long snapshotId,
+      @Nullable Long expectedVersion,
+      @Nullable String tableName) {
     Outcome outcome =
-        submitCommand(new Command.DeleteTag(tableId, tagName, snapshotId, expectedVersion, true));
+        submitCommand(
+            new Command.DeleteTag(tableId, tagName, snapshotId, expectedVersion, true, tableName));
     copyCatalog(tableId);
     return describeUpdate(outcome);
   }

@@ -11,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param tokenName empty for a root token, and null in a cluster without credentials
  * @param isAdmin whether the client may change the consumers and pins of other owners
  * @param assignedOwner the token name that an administrator makes the owner, if any
+ * @param tableName the name for which the rights were checked, which the table must still have
  */
 public record Requester(
-    @Nullable String tokenName, boolean isAdmin, @Nullable String assignedOwner) {
-  public static final Requester UNRESTRICTED = new Requester(null, true, null);
+    @Nullable String tokenName,
+    boolean isAdmin,
+    @Nullable String assignedOwner,
+    @Nullable String tableName) {
+  public static final Requester UNRESTRICTED = new Requester(null, true, null, null);
+
+  public static @Nullable String findTableName(@Nullable Requester requester) {
+    return requester == null ? null : requester.tableName();
+  }
 
   /** Returns the owner after a change of {@code subject}. Throws PERMISSION_DENIED. */
   public @Nullable String authorizeChange(String subject, @Nullable String owner) {

@@ -24,7 +24,7 @@ final class ConditionalUpdates {
       caller.checkRight(Right.ADMIN, tableName);
     }
     return new Requester(
-        caller.findTokenName(), caller.hasRight(Right.ADMIN, tableName), assignedOwner);
+        caller.findTokenName(), caller.hasRight(Right.ADMIN, tableName), assignedOwner, tableName);
   }
 
   static Object describeUpdate(TableState.ConsumerUpdate update) {

@@ -142,7 +142,9 @@ final class TableActions {
     Long expectedSnapshotId = request.findLong("expected_snapshot_id", 0, Long.MAX_VALUE);
     try {
       String tableId = context.openTable(request).getTableId();
-      return buildObject("applied", getCoordinator().dropTable(tableId, expectedSnapshotId));
+      return buildObject(
+          "applied",
+          getCoordinator().dropTable(tableId, expectedSnapshotId, request.getName("table")));
     } catch (FoldlakeException e) {
       if (e.getCode() == ErrorCode.TABLE_NOT_FOUND) {
         // To a client that retries, this error acknowledges its earlier attempt.

@@ -35,7 +35,8 @@ final class TagActions {
                 context.openTable(request).getTableId(),
                 tag,
                 snapshotId,
-                ConditionalUpdates.findExpectedVersion(request)));
+                ConditionalUpdates.findExpectedVersion(request),
+                request.getName("table")));
   }
 
   private Object listTags(JsonRequest request) {
@@ -59,7 +60,8 @@ final class TagActions {
                 context.openTable(request).getTableId(),
                 tag,
                 request.findSnapshotId("snapshot_id"),
-                ConditionalUpdates.findExpectedVersion(request)));
+                ConditionalUpdates.findExpectedVersion(request),
+                request.getName("table")));
   }
 
   private Object restoreTable(JsonRequest request) {

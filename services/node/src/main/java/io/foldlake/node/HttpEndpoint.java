@@ -2,6 +2,7 @@ package io.foldlake.node;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -10,9 +11,11 @@ import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +47,19 @@ final class HttpEndpoint implements AutoCloseable {
   private final HttpServer server;
   private final HttpRequestExecutor executor;
   private final HttpAccessFilter accessFilter;
+  private final Map<String, HttpHandler> handlers = new ConcurrentHashMap<>();
   private final String url;
 
-  HttpEndpoint(String host, int port, Scheduler scheduler, @Nullable GatewaySecurity security) {
+  /**
+   * {@code reservedPrefixes} get status 503 until they have a handler, since clients take 404 as
+   * final.
+   */
+  HttpEndpoint(
+      String host,
+      int port,
+      Scheduler scheduler,
+      @Nullable GatewaySecurity security,
+      List<String> reservedPrefixes) {
     executor = new HttpRequestExecutor(scheduler);
     accessFilter =
         new HttpAccessFilter(host, executor, security == null ? null : security.tokens());
@@ -62,6 +75,7 @@ final class HttpEndpoint implements AutoCloseable {
       throw new UncheckedIOException("Cannot listen on " + url + ": " + e.getMessage(), e);
     }
     server.setExecutor(executor);
+    reservedPrefixes.forEach(prefix -> setHandler(prefix, HttpEndpoint::refuseRequest));
     server.start();
   }
 
@@ -95,11 +109,24 @@ final class HttpEndpoint implements AutoCloseable {
                 handler.updateAndGet(created -> created == null ? factory.get() : created));
           }
         };
-    pathPrefixes.forEach(prefix ->
-        server
-            .createContext(prefix, exchange -> sharedHandler.get().handle(exchange))
-            .getFilters()
-            .add(accessFilter));
+    pathPrefixes.forEach(
+        prefix -> setHandler(prefix, exchange -> sharedHandler.get().handle(exchange)));
+  }
+
+  private void setHandler(String prefix, HttpHandler handler) {
+    if (handlers.put(prefix, handler) == null) {
+      server
+          .createContext(prefix, exchange -> requireNonNull(handlers.get(prefix)).handle(exchange))
+          .getFilters()
+          .add(accessFilter);
+    }
+  }
+
+  private static void refuseRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getResponseHeaders().set("Retry-After", "1");
+      exchange.sendResponseHeaders(HttpURLConnection.HTTP_UNAVAILABLE, -1);
+    }
   }
 
   @Override

@@ -52,6 +52,8 @@ import org.slf4j.LoggerFactory;
 
 /** The running roles of one node. */
 public final class Node implements AutoCloseable {
+  private static final List<String> ICEBERG_PATHS =
+      List.of(IcebergHandler.CATALOG_PATH, IcebergHandler.BUCKET_PATH);
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /** No request waits for the build of a row file, and a timeout discards all its work. */
@@ -141,7 +143,13 @@ public final class Node implements AutoCloseable {
     statistics.addCounters(scheduler::getCounters);
     statistics.addCounters(new ThreadCpuMeter()::getCounters);
     HttpEndpoint http =
-        addComponent(new HttpEndpoint(config.host(), config.getHttpPort(), scheduler, security));
+        addComponent(
+            new HttpEndpoint(
+                config.host(),
+                config.getHttpPort(),
+                scheduler,
+                security,
+                hasRole(NodeRole.GATEWAY) ? ICEBERG_PATHS : List.of()));
     statistics.addCounters(http::getCounters);
     NodeMonitoring monitoring =
         addComponent(
@@ -254,7 +262,7 @@ public final class Node implements AutoCloseable {
                   security));
       statistics.addCounters(gateway::getCounters);
       http.addLazyHandler(
-          List.of(IcebergHandler.CATALOG_PATH, IcebergHandler.BUCKET_PATH),
+          ICEBERG_PATHS,
           () ->
               IcebergHandler.createHandler(
                   tableServer.getTableService(),

@@ -30,9 +30,11 @@ import org.apache.arrow.vector.types.pojo.Schema;
 
 /**
  * Creates a table from a backup. Each part has its own writer id and each batch its own sequence,
- * so a repeated load continues an interrupted one.
+ * so a repeated load continues an interrupted one. A source position keeps each writer from
+ * expiring.
  */
 final class BackupLoader {
+  private static final String SOURCE_POSITION = "restore";
   private static final byte[] DELETE_OPERATION = {'D'};
 
   private interface PartTask {
@@ -169,7 +171,7 @@ final class BackupLoader {
       for (long sequence = 1; reader.loadNextBatch(); sequence++) {
         digest.addBatch(rows);
         if (sequence > committedSequence && kind == PartKind.ROWS) {
-          var _ = writer.commitRowsAsync(rows);
+          var _ = writer.commitRowsAsync(rows, SOURCE_POSITION);
         } else if (sequence > committedSequence) {
           commitDeletes(writer, rows);
         }
@@ -185,7 +187,7 @@ final class BackupLoader {
         operations.setSafe(row, DELETE_OPERATION);
       }
       operations.setValueCount(keys.getRowCount());
-      var _ = writer.commitRowsAsync(keys.addVector(0, operations));
+      var _ = writer.commitRowsAsync(keys.addVector(0, operations), SOURCE_POSITION);
     }
   }
 }

@@ -53,6 +53,19 @@ public sealed interface Command {
   /** A change of one existing table. */
   sealed interface TableCommand extends Command {
     String tableId();
+
+    /** Returns the name by which a client asked for the table, which it must still have. */
+    default @Nullable String findRequestedName() {
+      return switch (this) {
+        case SetConsumer command -> Requester.findTableName(command.requester());
+        case DeleteConsumer command -> Requester.findTableName(command.requester());
+        case SetPin command -> Requester.findTableName(command.requester());
+        case DeletePin command -> Requester.findTableName(command.requester());
+        case CreateTag command -> command.tableName();
+        case DeleteTag command -> command.tableName();
+        default -> null;
+      };
+    }
   }
 
   /** {@code isRestored} means that the table takes the place of one with unknown snapshot ids. */
@@ -102,7 +115,12 @@ public sealed interface Command {
    */
   record MarkOutdated(@Nullable PlacementMap placement) implements Command {}
 
-  record DropTable(String tableId, @Nullable Long expectedSnapshotId) implements Command {}
+  record DropTable(String tableId, @Nullable Long expectedSnapshotId, @Nullable String tableName)
+      implements Command {
+    public DropTable(String tableId, @Nullable Long expectedSnapshotId) {
+      this(tableId, expectedSnapshotId, null);
+    }
+  }
 
   record RenameTable(String tableId, String newName, long expectedRenameCount) implements Command {}
 
@@ -192,10 +210,15 @@ public sealed interface Command {
     }
   }
 
-  record CreateTag(String tableId, String tagName, long snapshotId, @Nullable Long expectedVersion)
+  record CreateTag(
+      String tableId,
+      String tagName,
+      long snapshotId,
+      @Nullable Long expectedVersion,
+      @Nullable String tableName)
       implements TableCommand {
     public CreateTag(String tableId, String tagName, long snapshotId) {
-      this(tableId, tagName, snapshotId, null);
+      this(tableId, tagName, snapshotId, null, null);
     }
   }
 
@@ -205,10 +228,11 @@ public sealed interface Command {
       String tagName,
       @Nullable Long snapshotId,
       @Nullable Long expectedVersion,
-      boolean recordsDeletion)
+      boolean recordsDeletion,
+      @Nullable String tableName)
       implements TableCommand {
     public DeleteTag(String tableId, String tagName, @Nullable Long snapshotId) {
-      this(tableId, tagName, snapshotId, null, false);
+      this(tableId, tagName, snapshotId, null, false, null);
     }
   }
 

@@ -91,7 +91,7 @@ public final class CoordinatorState {
     try {
       return switch (entry.command()) {
         case Command.TableCommand command -> {
-          TableRecord table = getTableRecord(command.tableId());
+          TableRecord table = getNamedRecord(command.tableId(), command.findRequestedName());
           Outcome outcome = table.applyCommand(command, entry.timeMillis(), version);
           viewVersion = Math.max(viewVersion, table.getAssignedVersion());
           yield outcome;
@@ -121,11 +121,12 @@ public final class CoordinatorState {
           outdatedVersion = version;
           yield laterPlacement == null ? Outcome.APPLIED : replacePlacement(laterPlacement);
         }
-        case Command.DropTable(String tableId, Long expectedSnapshotId) ->
-            expectedSnapshotId == null
-                    || expectedSnapshotId == getTableRecord(tableId).getState().headSnapshotId()
-                ? dropTable(tableId)
-                : Outcome.NOT_APPLIED;
+        case Command.DropTable(String tableId, Long expectedSnapshotId, String tableName) -> {
+          long headSnapshotId = getNamedRecord(tableId, tableName).getState().headSnapshotId();
+          yield expectedSnapshotId == null || expectedSnapshotId == headSnapshotId
+              ? dropTable(tableId)
+              : Outcome.NOT_APPLIED;
+        }
         case Command.RenameTable command -> renameTable(command);
         case Command.ForgetDroppedTable command -> {
           if (!droppedTableIds.remove(command.tableId())) {
@@ -177,6 +178,16 @@ public final class CoordinatorState {
     } catch (FoldlakeException e) {
       return Outcome.createFailure(e.getCode(), e.getDetail());
     }
+  }
+
+  /** Throws TABLE_NOT_FOUND if the table has left {@code requestedName}. */
+  private TableRecord getNamedRecord(String tableId, @Nullable String requestedName) {
+    TableRecord table = getTableRecord(tableId);
+    if (requestedName != null && !requestedName.equals(table.getAssignment().tableName())) {
+      throw new FoldlakeException(
+          ErrorCode.TABLE_NOT_FOUND, "table=%s was renamed".formatted(requestedName));
+    }
+    return table;
   }
 
   private Outcome addTable(TableRecord table) {

@@ -9,6 +9,8 @@ import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.TableAssignment;
 import io.foldlake.common.ErrorCode;
+import io.foldlake.coordinator.PinKind;
+import io.foldlake.coordinator.Requester;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.runtime.RecordCodec;
@@ -320,6 +322,27 @@ class CoordinatorStateTest {
     assertThatThrownBy(() -> state.restoreSnapshot(laterVersion))
         .isInstanceOf(RecordEnvelope.UnsupportedVersionException.class);
     assertThat(state.encodeSnapshot()).isEqualTo(snapshot);
+  }
+
+  @Test
+  void refusesEveryRequestForAFormerName() {
+    applyCommand(new Command.RenameTable(TABLE_ID, "archive", 0));
+    var requester = new Requester(null, true, null, "orders");
+    assertThat(
+            List.<Command>of(
+                new Command.SetConsumer(TABLE_ID, "job", 1, null, false, requester),
+                new Command.DeleteConsumer(TABLE_ID, "job", null, requester),
+                new Command.SetPin(TABLE_ID, "pin", 1, 1000, PinKind.CLIENT, null, requester),
+                new Command.DeletePin(TABLE_ID, "pin", null, requester),
+                new Command.CreateTag(TABLE_ID, "tag", 1, null, "orders"),
+                new Command.DeleteTag(TABLE_ID, "tag", null, null, true, "orders"),
+                new Command.DropTable(TABLE_ID, null, "orders")))
+        .allSatisfy(command ->
+            assertThat(applyCommand(command))
+                .isEqualTo(
+                    Outcome.createFailure(ErrorCode.TABLE_NOT_FOUND, "table=orders was renamed")));
+    assertThat(applyCommand(new Command.DropTable(TABLE_ID, null, "archive")))
+        .isEqualTo(Outcome.APPLIED);
   }
 
   @Test

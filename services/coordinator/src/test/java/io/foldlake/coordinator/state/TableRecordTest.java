@@ -31,7 +31,7 @@ class TableRecordTest {
       case "consumer" ->
           new Command.SetConsumer(
               TABLE_ID, name, 0, expectedVersion, false, Requester.UNRESTRICTED);
-      case "tag" -> new Command.CreateTag(TABLE_ID, name, 0, expectedVersion);
+      case "tag" -> new Command.CreateTag(TABLE_ID, name, 0, expectedVersion, null);
       default ->
           new Command.SetPin(
               TABLE_ID, name, 0, 1000, PinKind.CLIENT, expectedVersion, Requester.UNRESTRICTED);
@@ -42,7 +42,7 @@ class TableRecordTest {
     return switch (kind) {
       case "consumer" ->
           new Command.DeleteConsumer(TABLE_ID, name, expectedVersion, Requester.UNRESTRICTED);
-      case "tag" -> new Command.DeleteTag(TABLE_ID, name, 0L, expectedVersion, true);
+      case "tag" -> new Command.DeleteTag(TABLE_ID, name, 0L, expectedVersion, true, null);
       default -> new Command.DeletePin(TABLE_ID, name, expectedVersion, Requester.UNRESTRICTED);
     };
   }

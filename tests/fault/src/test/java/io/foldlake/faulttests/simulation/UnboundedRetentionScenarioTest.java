@@ -47,7 +47,7 @@ class UnboundedRetentionScenarioTest {
                       0L,
                       Duration.ofSeconds(4),
                       null,
-                      new Requester("reader", false, null)));
+                      new Requester("reader", false, null, null)));
             }
             scenario.commitRows(Scenario.put(1, "a"));
             scenario.sleepSeconds(2);
