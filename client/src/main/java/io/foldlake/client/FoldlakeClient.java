@@ -17,11 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread-safe; one instance serves a process. Calls are retried through other gateways until
  * {@link ClientOptions#retryTimeout}, and fail with {@link FoldlakeException}. An interrupted call
- * throws {@link CancellationException}.
+ * throws {@link CancellationException}, unless it has sent a commit or a change of a table or the
+ * cluster: it then waits for the outcome, and leaves the interrupt status set.
  */
 public final class FoldlakeClient implements AutoCloseable {
   private static final List<String> READ_ACTION_PREFIXES =
       List.of("describe_", "diagnose_", "find_", "list_", "verify_");
+
+  /** A late attempt of these changes no rows, and cannot undo a later request that was applied. */
+  private static final List<String> INTERRUPTIBLE_ACTIONS =
+      List.of(
+          "run_maintenance", "set_consumer", "delete_consumer", "pin_snapshot", "unpin_snapshot");
+
   private static final long DISCOVERY_TIMEOUT_MILLIS = 2000;
 
   private final GatewayPool pool;
@@ -245,6 +252,10 @@ public final class FoldlakeClient implements AutoCloseable {
     boolean isRead = READ_ACTION_PREFIXES.stream().anyMatch(type::startsWith);
     return Gateway.parseActionResult(
         UnaryCall.executeCall(
-            pool, FlightMethod.DO_ACTION, Gateway.encodeAction(type, body), !isRead));
+            pool,
+            FlightMethod.DO_ACTION,
+            Gateway.encodeAction(type, body),
+            !isRead,
+            !isRead && !INTERRUPTIBLE_ACTIONS.contains(type)));
   }
 }

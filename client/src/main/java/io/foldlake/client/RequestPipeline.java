@@ -53,7 +53,8 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
   private static final class Request<R> {
     final List<byte[]> messages;
     final long byteCount;
-    final boolean isSynchronous;
+    boolean isSynchronous;
+    boolean isInterrupted;
     final CompletableFuture<R> future = new CompletableFuture<>();
     int sentMessageCount;
     boolean isOutcomeUnknown;
@@ -150,6 +151,20 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
     synchronized (this) {
       waitUntil(() -> !unanswered.contains(last));
       return finalError;
+    }
+  }
+
+  /**
+   * Records an interrupt of the caller that waits for {@code future}. After a second one it no
+   * longer waits, so it would overlook a refusal.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  synchronized void recordInterrupt(CompletableFuture<R> future) {
+    for (Request<R> request : unanswered) {
+      if (request.future == future) {
+        request.isSynchronous = !request.isInterrupted && request.isSynchronous;
+        request.isInterrupted = true;
+      }
     }
   }
 
@@ -259,7 +274,10 @@ final class RequestPipeline<R> implements GatewayCall.Listener {
       if (unanswered.isEmpty()) {
         return;
       }
-      if (retryPolicy.recordFailure(failure)) {
+      Request<R> first = unanswered.getFirst();
+      boolean isCancelled =
+          unanswered.size() == 1 && first.isInterrupted && !first.isOutcomeUnknown;
+      if (!isCancelled && retryPolicy.recordFailure(failure)) {
         isRetryScheduled = true;
         pool.scheduleTask(this::retryRequests, retryPolicy.getDelayMillis());
         return;

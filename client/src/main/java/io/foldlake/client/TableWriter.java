@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.arrow.flight.impl.Flight;
 import org.apache.arrow.vector.FieldVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -74,7 +76,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Commits the rows atomically and waits until they are published. */
   public CommitResult commitRows(VectorSchemaRoot rows) {
-    return UnaryCall.awaitResult(submitCommit(List.of(rows), null, true));
+    return runCommit(() -> submitCommit(List.of(rows), null, true));
   }
 
   /**
@@ -82,14 +84,13 @@ public final class TableWriter implements AutoCloseable {
    * how far the caller has read its input. All later commits of the writer id need one too.
    */
   public CommitResult commitRows(VectorSchemaRoot rows, String sourcePosition) {
-    return UnaryCall.awaitResult(submitCommit(List.of(rows), sourcePosition, true));
+    return runCommit(() -> submitCommit(List.of(rows), sourcePosition, true));
   }
 
   /** Commits a source position without rows. */
   public CommitResult commitPosition(String sourcePosition) {
     byte[] message = MessageEncoder.addMetadata(new byte[0], encodeMarker(sourcePosition));
-    return UnaryCall.awaitResult(
-        pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
+    return runCommit(() -> pipeline.submitRequest(table.getKeySchema(), List.of(message), true));
   }
 
   /** Starts an atomic commit. Blocks while 64 commits or 64 MiB are in flight. */
@@ -130,6 +131,21 @@ public final class TableWriter implements AutoCloseable {
       awaitCommits();
     } finally {
       pipeline.closePipeline();
+    }
+  }
+
+  private CommitResult runCommit(Supplier<CompletableFuture<CommitResult>> submission) {
+    try (DeferredInterrupt interrupt = new DeferredInterrupt()) {
+      interrupt.checkInterrupt();
+      CompletableFuture<CommitResult> future = submission.get();
+      while (true) {
+        try {
+          return UnaryCall.awaitResult(future);
+        } catch (CancellationException e) {
+          pipeline.recordInterrupt(future);
+          interrupt.deferInterrupt(e);
+        }
+      }
     }
   }
 

@@ -21,21 +21,46 @@ final class UnaryCall implements GatewayCall.Listener {
    * Runs a request.
    *
    * @param hasEffect whether the request changes anything. After an attempt with an unknown
-   *     outcome, any failure of such a request is reported as COMMIT_UNKNOWN.
+   *     outcome, any failure of such a request is reported as COMMIT_UNKNOWN, and an interrupt is
+   *     deferred.
    */
   static byte[] executeCall(
       GatewayPool pool, FlightMethod method, byte[] request, boolean hasEffect) {
+    return executeCall(pool, method, request, hasEffect, hasEffect);
+  }
+
+  /** Without {@code defersInterrupt}, an interrupt abandons the request at once. */
+  static byte[] executeCall(
+      GatewayPool pool,
+      FlightMethod method,
+      byte[] request,
+      boolean hasEffect,
+      boolean defersInterrupt) {
+    try (DeferredInterrupt interrupt = defersInterrupt ? new DeferredInterrupt() : null) {
+      return repeatAttempts(pool, method, request, hasEffect, interrupt);
+    }
+  }
+
+  private static byte[] repeatAttempts(
+      GatewayPool pool,
+      FlightMethod method,
+      byte[] request,
+      boolean hasEffect,
+      @Nullable DeferredInterrupt interrupt) {
     RetryPolicy retryPolicy = pool.createRetryPolicy();
     Gateway gateway = null;
     boolean isOutcomeUnknown = false;
     while (true) {
+      if (interrupt != null && !isOutcomeUnknown) {
+        interrupt.checkInterrupt();
+      }
       gateway = pool.selectGateway(gateway);
       UnaryCall attempt = new UnaryCall();
       GatewayCall call = attempt.sendRequest(gateway, method, request);
       CallFailure failure;
       try {
-        failure = awaitResult(attempt.completion).orElse(null);
-      } catch (CancellationException e) {
+        failure = attempt.awaitFailure(interrupt).orElse(null);
+      } catch (CancellationException | FoldlakeException e) {
         call.cancelCall("the caller was interrupted");
         throw e;
       }
@@ -45,6 +70,11 @@ final class UnaryCall implements GatewayCall.Listener {
       isOutcomeUnknown |= hasEffect && failure.isOutcomeUnknown() && call.wasConnected();
       try {
         retryPolicy.awaitRetry(failure);
+      } catch (CancellationException e) {
+        if (interrupt == null || !isOutcomeUnknown) {
+          throw e;
+        }
+        interrupt.deferInterrupt(e);
       } catch (FoldlakeException e) {
         if (isOutcomeUnknown) {
           throw new FoldlakeException(
@@ -58,15 +88,33 @@ final class UnaryCall implements GatewayCall.Listener {
     }
   }
 
+  private Optional<CallFailure> awaitFailure(@Nullable DeferredInterrupt interrupt) {
+    while (true) {
+      try {
+        return awaitResult(completion);
+      } catch (CancellationException e) {
+        if (interrupt == null) {
+          throw e;
+        }
+        interrupt.deferInterrupt(e);
+      }
+    }
+  }
+
   /** Runs a read that follows an applied request, whose failure must not look like a refusal. */
   static <T> T runFollowUp(String requestName, Supplier<T> read) {
+    boolean wasInterrupted = Thread.interrupted();
     try {
       return read.get();
-    } catch (FoldlakeException e) {
+    } catch (FoldlakeException | CancellationException e) {
       throw new FoldlakeException(
           ErrorCode.COMMIT_UNKNOWN,
           requestName + " took effect, but reading the table afterwards failed: " + e.getMessage(),
           e);
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

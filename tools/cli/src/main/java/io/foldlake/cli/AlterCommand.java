@@ -91,7 +91,7 @@ final class AlterCommand extends SingleTableCommand {
 
   @Override
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
-    long snapshotId = table.alterTable(changes);
+    long snapshotId = ShutdownGuard.runRequest(() -> table.alterTable(changes));
     printer.printResult(
         Map.of("table", tableName, "snapshot_id", snapshotId),
         "Altered table %s in snapshot %d".formatted(tableName, snapshotId));

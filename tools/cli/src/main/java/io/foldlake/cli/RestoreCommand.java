@@ -19,7 +19,7 @@ final class RestoreCommand extends SingleTableCommand {
     if (snapshotId == null) {
       throw FoldlakeException.invalidArgument("restore needs --snapshot-id or --tag");
     }
-    RestoreResult result = table.restoreTable(snapshotId);
+    RestoreResult result = ShutdownGuard.runRequest(() -> table.restoreTable(snapshotId));
     printer.printResult(
         result,
         "Restored snapshot %d as snapshot %d".formatted(snapshotId, result.snapshotId())

@@ -136,7 +136,7 @@ final class TableCommand {
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
       printer.printResult(
-          table.renameTable(newName).describeTable(),
+          ShutdownGuard.runRequest(() -> table.renameTable(newName)).describeTable(),
           "Renamed table %s to %s".formatted(tableName, newName));
       return 0;
     }
@@ -149,7 +149,10 @@ final class TableCommand {
 
     @Override
     int runCommand(FoldlakeClient client) throws IOException {
-      client.dropTable(tableName);
+      ShutdownGuard.runRequest(() -> {
+        client.dropTable(tableName);
+        return tableName;
+      });
       printer.printResult(Map.of("table", tableName), "Dropped table " + tableName);
       return 0;
     }
