@@ -3,7 +3,6 @@ package io.foldlake.sql;
 import static java.math.RoundingMode.CEILING;
 import static java.math.RoundingMode.FLOOR;
 import static java.math.RoundingMode.UNNECESSARY;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -13,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -21,19 +19,14 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the digits of a string literal or string parameter in a comparison. DuckDB converts it to
  * the type of the other operand, which rounds {@code '1.5'} to an integer and {@code '2027-01-01
- * 12:00'} to a date, so such a string gets a cast to a type that holds it. So does a compared
- * string expression that yields such a value.
+ * 12:00'} to a date, so such a string gets a cast to a type that holds it. {@link StringEqualities}
+ * handles the other strings.
  */
 final class ComparedStrings {
-  /** DuckDB converts a string expression only for these. It refuses one in an inequality. */
-  private static final Pattern EQUALITY =
-      Pattern.compile("COMPARE_(NOT_?)?(EQUAL|IN|DISTINCT_FROM)|nullif");
-
   private static final Pattern DESCRIBE_PREFIX = Pattern.compile("(?i)\\s*+DESC(RIBE)?\\b");
   private static final Pattern LOCATION = Pattern.compile("\"query_location\\w*\":\\d+");
   private static final int NO_COMPARISON = -1;
@@ -58,12 +51,9 @@ final class ComparedStrings {
    * Equal comparisons share their operands, since {@code GROUP BY} matches expressions.
    *
    * @param rounding the direction in which the value can be rounded with the same result
-   * @param values the string, or those of its elements or of an expression's strings that can be
-   *     rounded
-   * @param shape an expression without its constants; null for a literal or a parameter
+   * @param values the string, or those of its elements that can be rounded
    */
-  private record Operand(
-      int comparisonIndex, List<String> values, RoundingMode rounding, @Nullable String shape) {}
+  private record Operand(int comparisonIndex, List<String> values, RoundingMode rounding) {}
 
   /**
    * @param statement the statement with its casts
@@ -74,8 +64,6 @@ final class ComparedStrings {
 
   private final Session session;
   private final String query;
-  private final byte[] queryBytes;
-  private final ConstantStrings constants;
   private final Map<String, QueryParameter> parametersByName;
   private final Map<String, Integer> indexesByComparison = new HashMap<>();
 
@@ -85,14 +73,11 @@ final class ComparedStrings {
   private final Map<Operand, String> namesByOperand = new HashMap<>();
   private final Map<TokenSpan, Operand> operandsBySpan = new HashMap<>();
 
-  /** Expressions with equal keys are compared with the same type, and so share their probes. */
-  private final Map<Operand, String> probeKeysByOperand = new HashMap<>();
-
   /** The direct operands of the comparison operators and of nullif. */
   private final Set<TokenSpan> directSpans = new HashSet<>();
 
-  /** By the first argument of each nullif, which is also its result, the second. */
-  private final Map<TokenSpan, TokenSpan> nullifSpans = new HashMap<>();
+  /** The first argument of each nullif, which is also its result. */
+  private final Set<TokenSpan> nullifSpans = new HashSet<>();
 
   /** Replaces each parameter of the statement with its value, in the probes for types. */
   private final Map<TokenSpan, UnaryOperator<String>> probeReplacements = new HashMap<>();
@@ -106,8 +91,6 @@ final class ComparedStrings {
       Session session, String query, Map<String, QueryParameter> parametersByName) {
     this.session = session;
     this.query = query;
-    queryBytes = query.getBytes(UTF_8);
-    constants = new ConstantStrings(session);
     this.parametersByName = parametersByName;
   }
 
@@ -121,8 +104,9 @@ final class ComparedStrings {
     }
     String query = StatementGuard.removeExplain(statement);
     var strings = new ComparedStrings(session, query, session.mapParameters(statement, parameters));
-    strings.collectOperands(
-        StatementGuard.parseQueries(session, query), MissingNode.getInstance(), NO_COMPARISON);
+    JsonNode tree = StatementGuard.parseQueries(session, query);
+    strings.probeReplacements.putAll(mapParametersToLiterals(tree, strings.parametersByName));
+    strings.collectOperands(tree, MissingNode.getInstance(), NO_COMPARISON);
     Rewrite rewrite = strings.castOperands();
     if (query.length() < statement.length()) {
       String explanation =
@@ -157,95 +141,21 @@ final class ComparedStrings {
     return type.equals("FUNCTION") ? SyntaxTrees.getFunctionName(expression) : type;
   }
 
-  /** Collects the operands of an equality that are expressions of roundable strings. */
-  private void collectExpressions(JsonNode equality, int comparisonIndex) {
-    List<JsonNode> expressions = new ArrayList<>(SyntaxTrees.listArguments(equality));
-    if (expressions.size() == 2) {
-      nullifSpans.put(
-          TokenSpan.locateExpression(expressions.getFirst()),
-          TokenSpan.locateExpression(expressions.getLast()));
-    }
-    expressions.addAll(List.of(equality.path("left"), equality.path("right")));
-    equality.path("children").forEach(expressions::add);
-    for (JsonNode expression : expressions) {
-      List<String> values =
-          listRoundableValues(expression).isEmpty() ? listResultValues(expression) : List.of();
-      if (!values.isEmpty()) {
-        var operand = new Operand(comparisonIndex, values, UNNECESSARY, computeShape(expression));
-        operandsBySpan.put(TokenSpan.locateExpression(expression), operand);
-        JsonNode other = equality.path(expression.equals(equality.get("left")) ? "right" : "left");
-        probeKeysByOperand.put(
-            operand,
-            operand.shape()
-                + (other.isMissingNode()
-                    ? Integer.toString(comparisonIndex)
-                    : selectIndex + LOCATION.matcher(other.toString()).replaceAll("")));
-      }
-    }
-  }
-
-  /** Returns the roundable values that {@code expression} yields, or can yield for some row. */
-  private List<String> listResultValues(JsonNode expression) {
-    List<String> values = listRoundableValues(expression);
-    if (!values.isEmpty()
-        || !SyntaxTrees.containsNode(expression, node -> !listRoundableValues(node).isEmpty())) {
-      return values;
-    }
-    return constants
-        .evaluateString(expression, computeShape(expression), () -> formatExpression(expression))
-        .map(StringCasts::listRoundableValues)
-        .orElseGet(() ->
-            streamResultOperands(expression)
-                .flatMap(operand -> listResultValues(operand).stream())
-                .toList());
-  }
-
-  /** Returns the operands whose digits can reach the result of {@code expression}. */
-  private Stream<JsonNode> streamResultOperands(JsonNode expression) {
-    Stream<JsonNode> operands =
-        Stream.concat(
-            SyntaxTrees.listArguments(expression).stream(),
-            expression.path("children").valueStream());
-    return switch (getExpressionName(expression)) {
-      case "CASE_EXPR" ->
-          Stream.concat(
-              expression.path("case_checks").valueStream().map(check -> check.path("then_expr")),
-              Stream.of(expression.path("else_expr")));
-      case "SUBQUERY" -> expression.at("/subquery/node/select_list").valueStream();
-      // The cast of a literal or parameter to a string type has been evaluated.
-      case "OPERATOR_CAST" ->
-          Stream.of(expression.path("child")).filter(child -> listRoundableValues(child).isEmpty());
-      case "if" -> operands.skip(1);
-      case "nullif" -> operands.limit(1);
-      default -> expression.has("child") ? Stream.of(expression.path("child")) : operands;
-    };
-  }
-
-  private String computeShape(JsonNode expression) {
-    JsonNode shape = expression.deepCopy();
-    SyntaxTrees.visitObjects(
-        shape,
-        node -> {
-          node.remove("text");
-          if (SyntaxTrees.hasClass(node, "PARAMETER")) {
-            node.put("identifier", getParameter(node).typeName());
-          }
-        });
-    return normalizeExpression(shape);
-  }
-
-  /** Returns the text of {@code expression} with the values of its parameters. */
-  private String formatExpression(JsonNode expression) {
+  /** Returns the replacement of each parameter of {@code tree} with its value. */
+  static Map<TokenSpan, UnaryOperator<String>> mapParametersToLiterals(
+      JsonNode tree, Map<String, QueryParameter> parametersByName) {
     Map<TokenSpan, UnaryOperator<String>> literals = new HashMap<>();
     SyntaxTrees.visitObjects(
-        expression,
+        tree,
         node -> {
           if (SyntaxTrees.hasClass(node, "PARAMETER")) {
-            literals.put(TokenSpan.locateNode(node), _ -> formatLiteral(getParameter(node)));
+            QueryParameter parameter =
+                parametersByName.getOrDefault(
+                    node.path("identifier").asText(), QueryParameter.UNTYPED_NULL);
+            literals.put(TokenSpan.locateNode(node), _ -> formatLiteral(parameter));
           }
         });
-    String text = TokenSpan.locateExpression(expression).extractText(queryBytes, literals);
-    return countMissingParentheses(text).completeText(text);
+    return literals;
   }
 
   private void collectOperands(JsonNode node, JsonNode parent, int comparisonIndex) {
@@ -253,8 +163,8 @@ final class ComparedStrings {
     if (!isParameter && !node.at("/literal/kind").asText().equals("STRING")) {
       int childIndex =
           node.has("type") ? findComparisonIndex(node, comparisonIndex) : comparisonIndex;
-      if (EQUALITY.matcher(getExpressionName(node)).matches()) {
-        collectExpressions(node, childIndex);
+      if (getExpressionName(node).equals("nullif") && node.path("arguments").size() == 2) {
+        nullifSpans.add(TokenSpan.locateNode(SyntaxTrees.listArguments(node).getFirst()));
       }
       if (getExpressionName(node).startsWith("COMPARE_")
           || getExpressionName(node).equals("nullif")) {
@@ -273,12 +183,9 @@ final class ComparedStrings {
     TokenSpan span = TokenSpan.locateNode(node);
     List<String> values = listRoundableValues(node);
     if (comparisonIndex != NO_COMPARISON && !values.isEmpty()) {
-      var operand = new Operand(comparisonIndex, values, findRounding(parent, node), null);
+      var operand = new Operand(comparisonIndex, values, findRounding(parent, node));
       namesByOperand.putIfAbsent(operand, Integer.toString(namesByOperand.size() + 1));
       operandsBySpan.put(span, operand);
-    }
-    if (isParameter) {
-      probeReplacements.put(span, _ -> formatLiteral(getParameter(node)));
     }
   }
 
@@ -325,7 +232,8 @@ final class ComparedStrings {
         });
   }
 
-  private static String normalizeExpression(JsonNode expression) {
+  /** Returns equal text for the spellings of one expression. */
+  static String normalizeExpression(JsonNode expression) {
     JsonNode copy = expression.deepCopy();
     SyntaxTrees.visitObjects(
         copy,
@@ -355,7 +263,6 @@ final class ComparedStrings {
               operandsBySpan.values().stream()
                   .filter(other ->
                       other.values().equals(operand.values())
-                          && Objects.equals(other.shape(), operand.shape())
                           && normalizedComparisons.get(other.comparisonIndex()).equals(comparison))
                   .distinct()
                   .collect(Collectors.toMap(other -> other, _ -> replacement));
@@ -367,36 +274,23 @@ final class ComparedStrings {
     return probeOperand(operand, probes -> tryBind(probes).map(types -> types.get("1")), _ -> "$1");
   }
 
-  private boolean isString(Operand operand) {
-    return probeOperand(
-            operand,
-            probes -> tryBind(probes),
-            text -> "CASE WHEN strlen(" + text + ") > 0 THEN NULL END")
-        .isPresent();
-  }
-
   private Rewrite castOperands() {
     Map<Operand, UnaryOperator<String>> probes = new HashMap<>();
     namesByOperand.forEach((operand, name) -> probes.put(operand, _ -> "$" + name));
     Map<String, String> typeNames = probes.isEmpty() ? Map.of() : tryBind(probes).orElse(Map.of());
-    Map<String, Optional<String>> typeNamesByProbeKey = new HashMap<>();
     Map<Operand, UnaryOperator<String>> casts = new HashMap<>();
     Set<Operand> columnTypeOperands = new HashSet<>();
     for (Operand operand : Set.copyOf(operandsBySpan.values())) {
       // After a parameter without a type, DuckDB infers none for the others.
       Optional<String> typeName =
-          operand.shape() == null
-              ? Optional.ofNullable(typeNames.get(namesByOperand.get(operand)))
-                  .or(() -> inferIsolatedType(operand))
-              : typeNamesByProbeKey.computeIfAbsent(
-                  probeKeysByOperand.get(operand),
-                  _ -> isString(operand) ? inferIsolatedType(operand) : Optional.empty());
+          Optional.ofNullable(typeNames.get(namesByOperand.get(operand)))
+              .or(() -> inferIsolatedType(operand));
       typeName
-          .map(name ->
-              StringCasts.findCast(
-                  name, operand.values(), operand.rounding(), operand.shape() != null))
+          .map(name -> StringCasts.findCast(name, operand.values(), operand.rounding()))
           .ifPresent(cast -> casts.put(operand, cast));
-      if (typeName.isPresent() && !SqlTypes.parseTypeName(typeName.get()).equals(SqlTypes.STRING)) {
+      if (typeName.isPresent()
+          && !StringCasts.isTimeOfDay(typeName.get())
+          && !SqlTypes.parseTypeName(typeName.get()).equals(SqlTypes.STRING)) {
         columnTypeOperands.add(operand);
       }
     }
@@ -416,17 +310,10 @@ final class ComparedStrings {
       if (cast == null) {
         return;
       }
-      TokenSpan comparedSpan = nullifSpans.get(span);
-      if (operand.shape() == null
-          && directSpans.contains(span)
-          && columnTypeOperands.contains(operand)) {
+      if (directSpans.contains(span) && columnTypeOperands.contains(operand)) {
         visibleCasts.put(span, cast);
-      } else if (comparedSpan != null) {
-        // DuckDB converts the string to this type. A value outside its range is unequal.
-        allCasts.put(
-            comparedSpan, text -> replaceExpression(text, value -> "TRY_" + cast.apply(value)));
-      } else {
-        allCasts.put(span, adaptReplacement(operand, cast));
+      } else if (!nullifSpans.contains(span)) {
+        allCasts.put(span, cast);
       }
     });
     allCasts.putAll(visibleCasts);
@@ -440,38 +327,9 @@ final class ComparedStrings {
     operandsBySpan.forEach((span, operand) -> {
       UnaryOperator<String> replacement = probes.get(operand);
       if (replacement != null) {
-        replacements.put(span, adaptReplacement(operand, replacement));
+        replacements.put(span, replacement);
       }
     });
     return ParameterInference.tryBind(session, TokenSpan.replaceSpans(query, replacements));
-  }
-
-  private UnaryOperator<String> adaptReplacement(
-      Operand operand, UnaryOperator<String> replacement) {
-    return operand.shape() == null ? replacement : text -> replaceExpression(text, replacement);
-  }
-
-  /** Completes the parentheses of {@code text}, and matches those that precede or follow it. */
-  private String replaceExpression(String text, UnaryOperator<String> replacement) {
-    MissingParentheses missing = countMissingParentheses(text);
-    return "(".repeat(missing.closingCount())
-        + replacement.apply(missing.completeText(text))
-        + ")".repeat(missing.openingCount());
-  }
-
-  private record MissingParentheses(int openingCount, int closingCount) {
-    String completeText(String text) {
-      return "(".repeat(openingCount) + text + ")".repeat(closingCount);
-    }
-  }
-
-  private MissingParentheses countMissingParentheses(String text) {
-    int depth = 0;
-    int minDepth = 0;
-    for (String token : session.splitTokens(text)) {
-      depth += token.startsWith("(") ? 1 : token.startsWith(")") ? -1 : 0;
-      minDepth = Math.min(minDepth, depth);
-    }
-    return new MissingParentheses(-minDepth, depth - minDepth);
   }
 }

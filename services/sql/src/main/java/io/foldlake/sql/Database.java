@@ -61,6 +61,7 @@ final class Database {
     try (Session session = openSession()) {
       TableCallbacks.registerCallbacks(instance.address(), session.getConnection());
       ZonedNanosecondCasts.registerCasts(session.getConnection());
+      FractionalDigits.registerFunction(session.getConnection());
       session.executeCommand(
           "SET GLOBAL temp_directory = '%s'"
               .formatted(spillDirectory.toString().replace("'", "''")));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The kinds of DuckDB's functions that the rewrites of a query depend on, by name in lower case.
  */
-record FunctionKinds(Set<String> pureScalars, Set<String> aggregates, Set<String> volatileScalars) {
+record FunctionKinds(Set<String> pureScalars, Set<String> aggregates) {
   /** A macro can hide an aggregate. These do not. */
   private static final Set<String> SCALAR_MACROS =
       Set.of("ago", "date_add", "if", "nullif", "split_part");
@@ -39,7 +39,7 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates, Set<String
   static FunctionKinds getKinds(Session session) {
     FunctionKinds kinds = loaded;
     if (kinds == null) {
-      kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>(), new HashSet<>());
+      kinds = new FunctionKinds(new HashSet<>(SCALAR_MACROS), new HashSet<>());
       String sql =
           "SELECT lower(function_name), bool_and(function_type = 'aggregate') FROM duckdb_functions()"
               + " WHERE internal AND function_type IN ('scalar', 'aggregate', 'macro') GROUP BY 1"
@@ -51,13 +51,7 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates, Set<String
             .add(row.getFirst());
       }
       kinds.pureScalars.addAll(GENERIC_SCALARS);
-      session
-          .readTextRows(
-              "SELECT lower(function_name) FROM duckdb_functions() WHERE stability = 'VOLATILE'",
-              List.of())
-          .stream()
-          .map(List::getFirst)
-          .forEach(kinds.volatileScalars::add);
+      kinds.pureScalars.add(FractionalDigits.FUNCTION_NAME);
       loaded = kinds;
     }
     return kinds;
@@ -66,10 +60,6 @@ record FunctionKinds(Set<String> pureScalars, Set<String> aggregates, Set<String
   boolean isAggregate(JsonNode node) {
     return SyntaxTrees.hasClass(node, "FUNCTION")
         && aggregates.contains(SyntaxTrees.getFunctionName(node));
-  }
-
-  boolean isVolatile(JsonNode node) {
-    return volatileScalars.contains(SyntaxTrees.getFunctionName(node));
   }
 
   boolean isPureScalar(JsonNode node) {

@@ -27,10 +27,7 @@ final class OwnerPushdown {
   /** Spares key lookups the parser. */
   private static final Pattern CANDIDATE =
       Pattern.compile(
-          "(?i)\\b(?:count|sum|avg|mean|min|max|group|distinct|limit|fetch|approx_count_distinct)\\b");
-
-  /** The rewrite holds three syntax trees, which for a longer query exceed its share of memory. */
-  private static final int MAX_TOKEN_COUNT = 20_000;
+          "(?i)\\b(?:count|count_star|sum|avg|mean|min|max|group|distinct|limit|fetch|approx_count_distinct)\\b");
 
   /** A rewritten query, and the rows that {@code DESCRIBE} returns for it and for the original. */
   record Rewrite(String query, List<List<String>> description) {}
@@ -52,7 +49,8 @@ final class OwnerPushdown {
   /** Returns null if the admitted {@code query} must run as it is. */
   static @Nullable Rewrite rewriteQuery(
       Execution execution, Session session, String query, List<QueryParameter> parameters) {
-    if (!CANDIDATE.matcher(query).find() || session.splitTokens(query).size() > MAX_TOKEN_COUNT) {
+    if (!CANDIDATE.matcher(query).find()
+        || session.splitTokens(query).size() > SyntaxTrees.MAX_TOKEN_COUNT) {
       return null;
     }
     try {

@@ -29,12 +29,18 @@ public record SqlLimits(
   /** A node runs more than the least number of queries if each keeps this much memory. */
   private static final long AMPLE_QUERY_BYTES = 1 << 30;
 
+  private static final String MEMORY_ERROR_PREFIX =
+      "the query needs more memory or spill space than this gateway gives it";
+
   /** The limits of one query's DuckDB instance. */
   public record Budget(long memoryBytes, long spillBytes, int threadCount) {}
 
   static FoldlakeException createMemoryError(String cause) {
-    return FoldlakeException.limitExceeded(
-        "the query needs more memory or spill space than this gateway gives it: %s", cause);
+    return FoldlakeException.limitExceeded("%s: %s", MEMORY_ERROR_PREFIX, cause);
+  }
+
+  static boolean isMemoryError(FoldlakeException error) {
+    return String.valueOf(error.getMessage()).contains(MEMORY_ERROR_PREFIX);
   }
 
   /** Divides {@code memoryBytes} and a tenth of the disk among the running queries. */

@@ -127,7 +127,7 @@ final class StatementGuard {
   /**
    * Keeps one of the constants with which an IN list starts. The tree takes about 1 KB for each.
    */
-  private static String shortenLists(List<String> tokens) {
+  static String shortenLists(List<String> tokens) {
     var text = new StringBuilder();
     int index = 0;
     while (index < tokens.size()) {
@@ -163,13 +163,19 @@ final class StatementGuard {
 
   /** A tree that {@code skipsEmpty} fields is smaller, but DuckDB cannot read it back. */
   static JsonNode parseQueries(Session session, String sql, boolean skipsEmpty) {
+    return serializeQuery(session, "json_serialize_sql", sql, skipsEmpty);
+  }
+
+  /** Returns the result of the DuckDB function {@code functionName} for {@code sql}. */
+  static JsonNode serializeQuery(
+      Session session, String functionName, String sql, boolean skipsEmpty) {
     try {
       JsonNode tree =
           MAPPER.readTree(
               session
                   .readTextRows(
-                      "SELECT json_serialize_sql(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
-                          .formatted(skipsEmpty),
+                      "SELECT %2$s(?::VARCHAR, skip_null := %1$b, skip_empty := %1$b)"
+                          .formatted(skipsEmpty, functionName),
                       List.of(new QueryParameter("VARCHAR", sql)))
                   .getFirst()
                   .getFirst());

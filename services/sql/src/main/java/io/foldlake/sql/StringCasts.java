@@ -65,7 +65,7 @@ final class StringCasts {
 
   /** Returns null if the type holds the values, or is not a type that rounds such values. */
   static @Nullable UnaryOperator<String> findCast(
-      String typeName, List<String> roundableValues, RoundingMode rounding, boolean isExpression) {
+      String typeName, List<String> roundableValues, RoundingMode rounding) {
     List<Matcher> values =
         roundableValues.stream()
             .map(ROUNDABLE_VALUE::matcher)
@@ -79,7 +79,7 @@ final class StringCasts {
           .map(value -> findTimeCast(typeName, value, rounding))
           .orElse(null);
     }
-    boolean isSingleValue = !isExpression && TYPE_TOKEN.matcher(typeName).matches();
+    boolean isSingleValue = TYPE_TOKEN.matcher(typeName).matches();
     String widerName =
         TYPE_TOKEN
             .matcher(typeName)
@@ -92,7 +92,7 @@ final class StringCasts {
     return widerName.equals(typeName) ? null : token -> "CAST(" + token + " AS " + widerName + ")";
   }
 
-  private static boolean isTimeOfDay(String typeName) {
+  static boolean isTimeOfDay(String typeName) {
     return typeName.matches("TIME(_NS| WITH TIME ZONE)?");
   }
 

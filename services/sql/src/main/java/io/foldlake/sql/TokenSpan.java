@@ -3,9 +3,7 @@ package io.foldlake.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,19 +17,6 @@ record TokenSpan(int offset, int length) {
         node.path("query_location").asInt(), node.path("query_location_length").asInt());
   }
 
-  /**
-   * Returns the range of a node and its operands, since that of a suffix such as a cast omits them.
-   * It can lack parentheses at either end.
-   */
-  static TokenSpan locateExpression(JsonNode expression) {
-    List<TokenSpan> spans = new ArrayList<>();
-    SyntaxTrees.visitObjects(expression, node -> spans.add(locateNode(node)));
-    spans.removeIf(span -> span.length == 0);
-    int offset = spans.stream().mapToInt(TokenSpan::offset).min().orElse(0);
-    return new TokenSpan(
-        offset, spans.stream().mapToInt(TokenSpan::getEnd).max().orElse(0) - offset);
-  }
-
   private int getEnd() {
     return offset + length;
   }
@@ -39,16 +24,11 @@ record TokenSpan(int offset, int length) {
   /** Returns {@code query} with each function applied to the text of its range, innermost first. */
   static String replaceSpans(String query, Map<TokenSpan, UnaryOperator<String>> replacements) {
     byte[] bytes = query.getBytes(UTF_8);
-    return new TokenSpan(0, bytes.length).extractText(bytes, replacements);
-  }
-
-  /** As {@link #replaceSpans}, for this range of a query, which holds all {@code replacements}. */
-  String extractText(byte[] bytes, Map<TokenSpan, UnaryOperator<String>> replacements) {
     NavigableMap<TokenSpan, UnaryOperator<String>> ordered =
         new TreeMap<>(
             Comparator.comparingInt(TokenSpan::offset).thenComparingInt(span -> -span.length));
     ordered.putAll(replacements);
-    return replaceInnerSpans(bytes, ordered);
+    return new TokenSpan(0, bytes.length).replaceInnerSpans(bytes, ordered);
   }
 
   private String replaceInnerSpans(

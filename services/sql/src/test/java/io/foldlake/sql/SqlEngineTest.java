@@ -8,31 +8,24 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.SystemScheduler;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.arrow.flatbuf.Message;
-import org.apache.arrow.memory.ArrowBuf;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.VectorLoader;
-import org.apache.arrow.vector.VectorSchemaRoot;
-import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
-import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Field;
-import org.apache.arrow.vector.types.pojo.Schema;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,39 +47,6 @@ class SqlEngineTest {
   private final AtomicLong unreservedDiskBytes = new AtomicLong(1L << 40);
 
   @TempDir private Path spillDirectory;
-
-  /** Collects the first column. */
-  private static final class CollectingSink implements ResultSink {
-    final List<String> values = new ArrayList<>();
-    final CompletableFuture<Schema> schema = new CompletableFuture<>();
-    final CompletableFuture<?> firstBatch = new CompletableFuture<>();
-    CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
-
-    @Override
-    public void sendSchema(Schema resultSchema) {
-      schema.complete(resultSchema);
-    }
-
-    @Override
-    public CompletableFuture<?> sendBatch(ByteBuffer header, ByteBuffer body) {
-      try (var allocator = new RootAllocator();
-          VectorSchemaRoot batch = VectorSchemaRoot.create(schema.join(), allocator)) {
-        ArrowBuf buffers = allocator.buffer(body.remaining());
-        buffers.setBytes(0, body);
-        try (ArrowRecordBatch message =
-            MessageSerializer.deserializeRecordBatch(Message.getRootAsMessage(header), buffers)) {
-          new VectorLoader(batch).load(message);
-        }
-        for (int row = 0; row < batch.getRowCount(); row++) {
-          values.add(String.valueOf(batch.getVector(0).getObject(row)));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      firstBatch.complete(null);
-      return readiness;
-    }
-  }
 
   @AfterEach
   void closeScheduler() {
@@ -763,6 +723,98 @@ class SqlEngineTest {
           .containsExactly("false");
       assertThat(runQuery(engine, "SELECT Q = trim('1.5')" + source + " GROUP BY q = trim('1.5')"))
           .containsExactly("false");
+    }
+  }
+
+  @Test
+  void keepsDigitsOfStringColumnsInEveryKindOfEquality() {
+    String source = "WITH t AS (SELECT '1.5' code, '2.0' whole, NULL::VARCHAR absent, 2 q) ";
+    var assertions = new SoftAssertions();
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (String predicate :
+          List.of(
+              "code != 2 AND whole = 2 AND code = 1.5 AND code::INTEGER = 2",
+              "code::TEXT != 2 AND code::VARCHAR != q AND code::JSON != q",
+              "(code = NULL::INTEGER) IS NULL AND (absent != q) IS NULL",
+              "(code IN (2, NULL)) IS NULL AND (q IN (code, absent)) IS NULL",
+              "absent IS NOT DISTINCT FROM NULL::INTEGER",
+              "q IN (code, whole) AND code IN (7, code)",
+              "code NOT IN (" + "7, ".repeat(3000) + "2)",
+              "q NOT IN (" + "7, ".repeat(3000) + "code)",
+              "CASE code " + "WHEN 2 THEN false ".repeat(300) + "ELSE true END",
+              "nullif(nullif(nullif(nullif(code, 0), 1), 2), 3) = '1.5'",
+              "EXISTS (SELECT code::INTEGER AS rounded FROM t WHERE rounded = 2)",
+              "SELECT code FROM (SELECT * REPLACE (code != 2 AS code) FROM t)",
+              "trim('(1.5, 2)') != (q, q)",
+              "list_filter([code, whole], lambda item: item = 2) = ['2.0']",
+              "q != split_part('1.5,2', ',', 1)",
+              "q != (VALUES ('1.5'))",
+              "SELECT item != 2 FROM (VALUES ('1.5')) items(item)",
+              "SELECT count(*) = 0 FROM t a JOIN t b ON a.code = b.q",
+              "SELECT b.q IS NULL FROM t a LEFT JOIN t b ON b.q = a.code",
+              "NOT EXISTS (FROM t b WHERE b.q = t.code)",
+              "NOT EXISTS (FROM t b WHERE b.code = t.q)",
+              "NOT EXISTS (SELECT trim(code) AS trimmed FROM t WHERE trimmed = 2)",
+              "SELECT t.CODE != 2 FROM t GROUP BY code != 2 ORDER BY code != 2",
+              "SELECT code != 2 FROM t GROUP BY code, code != 2",
+              "SELECT code != 2 FROM t GROUP BY code HAVING code != 2",
+              "SELECT max(code) != 2 FROM t",
+              "SELECT max(code) OVER () != 2 FROM t",
+              "SELECT count_if(code = 2) + count_if(code = 2) = 0 FROM t",
+              "SELECT \"(code != 2)\" FROM (SELECT code != 2 FROM t)",
+              "trim('2027-01-01 00:00:00.4') != '2027-01-01'::TIMESTAMP_S",
+              "trim('2027-01-01 00:00:00.0004') != '2027-01-01'::TIMESTAMP_MS",
+              "trim('2027-01-01 00:00:00.0000004Z') != '2027-01-01'::TIMESTAMPTZ",
+              "trim('2027-01-01 00:00:00.0000004') = '2027-01-01 00:00:00.0000004'::TIMESTAMP_NS",
+              "trim('2027-01-01 00:00:00.0000004Z') = '2027-01-01 00:00:00.0000004Z'::TIMESTAMPTZ_NS",
+              "nullif('04:30:00.0000004', TIME '04:30') IS NOT NULL")) {
+        assertions
+            .assertThatCode(() ->
+                assertThat(runQuery(engine, source + "SELECT (" + predicate + ") FROM t"))
+                    .containsExactly("true"))
+            .as("%.150s", predicate)
+            .doesNotThrowAnyException();
+      }
+    }
+    assertions.assertAll();
+  }
+
+  @Test
+  void comparesRandomStringsWithNumbersLikeBigDecimal() {
+    List<String> equalities =
+        List.of(
+            "code = amount",
+            "NOT amount != trim(code)",
+            "code IS NOT DISTINCT FROM amount",
+            "code IN (amount, 99)",
+            "amount IN (99, code)",
+            "nullif(code, amount) IS NULL",
+            "CASE amount WHEN code THEN true ELSE false END",
+            "[amount] = '[' || code || ']'");
+    var random = new Random(24);
+    try (SqlEngine engine = createEngine(LONG_TIMEOUT)) {
+      for (int index = 0; index < 200; index++) {
+        int scale = random.nextInt(3);
+        BigDecimal value =
+            BigDecimal.valueOf(random.nextInt(-30, 30), scale)
+                .add(BigDecimal.valueOf(random.nextInt(-1, 2), random.nextInt(12)));
+        BigDecimal amount = value.setScale(scale, RoundingMode.HALF_UP);
+        String code =
+            switch (random.nextInt(3)) {
+              case 0 -> value.toPlainString();
+              case 1 -> value.movePointLeft(1).toPlainString() + "e1";
+              default -> " " + value.movePointRight(2).toPlainString() + "E-2";
+            };
+        String sql =
+            "SELECT %s FROM (SELECT ? AS code, '%s'::%s AS amount)"
+                .formatted(
+                    equalities.get(index % equalities.size()),
+                    amount,
+                    scale == 0 ? "BIGINT" : "DECIMAL(18, " + scale + ")");
+        assertThat(runQuery(engine, sql, new QueryParameter("VARCHAR", code)))
+            .as("sql=%s code=%s", sql, code)
+            .containsExactly(Boolean.toString(value.compareTo(amount) == 0));
+      }
     }
   }
 

@@ -589,12 +589,13 @@ class SqlValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "WRONG-24: an equality rounds the values of a string column",
-      withExceptions = AssertionError.class)
   void keepsDigitsOfStringColumnThatIsComparedWithNumber() throws SQLException {
     createTable("codes", List.of(Field.nullable("code", new ArrowType.Utf8())), List.of("1.5"));
     assertThat(runQuery("FROM codes WHERE code = 2")).isEmpty();
+    assertThat(runQuery("FROM codes WHERE code = 1.5")).hasSize(1);
+    String aggregate = "SELECT count(*) FROM codes WHERE code = 2";
+    assertThat(runQuery(aggregate)).isEqualTo(runQuery("SELECT 0::BIGINT"));
+    assertThat(runQuery("EXPLAIN " + aggregate).toString()).contains("on_owners");
   }
 
   @Test
