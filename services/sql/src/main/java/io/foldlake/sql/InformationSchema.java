@@ -121,7 +121,11 @@ final class InformationSchema {
           .mapToObj(index -> new TableColumn(tableName, columns.get(index), index + 1L));
     } catch (FoldlakeException e) {
       if (e.getCode() != ErrorCode.TABLE_NOT_FOUND) {
-        throw e;
+        throw new FoldlakeException(
+            e.getCode(),
+            "cannot list the columns of table=%1$s, which table_name != '%1$s' excludes: %2$s"
+                .formatted(tableName, e.getDetail()),
+            e);
       }
       return Stream.empty();
     }

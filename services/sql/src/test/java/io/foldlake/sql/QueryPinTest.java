@@ -26,9 +26,13 @@ class QueryPinTest {
   private static final TableState STATE = createState(3);
 
   static TableState createState(long headSnapshotId) {
+    return createState("t", headSnapshotId);
+  }
+
+  static TableState createState(String tableName, long headSnapshotId) {
     return new TableState(
         "0123",
-        "t",
+        tableName,
         new byte[0],
         0,
         null,
