@@ -1,4 +1,4 @@
-# WRONG-24: some comparisons still rounded a string
+# WRONG-24: some comparisons still rounded a string (partly open)
 
 An independent test of SQL matched the integer 2 with `'1.5' IN (SELECT ...)`, `'1.5' = ANY(zones)`, `'1.5' IN zones` and
 `quantity::UINTEGER = '1.5'`, and 04:30 with `'04:30:00.0000004'`.
@@ -23,12 +23,12 @@ That test also found a bug of the fix itself: equal comparisons in two `SELECT`s
 They now share one only within a `SELECT`.
 
 It also found a string that stands for a whole list, as in `zones = '[1.5,7]'`, and one for which DuckDB infers no type, as in
-`quantity = nullif('1.5', '')`. `StringCasts` now widens each scalar type inside a nested one. Any operand of an equality that is a string expression and
-contains such a literal or parameter gets the cast as a whole. A struct's numbers all get the scale of its finest one, so one with over 18 fractional digits can be refused.
+`quantity = nullif('1.5', '')`. `StringCasts` now widens each scalar type inside a nested one. String expressions got the cast as a whole, until
+the fix for string columns replaced that. A struct's numbers all get the scale of its finest one, so one with over 18 fractional digits can be refused.
 
 ## Regressions of that fix
 
-A third independent test compared it with d310476, and found four.
+A third independent test compared it with d310476, and found four. The first three fixes went with the casts of string expressions; their tests remain.
 
 | Regression | Cause | Fix |
 |---|---|---|
@@ -38,19 +38,39 @@ A third independent test compared it with d310476, and found four.
 | A column without an alias was named after the cast | DuckDB names it after its expression | The names come from the statement without the cast. Cost: one more bind |
 
 The casts that d310476 already added still show in names and in the type of `nullif('1.50', 0)`, for its programs. `SUMMARIZE`, and a reference to a
-subquery's generated name, see every cast. A function that also takes a column, as in `left(?, width)`, gets the scale of its whole string, and so can be refused.
+subquery's generated name, see every cast.
+
+## String columns and expressions
+
+DuckDB also rounded a string column in an equality: `code = 2` matched `'1.5'`. A further independent test found `split_part('1.5,2', ',', 1)` and a `VALUES` subquery rounded, and
+four more regressions against d310476. The year 9999 with `trim` of a nanosecond string, a `CASE` of `'0x2'` and `'7.5'`, and `?->>code` beside unrelated nanoseconds were refused.
+`nullif('04:30:00.0000004', TIME '05:00')` returned a time. The common cause was a wider type that was guessed from the statement's literals.
+
+`ImplicitCasts` now reads the casts from `json_serialize_plan`. A string that its cast rounds equals no value of that type, so `StringEqualities` adds
+that condition to the equality, for each row. No type changes. The rewrite is used only if it parses back to the same tree and has the same result schema.
+
+| Failed attempt | Why | Instead |
+|---|---|---|
+| Replacing DuckDB's cast | A cast function is not told whether it is implicit, so `'1.5'::INTEGER` would change | The added condition |
+| Counting digits with regular expressions | 1,000 equalities exceeded a query's 88 MiB | The function of `FractionalDigits` |
+| `nullif` as a `CASE` | A chain of 8 exhausted the heap | Only its second operand changes |
+| One cast for each operand | `CASE code WHEN 0 ... WHEN 2.5` has two, and stayed rounded | One for each pair of operands |
+| The same condition in an `ASOF` join | 400,000 rows did not finish in 60 s | Only equalities there |
+
+Cost: each query with an equality, a key lookup included, is bound once more. One with such a cast is bound three more times.
 
 ## Still open
 
-Trying those showed that DuckDB also rounds a string column in an equality: `code = 2` matches `'1.5'`. No literal tells the scale there.
-Replacing DuckDB's cast would change `'1.5'::INTEGER` too, since a cast function is not told whether it is implicit. What is left to try is to probe the types of
-every equality, `USING` included, and to compare such operands in an exact type. That would plan each key lookup several times.
+A join with `USING` or `NATURAL` has no expression to extend, and its cast has no location in the plan. The attempt, on plain DuckDB, gave both sides a further
+join column that tells whether the string is rounded. The rows matched correctly, but that column showed in `#2`, in `COLUMNS('.*')` and, when added by a subquery, in a reference to the whole row.
+That would change joins that are right today, so it was not kept.
 
-A further test saw each of these once. An integer compared with `split_part('1.5,2', ',', 1)` or a `VALUES` subquery is still rounded. Three comparisons that were right on d310476
-are refused: the year 9999 with `trim` of a nanosecond string, a `CASE` of `'0x2'` and `'7.5'`, and `?->>code` beside unrelated nanoseconds. `nullif('04:30:00.0000004', TIME '05:00')` returns a time, not a string.
+`COLUMNS(...) = 2` is one expression with a cast for each column. A statement is not rewritten if it has over 20,000 tokens, since its syntax trees would exceed
+the query's memory, or if its plan exceeds the JSON parser's depth of 1,000.
 
 ## Tests
 
 In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
 For the regressions: `keepsTheStringThatNullifReturns`, `takesTheScaleOnlyFromStringsThatReachTheComparison` and `keepsTheNamesOfColumnsThatCompareStrings`. The planning time has no test.
-`SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber` is expected to fail.
+For string columns: `keepsDigitsOfStringColumnsInEveryKindOfEquality`, `comparesRandomStringsWithNumbersLikeBigDecimal`, `SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber`
+and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has three that are expected to fail.

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares equalities of strings and numbers with plain DuckDB's, on explicitly cast strings. */
 @Timeout(300)
@@ -312,6 +313,39 @@ class StringEqualitiesTest {
                 new QueryParameter("BIGINT", "2"),
                 new QueryParameter("BIGINT", "10")))
         .containsExactly("[12]", "[13]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: a join with USING or NATURAL rounds a string column",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnInJoinWithUsing() {
+    assertThat(readRows("SELECT id FROM t JOIN (SELECT 2 AS code) USING (code)"))
+        .containsExactly("[2]", "[3]");
+    assertThat(readRows("SELECT id FROM t NATURAL JOIN (SELECT 2 AS code)"))
+        .containsExactly("[2]", "[3]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: an equality with COLUMNS rounds a string column",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnInColumnsExpression() {
+    assertThat(readRows("SELECT id FROM t WHERE COLUMNS('code') = 2"))
+        .containsExactly("[2]", "[3]");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: a statement of over 20,000 tokens rounds a string column",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnInLongStatement() {
+    assertThat(
+            readRows(
+                "SELECT id FROM t WHERE code = 2 AND id IN ("
+                    + joinTerms(11_000, ", ", "%d")
+                    + ")"))
+        .containsExactly("[2]", "[3]");
   }
 
   @Test

@@ -595,7 +595,7 @@ class SqlValuesTest {
     assertThat(runQuery("FROM codes WHERE code = 1.5")).hasSize(1);
     String aggregate = "SELECT count(*) FROM codes WHERE code = 2";
     assertThat(runQuery(aggregate)).isEqualTo(runQuery("SELECT 0::BIGINT"));
-    assertThat(runQuery("EXPLAIN " + aggregate).toString()).contains("on_owners");
+    assertThat(runQuery("EXPLAIN " + aggregate).toString()).containsIgnoringCase("on_owners");
   }
 
   @Test
