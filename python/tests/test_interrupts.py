@@ -88,14 +88,20 @@ print(table.name in client.list_tables())
     assert output == ["interrupted None", "False"]
 
 
-def test_advances_a_writer_whose_interrupted_commit_is_published(run_program, totals):
-    output = run_program("""
+@pytest.mark.parametrize(
+    ("rows", "is_duplicate", "expected_total"), [("ROWS", True, 1), ("ROWS * 2", False, 3)]
+)
+def test_advances_a_writer_whose_interrupted_commit_is_published(
+    run_program, totals, rows, is_duplicate, expected_total
+):
+    output = run_program(f"""
 writer = table.open_writer("job")
 with expect_interrupt():
     writer.upsert_rows(ROWS)
-print(writer.next_sequence, writer.upsert_rows(ROWS).is_duplicate)
+print(writer.next_sequence, writer.upsert_rows({rows}).is_duplicate, writer.upsert_rows(ROWS).is_duplicate)
 """)
-    assert (output, totals.get_row(1)["total"]) == (["interrupted None", "2 False"], 2)
+    assert output == ["interrupted None", f"2 {is_duplicate} False"]
+    assert totals.get_row(1)["total"] == expected_total + 1
 
 
 @pytest.mark.parametrize(
@@ -120,20 +126,20 @@ print(writer.upsert_rows({arguments}).is_duplicate, writer.next_sequence)
     assert totals.get_row(1)["total"] == expected_total
 
 
-def test_drops_no_equal_commit_after_a_second_interrupt(run_program, totals):
+def test_accepts_only_a_repetition_after_a_second_interrupt(run_program, totals):
     output = run_program("""
 writer = table.open_writer("job")
 with expect_interrupt(signal_count=2):
     writer.upsert_rows(ROWS)
 publish_abandoned_commit(writer)
-for rows in (ROWS, ROWS * 2, ROWS):
+for rows in (ROWS * 2, ROWS, ROWS):
     try:
-        writer.upsert_rows(rows)
+        print(writer.upsert_rows(rows).is_duplicate)
     except foldlake.SequenceError as error:
         print(error.code)
 """)
-    assert output == ["interrupted COMMIT_UNKNOWN"] + 3 * ["SEQUENCE_REUSED"]
-    assert totals.get_row(1)["total"] == 1
+    assert output == ["interrupted COMMIT_UNKNOWN", "SEQUENCE_REUSED", "True", "False"]
+    assert totals.get_row(1)["total"] == 2
 
 
 def test_reports_an_unknown_outcome_after_the_retry_timeout(run_program, totals):

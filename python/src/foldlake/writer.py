@@ -49,7 +49,7 @@ class WriterDescription:
 
 @dataclass(frozen=True)
 class _InterruptedCommit:
-    """A commit that is or can be published, although its caller got no result."""
+    """A commit that is published, although its caller got no result."""
 
     sequence: int
     source_position: str | None
@@ -64,8 +64,8 @@ class Writer:
     outcome; other rows get `SequenceError` if the first ones were published.
 
     After an exception such as KeyboardInterrupt, `next_sequence` and `source_position` have advanced if the
-    commit was published. They are unchanged if its outcome is unknown, and the next commit then gets
-    `SequenceError` if it was published, unless it repeats its rows and its source position.
+    commit was published. They are unchanged if its outcome is unknown, as after `CommitUnknownError`. In
+    both cases, a next commit with the same rows and source position is its repetition, and is applied once.
 
     A commit can store a `source_position` with its rows: a text of at most 1,024 bytes that says how far the
     caller has read its input. All later commits of the writer id need one too. The attribute is the last one.
@@ -137,9 +137,7 @@ class Writer:
     def _repeat_interrupted_commit(self, rows: pa.Table, source_position: str | None) -> CommitResult | None:
         """Return the result of a published, interrupted commit that has these rows and this position."""
         sequence = self.next_sequence - 1
-        if source_position is None or self._interrupted_commit != _InterruptedCommit(
-            sequence, source_position
-        ):
+        if self._interrupted_commit != _InterruptedCommit(sequence, source_position):
             return None
         try:
             result = self._send_commit(rows, source_position, sequence, Mutation())
@@ -151,17 +149,8 @@ class Writer:
     def _commit_next_sequence(self, rows: pa.Table, source_position: str | None) -> CommitResult:
         sequence = self.next_sequence
         mutation = Mutation()
-        follows_unknown_commit = self._interrupted_commit == _InterruptedCommit(sequence, None)
         try:
             result = self._send_commit(rows, source_position, sequence, mutation)
-            if follows_unknown_commit and result.is_duplicate and mutation.sent_count == 1:
-                # Without a source position, a repetition cannot be told from a new commit of equal rows.
-                error = SequenceError(
-                    f"writer_id={self.writer_id} sequence={sequence} was published by an interrupted commit"
-                    f" of equal rows in snapshot_id={int(result.snapshot_id)}; open the writer again"
-                )
-                error.code = "SEQUENCE_REUSED"
-                raise error
             self.next_sequence, self.source_position = sequence + 1, source_position
             return result
         except FoldlakeError:
@@ -169,7 +158,6 @@ class Writer:
         except BaseException:
             if mutation.is_applied:
                 self.next_sequence, self.source_position = sequence + 1, source_position
-            if mutation.sent_count > 0:
                 self._interrupted_commit = _InterruptedCommit(sequence, source_position)
             raise
 

@@ -24,11 +24,18 @@ record GatewayContext(
     return tables.openTable(request.getName("table"), request.findString("table_id"));
   }
 
+  /** Opens the table, and checks that the request's {@code snapshot_id} is one of its own. */
+  TableHandle openSnapshotTable(JsonRequest request) {
+    TableHandle table = openTable(request);
+    checkSnapshotId(table, request);
+    return table;
+  }
+
   /** Throws TABLE_NOT_FOUND if another table can have issued the request's {@code snapshot_id}. */
-  void checkSnapshotId(JsonRequest request) {
+  static void checkSnapshotId(TableHandle table, JsonRequest request) {
     Long snapshotId = request.findSnapshotId("snapshot_id");
     if (snapshotId != null && request.findString("table_id") == null) {
-      openTable(request).readHead().state().checkPosition(null, snapshotId);
+      table.readHead().state().checkPosition(null, snapshotId);
     }
   }
 

@@ -92,7 +92,7 @@ final class LookupExchange implements CallListener, MessageSource {
     this.call = call;
     this.snapshotId = request.findSnapshotId("snapshot_id");
     this.table = context.openTable(call, request);
-    context.checkSnapshotId(request);
+    GatewayContext.checkSnapshotId(table, request);
     TableDefinition naming =
         ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, snapshotId);
     TableDefinition latest = table.getDefinition();

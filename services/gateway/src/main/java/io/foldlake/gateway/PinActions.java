@@ -22,7 +22,6 @@ final class PinActions {
 
   private Object pinSnapshot(JsonRequest request) {
     request.allowFields("pin", "snapshot_id", "expected_version");
-    context.checkSnapshotId(request);
     return updatePin(request, request.getSnapshotId("snapshot_id"));
   }
 
@@ -37,7 +36,7 @@ final class PinActions {
             .tables()
             .getCoordinator()
             .updateClientPin(
-                context.openTable(request).getTableId(),
+                context.openSnapshotTable(request).getTableId(),
                 getPinId(request),
                 snapshotId,
                 LEASE_DURATION,

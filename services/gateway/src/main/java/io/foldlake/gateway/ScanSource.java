@@ -82,7 +82,7 @@ final class ScanSource implements MessageSource {
         "deleted_keys",
         ColumnBinding.SCHEMA_SNAPSHOT_ID);
     TableHandle table = context.openTable(call, request);
-    context.checkSnapshotId(request);
+    GatewayContext.checkSnapshotId(table, request);
     this.context = context;
     this.isOrdered = request.getFlag("ordered");
     this.scansDeletedKeys = request.getFlag("deleted_keys");

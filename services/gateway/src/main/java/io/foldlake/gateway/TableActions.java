@@ -170,10 +170,7 @@ final class TableActions {
   private Object updateConsumer(JsonRequest request, @Nullable Long snapshotId) {
     String consumer = request.getName("consumer");
     Long expectedVersion = ConditionalUpdates.findExpectedVersion(request);
-    TableHandle table = context.openTable(request);
-    if (snapshotId != null && request.findString("table_id") == null) {
-      table.readHead().state().checkPosition(null, snapshotId);
-    }
+    TableHandle table = context.openSnapshotTable(request);
     TableState.ConsumerUpdate update =
         getCoordinator()
             .updateConsumer(

@@ -25,14 +25,13 @@ final class TagActions {
   private Object createTag(JsonRequest request) {
     String tag = request.allowFields("tag", "snapshot_id", "expected_version").getName("tag");
     long snapshotId = request.getSnapshotId("snapshot_id");
-    context.checkSnapshotId(request);
     return ConditionalUpdates.describeIfConditional(
         request,
         context
             .tables()
             .getCoordinator()
             .createTag(
-                context.openTable(request).getTableId(),
+                context.openSnapshotTable(request).getTableId(),
                 tag,
                 snapshotId,
                 ConditionalUpdates.findExpectedVersion(request),
@@ -69,10 +68,9 @@ final class TagActions {
         request
             .allowFields("snapshot_id", "base_snapshot_id", "writer_id")
             .getSnapshotId("snapshot_id");
-    context.checkSnapshotId(request);
     TableRestore.Result result =
         TableRestore.restoreTable(
-            context.openTable(request),
+            context.openSnapshotTable(request),
             request.getName("table"),
             snapshotId,
             request.findSnapshotId("base_snapshot_id"),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.changelog.ChangelogProjection;
 import io.foldlake.changelog.ChangelogWriter;
 import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.format.ColumnDefinition;
 import io.foldlake.format.ColumnType;
@@ -46,6 +47,8 @@ import java.util.stream.Stream;
 /** A table of {@code id} and {@code value} whose commit outcomes and changelog a test controls. */
 @SuppressWarnings("FutureReturnValueIgnored") // Stubs return futures as objects.
 final class FakeTable {
+  private static final TableState.ConsumerUpdate APPLIED = new TableState.ConsumerUpdate(true, 1);
+  private final AtomicInteger openCount = new AtomicInteger();
   static final TableSchema SCHEMA =
       new TableSchema(
           List.of(
@@ -113,6 +116,10 @@ final class FakeTable {
     return changelogFiles.getLast().remaining();
   }
 
+  int getOpenCount() {
+    return openCount.get();
+  }
+
   TableService createService() {
 
     TableHandle handle =
@@ -135,7 +142,19 @@ final class FakeTable {
                 Map.entry(
                     "readChangelog",
                     arguments -> readChangelog((ChangelogProjection) arguments[1]))));
-    return createStub(TableService.class, Map.of("openTable", _ -> handle));
+    return createStub(
+        TableService.class,
+        Map.of(
+            "openTable",
+            _ -> {
+              openCount.incrementAndGet();
+              return handle;
+            },
+            "getCoordinator",
+            _ ->
+                createStub(
+                    Coordinator.class,
+                    Map.of("createTag", _ -> APPLIED, "updateClientPin", _ -> APPLIED))));
   }
 
   private TableHandle.TableHead readHead() {

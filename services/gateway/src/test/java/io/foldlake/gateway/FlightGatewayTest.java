@@ -15,6 +15,7 @@ import io.foldlake.sql.SqlLimits;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.arrow.flight.Action;
 import org.apache.arrow.flight.FlightClient;
 import org.apache.arrow.flight.FlightDescriptor;
 import org.apache.arrow.flight.FlightRuntimeException;
@@ -411,5 +413,19 @@ class FlightGatewayTest {
       Thread.sleep(500);
     } while (previous == 0 || previous != value.getAsLong());
     return previous;
+  }
+
+  /** A second resolution could give another table, whose snapshot id was not checked. */
+  @ParameterizedTest
+  @CsvSource({"create_tag,tag", "pin_snapshot,pin"})
+  void resolvesTheNameOfASnapshotActionOnce(String action, String field) {
+    int previousCount = table.getOpenCount();
+    String body = "{\"table\": \"fake\", \"snapshot_id\": 0, \"%s\": \"a\"}".formatted(field);
+
+    client
+        .doAction(new Action(action, body.getBytes(StandardCharsets.UTF_8)))
+        .forEachRemaining(_ -> {});
+
+    assertThat(table.getOpenCount() - previousCount).isEqualTo(1);
   }
 }
