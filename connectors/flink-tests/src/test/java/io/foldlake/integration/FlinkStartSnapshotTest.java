@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.flink.types.Row;
@@ -17,6 +18,8 @@ import org.apache.flink.util.CollectionUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job chooses the latest snapshot once, when it is submitted. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -107,6 +110,34 @@ public class FlinkStartSnapshotTest {
     tables.executeSql("DROP TABLE reissued");
     createTable(tables, "reissued");
     assertThatThrownBy(() -> tables.explainSql(query)).hasStackTraceContaining("TABLE_NOT_FOUND");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          reissued_lookup | 'scan.mode' = 'changes', 'scan.snapshot-id' = '1' | FOR SYSTEM_TIME AS OF a.arrival
+          reissued_stop   | 'scan.stop-snapshot-id' = '1'                     | ""
+          """)
+  void refusesLookupOrStopAtSnapshotIdOfDroppedTable(String name, String options, String clause) {
+    TableEnvironment tables = cluster.createEnvironment("streaming", Map.of());
+    createTable(tables, name);
+    cluster.commitRows(name, List.of(1, 1));
+    String query =
+        ("SELECT b.version FROM (SELECT id, PROCTIME() AS arrival FROM %s) AS a"
+                + " JOIN %s /*+ OPTIONS(%s%%s) */ %s AS b ON a.id = b.id")
+            .formatted(name, name, options, clause);
+    ExplainDetail detail = ExplainDetail.JSON_EXECUTION_PLAN;
+    assertThat(tables.explainSql(query.formatted(""), detail)).contains("Join(");
+    tables.executeSql("DROP TABLE " + name);
+    createTable(tables, name);
+    assertThatThrownBy(() -> tables.explainSql(query.formatted(""), detail))
+        .hasStackTraceContaining("TABLE_NOT_FOUND");
+    String tableOption =
+        ", 'scan.table-id' = '%s'".formatted(cluster.client.openTable(name).getTableId());
+    assertThat(tables.explainSql(query.formatted(tableOption), detail)).contains("Join(");
   }
 
   /** The adaptive scheduler creates a new enumerator at each restart. */

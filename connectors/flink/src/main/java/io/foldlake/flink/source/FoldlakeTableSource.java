@@ -72,9 +72,14 @@ public final class FoldlakeTableSource
             jobConfiguration.get(ExecutionOptions.RUNTIME_MODE) == RuntimeExecutionMode.BATCH);
     if (settings.tableId() != null
         || (settings.snapshotId() != null && settings.mode() != ScanMode.CHANGES)) {
-      new ChangelogPosition(
-              settings.tableId(),
-              requireNonNullElse(settings.snapshotId(), description.snapshotId()))
+      checkSnapshotId(requireNonNullElse(settings.snapshotId(), description.snapshotId()));
+    }
+  }
+
+  /** Refuses a {@code snapshotId} that another table of the same name can have issued. */
+  private void checkSnapshotId(@Nullable Long snapshotId) {
+    if (snapshotId != null) {
+      new ChangelogPosition(settings.tableId(), snapshotId)
           .checkTable(table.name(), table.tableId(), description.maxDroppedSnapshotId());
     }
   }
@@ -86,6 +91,7 @@ public final class FoldlakeTableSource
 
   @Override
   public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
+    checkSnapshotId(settings.stopSnapshotId());
     // The rows that a filter rejects advance the watermark too.
     List<ColumnFilter> serverFilters = watermarkStrategy == null ? filters : List.of();
     Map<String, Integer> fieldIds =
@@ -116,6 +122,8 @@ public final class FoldlakeTableSource
 
   @Override
   public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
+    // A lookup reads scan.snapshot-id under every scan.mode, also after a restore.
+    checkSnapshotId(settings.snapshotId());
     KeyLookupFunction function =
         new KeyLookupFunction(
             table, description.primaryKey(), rowType, context.getKeys(), settings.snapshotId());

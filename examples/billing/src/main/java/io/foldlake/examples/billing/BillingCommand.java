@@ -143,7 +143,10 @@ public final class BillingCommand implements Callable<Integer> {
       }
       source.deleteConsumer(BillingJob.CONSUMER);
     }
-    return job.startJob(state, stopSnapshotId).getJobClient().orElseThrow();
+    return job.startJob(
+            state, stopSnapshotId == null ? null : source.createPosition(stopSnapshotId))
+        .getJobClient()
+        .orElseThrow();
   }
 
   private static boolean hasReached(Table source, long snapshotId) {

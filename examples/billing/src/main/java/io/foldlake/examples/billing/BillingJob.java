@@ -29,12 +29,15 @@ record BillingJob(String endpoint, int parallelism) {
   }
 
   /**
-   * @param stopSnapshotId the last source snapshot to process, or null to follow the table
+   * @param stopPosition the last source snapshot to process, or null to follow the table
    */
-  TableResult startJob(StateDirectory state, @Nullable Long stopSnapshotId) throws IOException {
+  TableResult startJob(StateDirectory state, @Nullable ChangelogPosition stopPosition)
+      throws IOException {
     String scanOptions = "'scan.consumer' = '" + CONSUMER + "'";
-    if (stopSnapshotId != null) {
-      scanOptions += ", 'scan.stop-snapshot-id' = '" + stopSnapshotId + "'";
+    if (stopPosition != null) {
+      scanOptions +=
+          ", 'scan.stop-snapshot-id' = '%d', 'scan.table-id' = '%s'"
+              .formatted(stopPosition.snapshotId(), stopPosition.tableId());
     }
     TableEnvironment tables = createEnvironment("streaming", scanOptions);
     Map.of(
