@@ -41,7 +41,10 @@ so the state of such a job restores only with `sink.before-images=false`.
 A plan does not show whether a source emits before-images, so a plan that an earlier release compiled was accepted if upserts came directly from one.
 The source's lineage has its table, though. `UpsertSources` creates the source again from it and asks for its changelog mode.
 
-That fails for a table that needs its catalog's factory or the options of a hint. Such a plan is still accepted; compiling it again corrects it.
+That first failed for a table that needs its catalog's factory, which is now taken from the lineage too: `refusesCompiledJoinOfUpsertSourceThatNeedsItsCatalog`.
+
+Hints were never a gap. A compiled plan stores a permanent table with its hint's options, and omits the hint of a temporary one. The expected failure for hints used
+a temporary table, so it failed because Flink could not load the plan. With a permanent table, `refusesCompiledJoinOfUpsertSourceThatNeedsAHint` passes, also without this fix.
 
 ## Tests
 

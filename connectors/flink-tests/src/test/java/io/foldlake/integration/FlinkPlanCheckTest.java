@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.flink.table.api.ExplainDetail;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.catalog.GenericInMemoryCatalog;
+import org.apache.flink.table.factories.Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which plans the sink accepts, in SQL and as compiled plans. */
 @ExtendWith(FlinkTestCluster.Resolver.class)
@@ -180,16 +182,40 @@ class FlinkPlanCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K11: a source's lineage lacks the options of its hint",
-      withExceptions = AssertionError.class)
   void refusesCompiledJoinOfUpsertSourceThatNeedsAHint() {
+    // A compiled plan omits the hint of a temporary table, so Flink itself could not load it.
     tables.executeSql(
-        "CREATE TEMPORARY TABLE upserts (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+        "CREATE TABLE default_catalog.default_database.upserts"
+            + " (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
             + " WITH ('connector' = 'test-upserts', 'rows-per-second' = 'invalid')");
-    String source = "upserts /*+ OPTIONS('rows-per-second' = '1') */";
+    String source =
+        "default_catalog.default_database.upserts /*+ OPTIONS('rows-per-second' = '1') */";
     String insert = UPSERT_INSERT + JOIN.formatted("LEFT").replace("offers", source);
     String json = compilePlan(insert).replace("sink.before-images", "sink.allow-replay");
+    assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
+  }
+
+  @Test
+  void refusesCompiledJoinOfUpsertSourceThatNeedsItsCatalog() {
+    tables.registerCatalog(
+        "external",
+        new GenericInMemoryCatalog("external", "streams") {
+          @Override
+          public Optional<Factory> getFactory() {
+            return Optional.of(new UpsertSourceFactory());
+          }
+        });
+    String source = "`external`.streams.upserts";
+    tables.executeSql(
+        "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, lane BIGINT, price BIGINT)"
+                .formatted(source)
+            + " WITH ('rows-per-second' = '1')");
+    String join = JOIN.formatted("LEFT").replace("offers", source);
+    assertAccepted(
+        "INSERT INTO %s /*+ OPTIONS('sink.before-images' = 'true') */ %s"
+            .formatted(tableName, join));
+    String json =
+        compilePlan(UPSERT_INSERT + join).replace("sink.before-images", "sink.allow-replay");
     assertThatThrownBy(() -> translatePlan(json)).hasStackTraceContaining("needs before-images");
   }
 
