@@ -14,7 +14,14 @@ and with `'sink.before-images' = 'false'`, where rows cannot be counted.
 Flink's operator ids change, so a savepoint of d310476 needs `sink.disjoint-keys`, which keeps the earlier operators. That step was checked by hand with
 savepoints of merged and of separate sinks.
 
+Statements that declared the table with another column order, or without a column that neither writes, still had separate writers. They are now matched by the names of the written columns,
+so they have the same cost and upgrade step. Test: `keepsRowOfStatementThatDeclaresAnotherSchema`.
+
 **Open.** Under `partial_update`, statements that share only some value columns keep separate writers: one writer would set the other columns to null.
-So do statements that declare the table with different schemas. Expected failure: `keepsSharedColumnUnderPartialUpdate`.
+Expected failure: `keepsSharedColumnUnderPartialUpdate`.
+
+Sending them through the widest statement's writer was tried. That test then passed, but the writer erased another writer's value in a key that only the narrow statement has,
+which d310476 kept: `keepsOtherWritersColumnThatOnlyAnotherStatementWrites`. A refusal would hit that job too. A fix needs a writer whose commits
+have different columns, which is a new format of its checkpointed transactions. It was not built.
 
 **Tests:** `FlinkStatementMergeTest`, and `keepsKeyThatMovesBetweenTwoStatements` and `keepsKeyThatMovesWithoutBeforeImages` in `FlinkChangeOrderTest`.

@@ -11,11 +11,22 @@ and has no row of it. Equal values alone would not suffice: an upsert has no bef
 
 **Tests.** `deletesRowsAfterRestoreOfEditedStatements` and `keepsSharedKeyThatEditedFilterIncludes` in `FlinkStatementMergeTest`.
 
+## A statement took the row of another
+
+A review of that fix found two ways to lose a row of a key that two statements share.
+
+| Cause | Fix |
+|---|---|
+| Any statement without a row of the key replaced the row of an edited one: with an insert, or with the second half of an update | `StatementHistory` stores which ids ran in one plan, since neither of those is an edit of the other. A retraction stays in the state while the key has a row of an unknown id |
+| The hash included hints, so a new `scan.stop-snapshot-id` made every statement an edited one | It omits them |
+
+Letting only upsert statements replace such a row was rejected: a key that enters an edited filter is an insert, and its earlier row would return after its delete (`deletesKeyThatEnteredEditedFilter`).
+
+The state has version 3. A savepoint of version 2 has no history, so its first restore keeps the earlier risk, also for unedited statements with scan hints.
+Tests: `keepsRowOfEditedStatementWhenAnotherChangesItsKey`, `keepsSharedKeyOfUpsertsAfterRestoreWithOtherScanOptions`, and the fixtures of `FlinkStatementUpgradeTest`.
+
 ## Open
 
 If statements share a key and an edit excludes it from one, that statement's stored row returns when the other deletes the key. The operator gets the same input whether the edited filter
 includes the key or not, so discarding such rows would lose valid ones. Expected failure: `deletesSharedKeyThatEditedFilterExcludes`.
-
-The same independent test found that a compiled plan with a finished `VALUES` statement cannot restore its savepoint of d310476: Flink refuses a vertex with "mixed operator finished state",
-since the new `StatementIndex` is chained to the finished source. Starting a new chain there was tried, and only moved the error to `StatementMerge`: the statement's writer is finished too,
-and now follows that running operator. Not tried: feeding an idle writer from its own statement, which must also keep the savepoints of 9376b3e5, where that writer is running.
+A refusal of the restore would also hit the edits that are right. If two statements are both edited, an insert of one can still replace the other's stored row of its key.

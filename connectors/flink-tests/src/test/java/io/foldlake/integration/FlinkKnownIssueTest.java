@@ -4,39 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.TableChange;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.flink.table.api.TableException;
-import org.apache.flink.table.functions.AsyncScalarFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The right behaviour in the cases that the README lists as known issues. */
-public class FlinkKnownIssueTest extends StoppedJobFixture {
-  /** Waits in the operator of asynchronous lookups. A LOOKUP retry would block the common pool. */
-  public static final class DelayFunction extends AsyncScalarFunction {
-    private static final long serialVersionUID = 1;
-
-    public void eval(CompletableFuture<Integer> result, Integer value) {
-      var _ = result.completeOnTimeout(value, 170, TimeUnit.SECONDS);
-    }
-  }
-
+class FlinkKnownIssueTest extends StoppedJobFixture {
   FlinkKnownIssueTest(FlinkTestCluster cluster) {
     super(cluster);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "OTHER-10: a stop keeps pending lookups in the savepoint",
-      withExceptions = AssertionError.class)
-  void writesRowThatWaitsInAsyncOperatorAtStop() throws Exception {
-    tables.createTemporarySystemFunction("delay_value", DelayFunction.class);
-    runJob(
-        "INSERT INTO "
-            + sinkName
-            + " SELECT id, delay_value(weight) FROM consumed /*+ OPTIONS('scan.stop-snapshot-id' = '1') */");
-    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 10L));
   }
 
   @Test

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.ExplainDetail;
+import org.apache.flink.table.api.StatementSet;
+import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +44,11 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     for (String query : queries) {
       statements.addInsertSql("INSERT INTO " + targetName + " " + query);
     }
-    JobClient job = statements.execute().getJobClient().orElseThrow();
+    stopAtLatestSnapshots(statements.execute());
+  }
+
+  private void stopAtLatestSnapshots(TableResult result) throws Exception {
+    JobClient job = result.getJobClient().orElseThrow();
     cluster.awaitConsumer(job, sourceName, "job");
     cluster.awaitConsumer(job, otherName, "job");
     tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
@@ -120,6 +126,85 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     assertThat(cluster.scanRows(targetName)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 9", "3, 9", "1, 8"})
+  void keepsRowOfEditedStatementWhenAnotherChangesItsKey(int key, int restoredDivisor)
+      throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(3, 10));
+    String query = "SELECT * FROM deleted WHERE MOD(id, %d) > 0";
+    runStatements(query.formatted(9), "SELECT * FROM kept WHERE MOD(id, 2) = 1");
+    // This updates key 1 in the first statement, or inserts key 3.
+    cluster.commitRows(otherName, List.of(key, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements(query.formatted(restoredDivisor), "SELECT * FROM kept WHERE MOD(id, 2) > 0");
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10));
+  }
+
+  @Test
+  void deletesKeyThatEnteredEditedFilter() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(3, 10));
+    String unchanged = "SELECT * FROM kept WHERE id > 2";
+    runStatements(unchanged, "SELECT * FROM deleted WHERE id < 2 AND weight > 10");
+    cluster.commitRows(otherName, List.of(1, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements(unchanged, "SELECT * FROM deleted WHERE id < 2 AND weight > 25");
+    assertThat(cluster.scanRows(targetName)).containsExactly(List.of(3, 10));
+  }
+
+  @Test
+  void keepsSharedKeyOfUpsertsAfterRestoreWithOtherScanOptions() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(3, 10));
+    String query =
+        "/*+ OPTIONS('sink.before-images' = 'false') */"
+            + " SELECT * FROM %s /*+ OPTIONS('scan.stop-snapshot-id' = '%d') */";
+    runStatements(query.formatted("deleted", 100), query.formatted("kept", 100));
+    cluster.commitRows(otherName, List.of(3, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements(query.formatted("deleted", 200), query.formatted("kept", 200));
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "last_write, 'price INT, weight INT', 3",
+    "partial_update, 'weight INT',",
+  })
+  void keepsRowOfStatementThatDeclaresAnotherSchema(String mergeRule, String columns, Integer price)
+      throws Exception {
+    tables.executeSql(
+        ("CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight INT, price INT)"
+                + " WITH ('merge_rule' = '%s')")
+            .formatted(targetName, mergeRule));
+    tables.executeSql(
+        ("CREATE TEMPORARY TABLE redeclared (%s, id INT PRIMARY KEY NOT ENFORCED)"
+                + " WITH ('connector' = 'foldlake', 'endpoint' = '%s', 'table' = '%s')")
+            .formatted(columns, cluster.getEndpoints(), targetName));
+    String insert =
+        price == null
+            ? "INSERT INTO %s (id, weight) SELECT id, weight FROM %s"
+            : "INSERT INTO %s (id, weight, price) SELECT id, weight, 3 FROM %s";
+    var statements =
+        List.of(insert.formatted(targetName, "deleted"), insert.formatted("redeclared", "kept"));
+    stopAtLatestSnapshots(createStatementSet(statements).execute());
+    cluster.client.openTable(otherName).restoreTable(0);
+    stopAtLatestSnapshots(createStatementSet(statements).execute());
+    assertThat(cluster.scanRows(targetName)).containsExactly(Arrays.asList(1, 10, price));
+  }
+
+  private StatementSet createStatementSet(List<String> inserts) {
+    StatementSet statements = tables.createStatementSet();
+    inserts.forEach(statements::addInsertSql);
+    return statements;
+  }
+
   @Test
   void keepsRowOfInsertOnlyStatement() throws Exception {
     var streams = (StreamTableEnvironment) tables;
@@ -150,6 +235,20 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
         "SELECT id, weight, 1 FROM deleted",
         "(id, weight) SELECT * FROM kept");
     assertThat(cluster.scanRows(targetName)).containsExactly(Arrays.asList(1, 10, null));
+  }
+
+  /** One writer for statements of different columns would set {@code price} to null. */
+  @Test
+  void keepsOtherWritersColumnThatOnlyAnotherStatementWrites() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight INT, price INT)"
+                .formatted(targetName)
+            + " WITH ('merge_rule' = 'partial_update')");
+    cluster.commitRows(targetName, List.of(1, 0, 7));
+    runStatements(
+        "SELECT id, weight, 1 FROM deleted WHERE id > 1", "(id, weight) SELECT * FROM kept");
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10, 7), List.of(2, 20, 1));
   }
 
   @Test

@@ -39,15 +39,32 @@ public final class SerializedFields {
   }
 
   /** Returns a field that the class of {@code object} declares. */
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  @SuppressWarnings("TypeParameterUnusedInFormals")
   public static <T> T getValue(Object object, String fieldName) {
+    return getValue(object.getClass(), object, fieldName);
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  public static <T> T getValue(Class<?> declaringClass, Object object, String fieldName) {
     try {
-      Field field = object.getClass().getDeclaredField(fieldName);
+      Field field = declaringClass.getDeclaredField(fieldName);
       field.setAccessible(true);
       return (T) field.get(object);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(
           "Could not read field=" + fieldName + " of " + object.getClass(), e);
+    }
+  }
+
+  /** Sets a field that the class of {@code object} declares. */
+  public static void setValue(Object object, String fieldName, Object value) {
+    try {
+      Field field = object.getClass().getDeclaredField(fieldName);
+      field.setAccessible(true);
+      field.set(object, value);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(
+          "Could not set field=" + fieldName + " of " + object.getClass(), e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.foldlake.flink.sink;
 
+import java.util.List;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
@@ -38,9 +39,8 @@ final class ChangeOrder {
   }
 
   static KeyedStream<RowData, RowData> partitionByKey(
-      DataStream<RowData> input, SinkSettings settings) {
-    RowType rowType = settings.rowType();
-    int[] keyIndexes = settings.primaryKey().stream().mapToInt(rowType::getFieldIndex).toArray();
+      DataStream<RowData> input, RowType rowType, List<String> primaryKey) {
+    int[] keyIndexes = primaryKey.stream().mapToInt(rowType::getFieldIndex).toArray();
     RowType keyType = (RowType) Projection.of(keyIndexes).project(rowType);
     RowDataSerializer keySerializer = new RowDataSerializer(keyType);
     return input.<RowData>keyBy(

@@ -7,16 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import org.apache.flink.api.connector.source.Boundedness;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.core.execution.CheckpointingMode;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
-import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
-import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
-import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
@@ -217,6 +212,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
         if (!context.isBounded()) {
           checkCheckpointing(input);
           checkPlan(plan);
+          PendingLookups.addReports(input.getTransformation());
         }
         boolean canRetract = !context.isBounded() && !inputMode.containsOnly(RowKind.INSERT);
         if (canRetract) {
@@ -255,8 +251,7 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
     ReadableConfig configuration = input.getExecutionEnvironment().getConfiguration();
     var checkpointing = input.getExecutionEnvironment().getCheckpointConfig();
     if (!checkpointing.isCheckpointingEnabled()) {
-      if (input.getTransformation().getTransitivePredecessors().stream()
-          .anyMatch(FoldlakeTableSink::isUnboundedSource)) {
+      if (new PlanNode(input.getTransformation()).isUnbounded()) {
         throw new ValidationException(
             "The sink of table=%s commits at checkpoints; set execution.checkpointing.interval"
                 .formatted(table.name()));
@@ -268,14 +263,6 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
                   + " execution.checkpointing.checkpoints-after-tasks-finish=true")
               .formatted(table.name()));
     }
-  }
-
-  /** An input format, such as that of VALUES, ends although Flink declares it unbounded. */
-  private static boolean isUnboundedSource(Transformation<?> step) {
-    return step instanceof WithBoundedness source
-        && source.getBoundedness() == Boundedness.CONTINUOUS_UNBOUNDED
-        && !(step instanceof LegacySourceTransformation<?> legacy
-            && legacy.getOperatorFactory() instanceof InputFormatOperatorFactory);
   }
 
   private DataStreamSink<?> addOperators(

@@ -7,11 +7,15 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.operators.InputFormatOperatorFactory;
 import org.apache.flink.streaming.api.operators.UdfStreamOperatorFactory;
+import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.runtime.operators.rank.RetractableTopNFunction;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 
@@ -29,6 +33,8 @@ final class PlanNode {
   private static final Pattern INTEGER_CAST =
       Pattern.compile(
           "CAST\\((.+) AS (TINYINT|SMALLINT|INTEGER|BIGINT|VARCHAR\\(2147483647\\)[^()]*)\\)");
+
+  private static final Pattern HINTS = Pattern.compile(", hints=\\[\\[\\[.*]]]", Pattern.DOTALL);
 
   /** These operators pass on every change with the same columns. */
   private static final List<String> FORWARDING_KINDS =
@@ -54,6 +60,10 @@ final class PlanNode {
 
   String getDescription() {
     return description;
+  }
+
+  String getDescriptionWithoutHints() {
+    return HINTS.matcher(description).replaceFirst("");
   }
 
   /** Returns the operator's name in a plan, or an empty string if it has none. */
@@ -129,6 +139,18 @@ final class PlanNode {
   /** Returns the transformations of this operator and of all before it. */
   List<Transformation<?>> listTransformations() {
     return transformation.getTransitivePredecessors();
+  }
+
+  boolean isUnbounded() {
+    return listTransformations().stream().anyMatch(PlanNode::isUnboundedSource);
+  }
+
+  /** An input format, such as that of VALUES, ends although Flink declares it unbounded. */
+  static boolean isUnboundedSource(Transformation<?> step) {
+    return step instanceof WithBoundedness source
+        && source.getBoundedness() == Boundedness.CONTINUOUS_UNBOUNDED
+        && !(step instanceof LegacySourceTransformation<?> legacy
+            && legacy.getOperatorFactory() instanceof InputFormatOperatorFactory);
   }
 
   List<PlanNode> getInputs() {

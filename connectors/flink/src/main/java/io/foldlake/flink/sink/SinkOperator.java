@@ -55,6 +55,9 @@ final class SinkOperator extends AbstractStreamOperator<Void>
 
   private final SinkSettings settings;
 
+  /** Set during planning if another statement's writer commits the rows of this one. */
+  private boolean discardsRows;
+
   private transient String runId;
   private transient int writerIndex;
   private transient boolean isCheckpointing;
@@ -78,6 +81,10 @@ final class SinkOperator extends AbstractStreamOperator<Void>
 
   SinkOperator(SinkSettings settings) {
     this.settings = settings;
+  }
+
+  void setDiscardsRows(boolean discardsRows) {
+    this.discardsRows = discardsRows;
   }
 
   @Override
@@ -156,6 +163,9 @@ final class SinkOperator extends AbstractStreamOperator<Void>
 
   @Override
   public void processElement(StreamRecord<RowData> element) throws IOException {
+    if (discardsRows) {
+      return;
+    }
     RowData row = element.getValue();
     int versionIndex = settings.versionFieldIndex();
     if (versionIndex >= 0 && row.isNullAt(versionIndex)) {

@@ -2,18 +2,24 @@ package io.foldlake.flink.sink;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.connector.ProviderContext;
@@ -39,66 +45,131 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     implements OneInputStreamOperator<RowData, RowData> {
   private static final long serialVersionUID = 1;
 
+  /**
+   * An input of the merge.
+   *
+   * @param rowType the columns as the statement declares its table
+   * @param needsChainBreak whether no operator of the merge may be chained to {@code rows}
+   */
+  record Statement(Transformation<RowData> rows, RowType rowType, boolean needsChainBreak) {}
+
   private final RowDataSerializer serializer;
   private final int[] columnIndexes;
+
+  /** The index in a stored row of each field of an output row. */
+  private final int[] outputIndexes;
+
   private final RowDataSerializer valueSerializer;
   private final List<Integer> statementIds;
 
-  /** At most one row of each statement, in the order of arrival. */
+  /**
+   * At most one row of each statement, in the order of arrival. A retraction stays while the key
+   * has a row of an unknown statement, to record that this row is not its statement's.
+   */
   private transient ListState<RowData> liveRows;
 
-  private StatementMergeOperator(RowType indexedType, RowType rowType, List<Integer> statementIds) {
+  private transient StatementHistory history;
+
+  private StatementMergeOperator(
+      RowType indexedType, RowType storedType, RowType outputType, List<Integer> statementIds) {
     this.statementIds = statementIds;
-    valueSerializer = new RowDataSerializer(rowType);
+    valueSerializer = new RowDataSerializer(storedType);
     serializer = new RowDataSerializer(indexedType);
-    columnIndexes = IntStream.range(0, indexedType.getFieldCount() - 1).toArray();
+    columnIndexes = IntStream.range(0, storedType.getFieldCount()).toArray();
+    outputIndexes =
+        outputType.getFieldNames().stream().mapToInt(storedType::getFieldIndex).toArray();
   }
 
+  /**
+   * @param settings those of the writer that receives the result
+   */
   static DataStream<RowData> addOperator(
       StreamExecutionEnvironment environment,
-      List<Transformation<RowData>> statements,
+      List<Statement> statements,
       SinkSettings settings,
       ProviderContext provider) {
-    List<LogicalType> fieldTypes = new ArrayList<>(settings.rowType().getChildren());
+    RowType storedType = deriveStoredType(statements);
+    List<LogicalType> fieldTypes = new ArrayList<>(storedType.getChildren());
     fieldTypes.add(new IntType());
     RowType indexedType = RowType.of(fieldTypes.toArray(LogicalType[]::new));
     List<Integer> statementIds = computeStatementIds(statements);
     List<Transformation<RowData>> inputs = new ArrayList<>();
-    for (Transformation<RowData> statement : statements) {
+    for (Statement statement : statements) {
       int index = inputs.size();
       int statementId = statementIds.get(index);
+      Transformation<RowData> rows = statement.rows();
       Transformation<RowData> indexed =
-          new DataStream<>(environment, statement)
-              .<RowData>map(
-                  row -> new JoinedRowData(row.getRowKind(), row, GenericRowData.of(statementId)),
+          new DataStream<>(environment, rows)
+              .map(
+                  createRowMapper(statement.rowType(), storedType, statementId),
                   InternalTypeInfo.of(indexedType))
               .name("StatementIndex")
               .getTransformation();
-      indexed.setParallelism(statement.getParallelism(), statement.isParallelismConfigured());
+      indexed.setParallelism(rows.getParallelism(), rows.isParallelismConfigured());
       provider
           .generateUid("foldlake-statement-index")
           .ifPresent(uid -> indexed.setUid(uid + "-" + index));
+      if (statement.needsChainBreak()) {
+        startNewChain(indexed);
+      }
       inputs.add(indexed);
     }
     SingleOutputStreamOperator<RowData> merged =
         ChangeOrder.partitionByKey(
-                new DataStream<>(environment, new UnionTransformation<>(inputs)), settings)
+                new DataStream<>(environment, new UnionTransformation<>(inputs)),
+                storedType,
+                settings.primaryKey())
             .transform(
                 "StatementMerge",
                 InternalTypeInfo.of(settings.rowType()),
-                new StatementMergeOperator(indexedType, settings.rowType(), statementIds));
+                new StatementMergeOperator(
+                    indexedType, storedType, settings.rowType(), statementIds));
     provider.generateUid("foldlake-statement-merge").ifPresent(merged::uid);
     return merged;
+  }
+
+  static void startNewChain(Transformation<?> operator) {
+    ((PhysicalTransformation<?>) operator).setChainingStrategy(ChainingStrategy.HEAD);
+  }
+
+  /** Returns the declared type if all statements have the same, or else all columns by name. */
+  private static RowType deriveStoredType(List<Statement> statements) {
+    RowType firstType = statements.get(0).rowType();
+    if (statements.stream().map(Statement::rowType).allMatch(firstType::equals)) {
+      return firstType;
+    }
+    Map<String, RowType.RowField> fields = new TreeMap<>();
+    for (Statement statement : statements) {
+      statement.rowType().getFields().forEach(field -> fields.put(field.getName(), field));
+    }
+    return new RowType(List.copyOf(fields.values()));
+  }
+
+  /** Maps a row to {@code storedType} and {@code statementId}. An undeclared column is null. */
+  private static MapFunction<RowData, RowData> createRowMapper(
+      RowType rowType, RowType storedType, int statementId) {
+    int idIndex = rowType.getFieldCount();
+    int[] fieldIndexes =
+        IntStream.concat(
+                storedType.getFieldNames().stream()
+                    .mapToInt(rowType::getFieldIndex)
+                    .map(index -> index < 0 ? idIndex + 1 : index),
+                IntStream.of(idIndex))
+            .toArray();
+    return row ->
+        ProjectedRowData.from(fieldIndexes)
+            .replaceRow(
+                new JoinedRowData(row.getRowKind(), row, GenericRowData.of(statementId, null)));
   }
 
   /**
    * Returns a distinct hash of each statement's operators. Ids are negative, since the state of
    * 9376b3e5 has the statement's index in the same field.
    */
-  private static List<Integer> computeStatementIds(List<Transformation<RowData>> statements) {
+  private static List<Integer> computeStatementIds(List<Statement> statements) {
     List<Integer> ids = new ArrayList<>();
-    for (Transformation<RowData> statement : statements) {
-      int id = hashPlan(new PlanNode(statement)) | Integer.MIN_VALUE;
+    for (Statement statement : statements) {
+      int id = hashPlan(new PlanNode(statement.rows())) | Integer.MIN_VALUE;
       while (ids.contains(id)) {
         id = (id + 1) | Integer.MIN_VALUE;
       }
@@ -108,7 +179,7 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   }
 
   private static int hashPlan(PlanNode node) {
-    int hash = node.getDescription().hashCode();
+    int hash = node.getDescriptionWithoutHints().hashCode();
     for (PlanNode input : node.getInputs()) {
       hash = 31 * hash + hashPlan(input);
     }
@@ -121,30 +192,50 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   }
 
   @Override
+  public void initializeState(StateInitializationContext context) throws Exception {
+    history = new StatementHistory(context.getOperatorStateStore(), statementIds);
+  }
+
+  @Override
   public void processElement(StreamRecord<RowData> element) throws Exception {
     RowData change = element.getValue();
     List<RowData> rows = new ArrayList<>();
     liveRows.get().forEach(rows::add);
+    rows.removeIf(row -> history.isRemoved(getStatementId(row)));
     findReplacedRow(rows, change).ifPresent(index -> rows.remove(index));
     emitRow(change);
+    boolean hasUnknownRow =
+        rows.stream().anyMatch(row -> isUnknown(row) && RowDataUtil.isAccumulateMsg(row));
     if (RowDataUtil.isRetractMsg(change)) {
-      rows.forEach(this::emitRow);
-    } else {
+      rows.stream().filter(RowDataUtil::isAccumulateMsg).forEach(this::emitRow);
+    }
+    if (hasUnknownRow || RowDataUtil.isAccumulateMsg(change)) {
       rows.add(serializer.toBinaryRow(change).copy());
+    }
+    if (!hasUnknownRow) {
+      rows.removeIf(RowDataUtil::isRetractMsg);
     }
     liveRows.update(rows);
   }
 
+  private boolean isUnknown(RowData row) {
+    return !statementIds.contains(getStatementId(row));
+  }
+
   /**
    * Returns the index in {@code rows} of the row that {@code change} replaces or retracts. A
-   * restored row whose id is not in {@code statementIds} can belong to any statement.
+   * restored row whose id is not in {@code statementIds} can be of the statement before an edit.
    */
   private OptionalInt findReplacedRow(List<RowData> rows, RowData change) {
     int statementId = getStatementId(change);
     Predicate<RowData> hasSameId = row -> getStatementId(row) == statementId;
     Predicate<RowData> hasSameIndex =
         row -> getStatementId(row) == statementIds.indexOf(statementId);
-    Predicate<RowData> hasUnknownId = row -> !statementIds.contains(getStatementId(row));
+    Predicate<RowData> canBeOwnRow =
+        row ->
+            isUnknown(row)
+                && RowDataUtil.isAccumulateMsg(row)
+                && !history.haveRunTogether(getStatementId(row), statementId);
     Predicate<RowData> isRetracted =
         row ->
             RowDataUtil.isRetractMsg(change)
@@ -152,9 +243,9 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     return Stream.of(
             hasSameId,
             hasSameIndex.and(isRetracted),
-            hasUnknownId.and(isRetracted),
+            canBeOwnRow.and(isRetracted),
             hasSameIndex,
-            hasUnknownId.and(row -> getStatementId(row) < 0))
+            canBeOwnRow.and(row -> getStatementId(row) < 0))
         .flatMapToInt(
             rule -> IntStream.range(0, rows.size()).filter(index -> rule.test(rows.get(index))))
         .findFirst();
@@ -172,6 +263,6 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   }
 
   private void emitRow(RowData row) {
-    output.collect(new StreamRecord<>(ProjectedRowData.from(columnIndexes).replaceRow(row)));
+    output.collect(new StreamRecord<>(ProjectedRowData.from(outputIndexes).replaceRow(row)));
   }
 }

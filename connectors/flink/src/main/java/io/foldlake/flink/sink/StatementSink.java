@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -15,6 +17,8 @@ import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.RowType;
 
 /**
  * The operators of one sink in a plan. The planner adds sinks one by one, so a later sink of the
@@ -25,12 +29,14 @@ final class StatementSink {
   private final DataStream<RowData> input;
   private final SinkSettings settings;
   private final boolean canRetract;
+  private final SinkOperator writerOperator;
 
   /** A union of one input, which can be replaced. It is no operator, so it changes no state id. */
   private final Transformation<RowData> replaceableInput;
 
   private final List<Transformation<?>> operators = new ArrayList<>();
   private int copyCount;
+  private boolean hasVersionReset;
 
   /** Lets later sinks of the plan find this one. */
   private static final class EndSink extends DiscardingSink<Void> {
@@ -52,16 +58,18 @@ final class StatementSink {
     this.input = input;
     this.settings = settings;
     this.canRetract = canRetract;
+    writerOperator = new SinkOperator(settings);
     replaceableInput = new UnionTransformation<>(List.of(input.getTransformation()));
   }
 
   DataStreamSink<?> addOperators(String writerName, boolean needsVersionReset) {
     DataStream<RowData> rows = new DataStream<>(input.getExecutionEnvironment(), replaceableInput);
+    hasVersionReset = needsVersionReset;
     if (needsVersionReset) {
       rows = VersionResetOperator.addOperator(rows, settings);
       registerOperator(rows.getTransformation(), "foldlake-version-reset");
     }
-    DataStream<Void> writer = rows.transform(writerName, Types.VOID, new SinkOperator(settings));
+    DataStream<Void> writer = rows.transform(writerName, Types.VOID, writerOperator);
     registerOperator(writer.getTransformation(), "foldlake-sink");
     DataStreamSink<Void> end = writer.sinkTo(new EndSink(this)).name("end");
     registerOperator(end.getTransformation(), "foldlake-end");
@@ -94,27 +102,54 @@ final class StatementSink {
     if (sinks.stream().noneMatch(sink -> sink.canRetract)) {
       return;
     }
-    List<Transformation<RowData>> statements = new ArrayList<>();
+    List<StatementMergeOperator.Statement> statements = new ArrayList<>();
     for (StatementSink sink : sinks) {
-      statements.addAll(sink.splitUnion(sink.input.getTransformation()));
+      for (Transformation<RowData> rows : sink.splitUnion(sink.input.getTransformation())) {
+        statements.add(
+            new StatementMergeOperator.Statement(
+                rows, sink.settings.rowType(), sink.needsChainBreak(rows)));
+      }
     }
     if (statements.size() == 1) {
       return;
     }
-    DataStream<RowData> merged =
-        StatementMergeOperator.addOperator(
-            input.getExecutionEnvironment(), statements, settings, provider);
     StatementSink activeSink =
         Collections.min(
             sinks,
             Comparator.comparing((StatementSink sink) -> !sink.canRetract)
-                .thenComparing(sink -> sink.settings.isReplayAllowed()));
+                .thenComparing(sink -> sink.settings.isReplayAllowed())
+                .thenComparing(sink -> sink.needsChainBreak(sink.input.getTransformation())));
+    DataStream<RowData> merged =
+        StatementMergeOperator.addOperator(
+            input.getExecutionEnvironment(), statements, activeSink.settings, provider);
     sinks.remove(activeSink);
+    activeSink.writerOperator.setDiscardsRows(false);
     activeSink.replaceInput(merged.getTransformation());
-    for (StatementSink sink : sinks) {
+    sinks.forEach(sink -> sink.disableWriter(merged));
+  }
+
+  /**
+   * Returns whether {@code rows} can be finished in a savepoint that has none of the merge's
+   * operators. Flink refuses a chain of finished and running operators, and a finished one behind a
+   * running one. Without uids, another chaining would change the state ids, and a version reset has
+   * state that must stay with the active writer.
+   */
+  private boolean needsChainBreak(Transformation<RowData> rows) {
+    return provider.generateUid("foldlake-sink").isPresent()
+        && !hasVersionReset
+        && !new PlanNode(rows).isUnbounded();
+  }
+
+  /** The writer stays in the job, since it commits the transactions of its restored state. */
+  private void disableWriter(DataStream<RowData> merged) {
+    writerOperator.setDiscardsRows(true);
+    if (needsChainBreak(input.getTransformation())) {
+      replaceInput(input.getTransformation());
+      StatementMergeOperator.startNewChain(operators.get(0));
+    } else {
       Transformation<RowData> noRows = merged.filter(row -> false).getTransformation();
-      sink.provider.generateUid("foldlake-no-rows").ifPresent(noRows::setUid);
-      sink.replaceInput(noRows);
+      provider.generateUid("foldlake-no-rows").ifPresent(noRows::setUid);
+      replaceInput(noRows);
     }
   }
 
@@ -123,10 +158,13 @@ final class StatementSink {
         && other.needsStatementMerge()
         && settings.table().connection().equals(other.table().connection())
         && settings.table().tableId().equals(other.table().tableId())
-        && settings.rowType().equals(other.rowType())
-        && Arrays.equals(
-            Arrays.stream(settings.fieldIndexes()).sorted().toArray(),
-            Arrays.stream(other.fieldIndexes()).sorted().toArray());
+        && collectWrittenTypes(settings).equals(collectWrittenTypes(other));
+  }
+
+  private static Map<String, LogicalType> collectWrittenTypes(SinkSettings settings) {
+    return Arrays.stream(settings.fieldIndexes())
+        .mapToObj(settings.rowType().getFields()::get)
+        .collect(Collectors.toMap(RowType.RowField::getName, RowType.RowField::getType));
   }
 
   private void replaceInput(Transformation<RowData> rows) {
@@ -155,7 +193,12 @@ final class StatementSink {
   private Transformation<RowData> copyOperator(
       Transformation<RowData> step, Transformation<RowData> branch) {
     String suffix = "-" + copyCount++;
-    return UpsertCopy.copyOperator(
-        step, branch, provider.generateUid("foldlake-branch").map(uid -> uid + suffix));
+    Transformation<RowData> copy =
+        UpsertCopy.copyOperator(
+            step, branch, provider.generateUid("foldlake-branch").map(uid -> uid + suffix));
+    if (needsChainBreak(branch)) {
+      StatementMergeOperator.startNewChain(copy);
+    }
+    return copy;
   }
 }

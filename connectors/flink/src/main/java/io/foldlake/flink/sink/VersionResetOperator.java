@@ -53,7 +53,7 @@ final class VersionResetOperator extends AbstractStreamOperator<RowData>
 
   static SingleOutputStreamOperator<RowData> addOperator(
       DataStream<RowData> input, SinkSettings settings) {
-    return ChangeOrder.partitionByKey(input, settings)
+    return ChangeOrder.partitionByKey(input, settings.rowType(), settings.primaryKey())
         .transform(
             "VersionReset",
             input.getType(),

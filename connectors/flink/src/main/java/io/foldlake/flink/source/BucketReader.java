@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.foldlake.flink.rows.BinaryRows;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.api.connector.source.RichSourceReaderContext;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.core.io.InputStatus;
@@ -177,12 +179,23 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
   }
 
   @Override
-  public void notifyCheckpointComplete(long checkpointId) {
+  public void notifyCheckpointComplete(long checkpointId) throws IOException {
     List<BucketSplit> state = splitsByCheckpointId.get(checkpointId);
     splitsByCheckpointId.headMap(checkpointId, true).clear();
-    if (state != null) {
+    if (state != null && !isStopIncomplete(state, checkpointId)) {
       context.sendSourceEventToCoordinator(new BucketEnumerator.CheckpointedSplits(state));
     }
+  }
+
+  /** The consumer must not show the stop snapshot while rows wait in an asynchronous operator. */
+  private boolean isStopIncomplete(List<BucketSplit> state, long checkpointId) throws IOException {
+    Long stopSnapshotId = source.settings().stopSnapshotId();
+    return stopSnapshotId != null
+        && state.stream().anyMatch(split -> split.snapshotId() >= stopSnapshotId)
+        && PendingRows.hasPendingRows(
+            ((RichSourceReaderContext) context).getRuntimeContext(),
+            source.table().tableId(),
+            checkpointId);
   }
 
   @Override

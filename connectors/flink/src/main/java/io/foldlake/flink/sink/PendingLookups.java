@@ -1,0 +1,104 @@
+package io.foldlake.flink.sink;
+
+import static io.foldlake.flink.SerializedFields.getValue;
+
+import io.foldlake.flink.SerializedFields;
+import io.foldlake.flink.source.PendingRows;
+import java.util.List;
+import java.util.Optional;
+import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperator;
+import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
+import org.apache.flink.streaming.api.operators.async.AsyncWaitOperator;
+import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
+import org.apache.flink.streaming.api.operators.async.queue.StreamElementQueue;
+import org.apache.flink.streaming.api.operators.legacy.YieldingOperatorFactory;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
+
+/**
+ * Makes asynchronous operators report to {@link PendingRows}. Flink stores their pending rows in a
+ * savepoint, so a source's consumer would show a stop snapshot whose rows are not in the sink.
+ */
+final class PendingLookups {
+  private PendingLookups() {}
+
+  /** An operator that also reads a source without a stop might never be without pending rows. */
+  static void addReports(Transformation<?> sinkInput) {
+    for (Transformation<?> step : sinkInput.getTransitivePredecessors()) {
+      if (step instanceof OneInputTransformation<?, ?> operator
+          && operator.getOperatorFactory() instanceof AsyncWaitOperatorFactory<?, ?> factory) {
+        List<Optional<String>> tableIds =
+            step.getTransitivePredecessors().stream()
+                .filter(PlanNode::isUnboundedSource)
+                .map(PendingLookups::findStoppingTableId)
+                .toList();
+        if (!tableIds.isEmpty() && tableIds.stream().allMatch(Optional::isPresent)) {
+          SerializedFields.setValue(
+              operator,
+              "operatorFactory",
+              new ReportingFactory<>(
+                  factory, tableIds.stream().flatMap(Optional::stream).distinct().toList()));
+        }
+      }
+    }
+  }
+
+  private static Optional<String> findStoppingTableId(Transformation<?> step) {
+    return step instanceof SourceTransformation<?, ?, ?> source
+        ? PendingRows.findStoppingTableId(source.getSource())
+        : Optional.empty();
+  }
+
+  private static final class ReportingFactory<I, O> extends AbstractStreamOperatorFactory<O>
+      implements OneInputStreamOperatorFactory<I, O>, YieldingOperatorFactory<O> {
+    private static final long serialVersionUID = 1;
+
+    private final StreamOperatorFactory<O> original;
+    private final List<String> tableIds;
+
+    ReportingFactory(AsyncWaitOperatorFactory<I, O> original, List<String> tableIds) {
+      this.tableIds = tableIds;
+      this.original = original;
+      chainingStrategy = original.getChainingStrategy();
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    public <T extends StreamOperator<O>> T createStreamOperator(
+        StreamOperatorParameters<O> parameters) {
+      return (T)
+          new AsyncWaitOperator<I, O>(
+              parameters,
+              getValue(original, "asyncFunction"),
+              getValue(original, "timeout"),
+              getValue(original, "capacity"),
+              getValue(original, "outputMode"),
+              getValue(original, "asyncRetryStrategy"),
+              processingTimeService,
+              getMailboxExecutor()) {
+            private static final long serialVersionUID = 1;
+
+            @Override
+            public void prepareSnapshotPreBarrier(long checkpointId) throws Exception {
+              StreamElementQueue<O> queue = getValue(AsyncWaitOperator.class, this, "queue");
+              if (queue.values().stream().anyMatch(StreamElement::isRecord)) {
+                for (String tableId : tableIds) {
+                  PendingRows.reportCheckpoint(getRuntimeContext(), tableId, checkpointId);
+                }
+              }
+            }
+          };
+    }
+
+    @Override
+    @SuppressWarnings("rawtypes") // The interface prescribes the raw type.
+    public Class<? extends StreamOperator> getStreamOperatorClass(ClassLoader classLoader) {
+      return original.getStreamOperatorClass(classLoader);
+    }
+  }
+}
