@@ -57,7 +57,8 @@ that condition to the equality, for each row. No type changes. The rewrite is us
 | One cast for each operand | `CASE code WHEN 0 ... WHEN 2.5` has two, and stayed rounded | One for each pair of operands |
 | The same condition in an `ASOF` join | 400,000 rows did not finish in 60 s | Only equalities there |
 
-Cost: each query with an equality, a key lookup included, is bound once more. One with such a cast is bound three more times.
+Cost: each query with an equality, a key lookup included, is bound once more. On three cores of a loaded machine, a lookup by `id = N` took a median of 17 ms, against
+14 ms by `BETWEEN N AND N`, which skips that step. A query with such a cast is bound three more times.
 
 ## Still open
 

@@ -10,7 +10,8 @@ A lookup returns whole rows, and SQL sent 512 keys at a time.
 
 A lookup now has as many keys as make 4 MiB at the table's row size, and is divided further if it still exceeds the limit.
 
-The unused columns are still read. Leaving them out needs a projection in the owners' lookup protocol and in row files, which was not attempted.
+The unused columns are still read. The attempt ran a lookup of only some columns as a scan with a filter on the key. That passed the test, but the same
+promise says that such a query scans nothing, so it was not kept. What is left to try is a projection in `TableHandle.lookUpRows`, the owners' lookup protocol and row files.
 
 ## Test
 
