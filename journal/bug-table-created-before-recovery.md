@@ -10,6 +10,7 @@ that its name has in the new cluster. The search for the same mistake found the 
 
 **Rejected.** Recording every lost name as dropped would make each recovered table refuse its own positions. For the same reason, a table without
 commits now leaves no bound, and a failed recovery records a name only once it gives the table up. Refusing the creation would stop a restore from a backup.
+A second test found that an empty table could then keep the name through the recovery, and leave no bound. The recovery now records each name that a table leaves.
 
 **Cost.** While a lost cluster is unrecovered, a rename reads its catalog. If both tables had commits, each needs the table id in all its positions.
 

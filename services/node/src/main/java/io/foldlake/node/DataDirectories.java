@@ -29,10 +29,9 @@ final class DataDirectories implements AutoCloseable {
   private DataDirectories() {}
 
   /**
-   * Creates each missing directory, for its owner only. Throws INVALID_ARGUMENT, with no identity
-   * changed, if one is in use, belongs to another node, has another index, or is omitted.
+   * Creates each missing directory, for its owner only. Throws INVALID_ARGUMENT if one is in use.
    */
-  static DataDirectories openDirectories(List<Path> directories, String nodeId) {
+  static DataDirectories openDirectories(List<Path> directories) {
     var opened = new DataDirectories();
     try {
       try {
@@ -40,15 +39,31 @@ final class DataDirectories implements AutoCloseable {
         for (Path directory : directories) {
           opened.lockDirectory(directory);
         }
-        updateIdentities(directories, nodeId);
         return opened;
       } catch (IOException | RuntimeException e) {
         opened.close();
         throw e;
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot open data-dir=%s: %s".formatted(directories, e), e);
+      throw createOpenError(directories, e);
     }
+  }
+
+  /**
+   * Ties open directories to the node. Throws INVALID_ARGUMENT, with no identity changed, if one
+   * belongs to another node, has another index, or is omitted.
+   */
+  static void claimDirectories(List<Path> directories, String nodeId) {
+    try {
+      updateIdentities(directories, nodeId);
+    } catch (IOException e) {
+      throw createOpenError(directories, e);
+    }
+  }
+
+  private static UncheckedIOException createOpenError(List<Path> directories, IOException cause) {
+    return new UncheckedIOException(
+        "cannot open data-dir=%s: %s".formatted(directories, cause), cause);
   }
 
   private static void checkDisjoint(List<Path> directories) throws IOException {

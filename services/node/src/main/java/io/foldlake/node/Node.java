@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
 
   private ClusterMembership startComponents() {
     NodeCredentials credentials = config.readCredentials();
-    addComponent(DataDirectories.openDirectories(config.listDataDirectories(), config.nodeId()));
+    addComponent(DataDirectories.openDirectories(config.listDataDirectories()));
     SystemScheduler scheduler = addComponent(new SystemScheduler(config.nodeId()));
     NettyTransport transport =
         addComponent(
@@ -98,6 +98,7 @@ public final class Node implements AutoCloseable {
                 transport, config.nodeId(), config.coordinatorAddresses());
     // A refused node must not have upgraded its stored files.
     versionCheck.run();
+    DataDirectories.claimDirectories(config.listDataDirectories(), config.nodeId());
     var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
     BooleanSupplier hasRecovered = () -> true;
     if (hasRole(NodeRole.COORDINATOR)) {

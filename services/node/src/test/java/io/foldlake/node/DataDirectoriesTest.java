@@ -16,9 +16,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DataDirectoriesTest {
   @TempDir Path directory;
 
-  private DataDirectories openDirectories(String names, String nodeId) {
-    return DataDirectories.openDirectories(
-        Stream.of(names.split(" ")).map(directory::resolve).toList(), nodeId);
+  private DataDirectories openDirectories(String names, String nodeId) throws IOException {
+    List<Path> directories = Stream.of(names.split(" ")).map(directory::resolve).toList();
+    DataDirectories opened = DataDirectories.openDirectories(directories);
+    try {
+      DataDirectories.claimDirectories(directories, nodeId);
+    } catch (RuntimeException e) {
+      opened.close();
+      throw e;
+    }
+    return opened;
   }
 
   private Path getIdentityFile(String name) {

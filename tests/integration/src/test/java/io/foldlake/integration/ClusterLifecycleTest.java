@@ -214,6 +214,7 @@ class ClusterLifecycleTest {
         .hasMessageFindingMatch(
             "protocol_version=4 and cannot run with node=n1, .*protocol_version=2");
     assertThat(Path.of(cluster.getDataDirectory(), "n2", "storage")).doesNotExist();
+    assertThat(Path.of(cluster.getDataDirectory(), "n2", "identity.properties")).doesNotExist();
 
     cluster.sendSignal(1, "KILL");
     try (FoldlakeClient client = cluster.connectClient()) {

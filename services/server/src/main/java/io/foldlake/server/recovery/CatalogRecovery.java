@@ -151,8 +151,8 @@ public final class CatalogRecovery {
               && (isReplaced || table.cluster().missingNodeIds().isEmpty());
       if (reports.getLast().error() != null && !isGivenUp) {
         failedTableIds.add(table.tableId());
-      } else if (table.state() == null) {
-        // A later table of this name must not accept the positions of the one that is given up.
+      } else if (table.state() == null || isReplaced) {
+        // A later table of this name must not accept the positions of the one that has left it.
         context
             .coordinator()
             .importDroppedNames(

@@ -75,18 +75,34 @@ class LostNameScenarioTest {
         scenario -> {
           createTable(scenario, NAME);
           loseCoordinators(scenario);
-          dropTable(
-              scenario,
-              callService(
-                  scenario,
-                  service ->
-                      service
-                          .createTable(NAME, Scenario.TABLE.createDefinition(1, Map.of()))
-                          .getTableId()));
+          dropTable(scenario, createEmptyTable(scenario));
           recoverTables(scenario, false);
 
           assertAcceptsSnapshotId(scenario, NAME);
         });
+  }
+
+  @Test
+  void refusesALostPositionAfterAnEmptyTableKeptTheName() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, NAME);
+          loseCoordinators(scenario);
+          String emptyId = createEmptyTable(scenario);
+          recoverTables(scenario, true);
+          dropTable(scenario, emptyId);
+          createTable(scenario, NAME);
+
+          assertRefusesSnapshotId(scenario, NAME);
+        });
+  }
+
+  private static String createEmptyTable(Scenario scenario) {
+    return callService(
+        scenario,
+        service ->
+            service.createTable(NAME, Scenario.TABLE.createDefinition(1, Map.of())).getTableId());
   }
 
   private static void loseCoordinators(Scenario scenario) {

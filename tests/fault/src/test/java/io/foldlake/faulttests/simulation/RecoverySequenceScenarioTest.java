@@ -116,6 +116,32 @@ class RecoverySequenceScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-recovery-restores-dropped-table.md")
+  void staleCatalogOfAClusterThatWasRecoveredWithoutAMarkerChangesNothing() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          String droppedId = createTable(scenario, "dropped");
+          scenario.sleepSeconds(12);
+          SimulatedNode holder = findCatalogHolders(scenario).getFirst();
+          SimulatedDisk oldDisk = holder.getDisk().copyDisk();
+          scenario.callCoordinator((coordinator, _) -> coordinator.dropTable(droppedId));
+          scenario.cluster.replaceCoordinators();
+          recoverTables(scenario, false);
+          scenario.sleepSeconds(12);
+          for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.hashDurableObjects("recoveries").keySet().forEach(node::removeCopy);
+          }
+          scenario.sleepSeconds(12);
+          scenario.cluster.cutPower();
+          holder.replaceDisk(oldDisk);
+          scenario.sleepSeconds(10);
+
+          assertThat(callService(scenario, TableService::hasLostCluster)).isFalse();
+        });
+  }
+
+  @Test
   void keepsARenamedTableWhoseRenameIsLost() {
     runScenario(
         Map.of(),
