@@ -86,6 +86,8 @@ final class SimulatedTask {
   /** The loop does not run such a task again, which would otherwise look like a stalled node. */
   private void checkResumption() {
     if (isWaiting && externalResumptions.availablePermits() > 0) {
+      // Reading the task's stack can schedule it again, which must not repeat this report.
+      isWaiting = false;
       reportFailure("a waiting task was resumed by a thread outside the simulation");
     }
   }
