@@ -16,7 +16,9 @@ A key is also stale if its tombstone's slice was removed: a restore and a merge 
 
 **Cost.** The rows are written twice. A snapshot can add several runs to a bucket, within `max_sorted_runs`. A merge rule can refuse the commit against any head during its preparation.
 
-**Still open**, by reasoning and without a test. A bucket with room for only one run makes the round merge the whole chunk again, also the last round.
+**Still open.** A bucket with room for only one run makes the round merge the whole chunk again for one stale key, also the last round, for which the
+commits to all buckets wait. `CommitDelayScenarioTest.publishesASmallCommitWhileALargeOneMergesAStaleKeyWithOneFreeRun` is expected to fail: that round writes a
+data file of 19 KB. In the same scenario with two free runs it writes 2 KB, and the test passes.
 
 **A review of the fix** found no wrong row or before-image within one build, and two other defects:
 

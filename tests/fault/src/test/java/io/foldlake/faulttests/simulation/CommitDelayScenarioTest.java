@@ -14,11 +14,18 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableRestore;
 import io.foldlake.table.metadata.MergeOptions.Rule;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Bounds of the delay that other work causes to a commit. */
 class CommitDelayScenarioTest {
@@ -142,6 +149,95 @@ class CommitDelayScenarioTest {
           small.join();
         });
     assertThat(outcomes).containsExactly(true);
+  }
+
+  @Test
+  void publishesASmallCommitWhileALargeOneMergesAStaleKeyWithTwoFreeRuns() {
+    assertThat(isCommitPublishedDuringLastRound(2)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K30: with one free run, the last round merges the whole chunk again",
+      withExceptions = AssertionFailedError.class)
+  void publishesASmallCommitWhileALargeOneMergesAStaleKeyWithOneFreeRun() {
+    assertThat(isCommitPublishedDuringLastRound(1)).isTrue();
+  }
+
+  /**
+   * Makes one key of a large commit stale before its last round, when bucket 0 is {@code
+   * freeRunCount} runs below max_sorted_runs. From then on, the write of a data file with many rows
+   * blocks. Returns whether a commit to bucket 1 is published within 2 s.
+   */
+  private static boolean isCommitPublishedDuringLastRound(int freeRunCount) {
+    int maxRunCount = 4;
+    long[] keys = LongStream.range(0, 800).filter(key -> Scenario.getBucket(key) == 0).toArray();
+    long otherKey =
+        LongStream.range(0, 800)
+            .filter(key -> Scenario.getBucket(key) == 1)
+            .findFirst()
+            .orElseThrow();
+    var random = new Random(1);
+    History.Operation[] rows =
+        LongStream.of(keys)
+            .mapToObj(key -> put(key, createRandomValue(random)))
+            .toArray(History.Operation[]::new);
+    List<Boolean> outcomes = new ArrayList<>();
+    runScenario(
+        new SimulatedTable(SimulatedTable.KeyShape.INTEGER, Rule.PARTIAL_UPDATE),
+        Map.of("max_sorted_runs", Integer.toString(maxRunCount)),
+        /* compactionDelay= */ Duration.ofSeconds(30),
+        scenario -> {
+          for (int runCount = 1; runCount < maxRunCount - freeRunCount; runCount++) {
+            scenario.commitRows(put(keys[runCount], "a"));
+          }
+          Scenario.HeldCall write = holdNextDataWrite(scenario);
+          var large =
+              scenario.cluster.startTask(
+                  () -> scenario.sendCommit(scenario.findCommitter(), null, 0, rows));
+          write.arrival().join();
+          // The early rounds end before this commit is published, so only the last round sees it.
+          Scenario.HeldCall update = scenario.holdNextCall("updateHead");
+          var conflicting =
+              scenario.cluster.startTask(() -> scenario.commitSequence(1, put(keys[0], "b")));
+          update.arrival().join();
+          write.release().complete(null);
+          scenario.sleepSeconds(1);
+          var largeWriteRelease = new CompletableFuture<Void>();
+          scenario.cluster.setInterceptor(call -> {
+            if (isDataCall(call, "put") && sumContentBytes(call) > 8 << 10) {
+              largeWriteRelease.join();
+            }
+            return call.invokeMethod();
+          });
+          update.release().complete(null);
+          conflicting.join();
+          scenario.sleepSeconds(1);
+
+          var small =
+              scenario.cluster.startTask(() -> scenario.commitSequence(2, put(otherKey, "c")));
+          scenario.sleepSeconds(2);
+          outcomes.add(small.isDone());
+          largeWriteRelease.complete(null);
+          large.join();
+          small.join();
+          assertThat(scenario.scanRows(null))
+              .hasSize(keys.length + 1)
+              .containsEntry(keys[0], rows[0].value() + "#null");
+        });
+    return outcomes.getFirst();
+  }
+
+  private static long sumContentBytes(CallInterceptor.Call putCall) {
+    return ((List<?>) putCall.arguments[1])
+        .stream().mapToLong(buffer -> ((ByteBuffer) buffer).remaining()).sum();
+  }
+
+  /** Returns 1,000 characters that a data file stores in at least 750 bytes. */
+  private static String createRandomValue(Random random) {
+    byte[] bytes = new byte[750];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   @Test

@@ -97,7 +97,7 @@ final class Scenario {
         new SimulatedTable(SimulatedTable.KeyShape.INTEGER, rule), Map.of(), Duration.ZERO, steps);
   }
 
-  private static void runScenario(
+  static void runScenario(
       SimulatedTable table,
       Map<String, String> options,
       Duration compactionDelay,
