@@ -11,4 +11,5 @@ An independent test of the operator's tools lost three of five disks, and with t
 
 A second test found two effects of such a first table. It accepted the lost table's positions, so a table that is given up now counts as dropped for its name.
 And when the missing nodes returned, the snapshots after the last catalog copy silently got later times. The check for such a shift now uses the head's time,
-and refuses unless the operator accepts it. That check has no test of its own.
+and refuses unless the operator accepts it. `MissingNodeRecoveryScenarioTest.refusesToShiftSnapshotTimesAfterMissingDisksReturn` tests the refusal of a shift of 20 s,
+and both remedies that it names. The test fails without the check, and also if the check uses the catalog copy's time.

@@ -4,13 +4,17 @@ import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordin
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
 import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
 import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.assertRefusal;
+import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.readHeadWallTime;
 import static io.foldlake.faulttests.simulation.RecoverySequenceScenarioTest.replaceStorageNodes;
 import static io.foldlake.faulttests.simulation.Scenario.put;
 import static io.foldlake.faulttests.simulation.Scenario.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
+import io.foldlake.server.recovery.RecoveryReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +80,60 @@ class MissingNodeRecoveryScenarioTest {
           assertThat(scenario.commitRows(put(0, "restored"))).isEqualTo(1);
           assertThatThrownBy(() -> scenario.readState().checkPosition(null, 1))
               .hasMessageStartingWith("TABLE_NOT_FOUND");
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToShiftSnapshotTimesAfterMissingDisksReturn(boolean acceptsShift) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          String tableId = scenario.readState().tableId();
+          // Within the 10 s between catalog copies, so that the head is later than the last copy.
+          scenario.sleepSeconds(5);
+          scenario.commitRows(put(1, "later"));
+          long expectedMillis = readHeadWallTime(scenario);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          for (SimulatedNode node : nodes.subList(2, nodes.size())) {
+            node.hashDurableObjects(tableId).keySet().forEach(node::removeCopy);
+          }
+          scenario.cluster.replaceCoordinators();
+          List<SimulatedDisk> missingDisks =
+              nodes.stream().limit(2).map(SimulatedNode::getDisk).toList();
+          RecoveryScenarioTest.emptyDisks(scenario, 2);
+          assertThat(recoverTables(scenario, true).getFirst().error()).contains("DATA_UNAVAILABLE");
+          String otherId = createTable(scenario, "other");
+          scenario.sleepSeconds(5);
+          scenario.cluster.cutPower();
+          for (int index = 0; index < missingDisks.size(); index++) {
+            nodes.get(index).replaceDisk(missingDisks.get(index));
+          }
+          scenario.sleepSeconds(20);
+
+          assertThatThrownBy(() -> recoverTables(scenario, false))
+              .hasMessageContainingAll(
+                  "INVALID_ARGUMENT", "table=" + SimulatedTable.NAME + " would move by shift_ms=");
+          if (!acceptsShift) {
+            RecoveryScenarioTest.callService(
+                scenario,
+                service -> {
+                  service.getCoordinator().dropTable(otherId);
+                  return true;
+                });
+          }
+          assertThat(recoverTables(scenario, acceptsShift))
+              .singleElement()
+              .extracting(RecoveryReport::error)
+              .isNull();
+          scenario.sleepSeconds(2);
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(0L, 1L);
+          if (acceptsShift) {
+            assertThat(readHeadWallTime(scenario)).isGreaterThan(expectedMillis + 1000);
+          } else {
+            assertThat(readHeadWallTime(scenario)).isCloseTo(expectedMillis, within(1000L));
+          }
         });
   }
 

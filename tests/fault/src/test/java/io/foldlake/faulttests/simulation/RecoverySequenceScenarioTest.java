@@ -719,7 +719,7 @@ class RecoverySequenceScenarioTest {
         .toList();
   }
 
-  private static long readHeadWallTime(Scenario scenario) {
+  static long readHeadWallTime(Scenario scenario) {
     long timeMillis =
         scenario.queryTable(table -> table.readHead().snapshot().getTimestampMillis());
     return readCoordinator(scenario, Coordinator::getClusterStatus)
