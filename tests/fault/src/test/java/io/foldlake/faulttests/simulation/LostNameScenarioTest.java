@@ -38,6 +38,31 @@ class LostNameScenarioTest {
   }
 
   @Test
+  void refusesALostPositionInAnEmptyFirstTableCreatedBeforeTheRecovery() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.sendCommit(scenario.cluster.chooseNode(), null, 0, Scenario.put(0, "lost"));
+          scenario.cluster.replaceCoordinators();
+          scenario.sleepSeconds(10);
+          scenario.cluster.callAsOperator(
+              scenario.cluster.chooseNode(),
+              service ->
+                  service.createTable(
+                      SimulatedTable.NAME,
+                      null,
+                      Scenario.TABLE.createDefinition(2, Map.of()),
+                      false));
+          var state =
+              scenario.cluster.callAsOperator(
+                  scenario.cluster.chooseNode(),
+                  service -> service.openTable(SimulatedTable.NAME, null).readHead().state());
+          assertThatThrownBy(() -> state.checkPosition(null, 1))
+              .hasMessageStartingWith("TABLE_NOT_FOUND");
+        });
+  }
+
+  @Test
   void refusesALostPositionInATableRenamedBeforeTheRecovery() {
     runScenario(
         Map.of(),
