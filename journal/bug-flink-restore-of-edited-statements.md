@@ -25,6 +25,17 @@ Letting only upsert statements replace such a row was rejected: a key that enter
 The state has version 3. A savepoint of version 2 has no history, so its first restore keeps the earlier risk, also for unedited statements with scan hints.
 Tests: `keepsRowOfEditedStatementWhenAnotherChangesItsKey`, `keepsSharedKeyOfUpsertsAfterRestoreWithOtherScanOptions`, and the fixtures of `FlinkStatementUpgradeTest`.
 
+## An added column changed the ids of unedited statements
+
+An independent test of 5b3a0a81 added a column to a source, restored the same SQL, and lost a row of a key that two statements shared.
+
+**Cause.** Flink pushes a projection into a scan once the query omits a column, which changed the scan's description and its column order. `StatementHistory` protects the row
+only while the other statement keeps its id, so the row was still lost if both statements read an altered table.
+
+**Fix.** `PlanNode.getStableDescription` omits the projection and orders the scan's columns by field id. This is part of version 3, which no release had written.
+
+**Tests.** `keepsRowsOfUneditedStatementsAfterAddedColumn` also checks that a deleted row does not return. `discardsStoredRowsOfRemovedStatement` covers a removed statement.
+
 ## Open
 
 If statements share a key and an edit excludes it from one, that statement's stored row returns when the other deletes the key. The operator gets the same input whether the edited filter

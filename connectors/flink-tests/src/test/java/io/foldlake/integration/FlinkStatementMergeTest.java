@@ -2,10 +2,17 @@ package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.table.api.CompiledPlan;
 import org.apache.flink.table.api.ExplainDetail;
+import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.StatementSet;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
@@ -170,6 +177,105 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     runStatements(query.formatted("deleted", 200), query.formatted("kept", 200));
     assertThat(cluster.scanRows(targetName))
         .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10));
+  }
+
+  /** An added column makes Flink push a projection into a scan, in the query's column order. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, true, TRUE",
+    "true, true, true, TRUE",
+    "false, true, true, TRUE",
+    "false, true, true, weight > 5",
+    "true, true, false, TRUE"
+  })
+  void keepsRowsOfUneditedStatementsAfterAddedColumn(
+      boolean hasBeforeImages, boolean altersBothSources, boolean isKeyFirst, String filter)
+      throws Exception {
+    tables.executeSql(
+        "CREATE TABLE %s (%s, PRIMARY KEY (id) NOT ENFORCED)"
+            .formatted(targetName, isKeyFirst ? "id INT, weight INT" : "weight INT, id INT"));
+    String columns = isKeyFirst ? "id, weight" : "ABS(weight), id";
+    cluster.commitRows(sourceName, List.of(3, 10));
+    String query =
+        ("/*+ OPTIONS('sink.before-images' = '%b') */ SELECT %s"
+                + " FROM %%s /*+ OPTIONS('scan.consumer' = 'job') */ WHERE %s")
+            .formatted(hasBeforeImages, columns, filter);
+    String[] queries = {query.formatted(sourceName), query.formatted(otherName)};
+    runStatements(queries);
+    // The second statement inserts key 3 of the first, and then deletes keys 1, 2 and 3.
+    cluster.commitRows(otherName, List.of(3, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    tables.executeSql("ALTER TABLE " + sourceName + " ADD note STRING");
+    if (altersBothSources) {
+      tables.executeSql("ALTER TABLE " + otherName + " ADD note STRING");
+    }
+    runStatements(queries);
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrderElementsOf(
+            isKeyFirst
+                ? List.of(List.of(1, 10), List.of(3, 10))
+                : List.of(List.of(10, 1), List.of(10, 3)));
+    cluster.client.openTable(sourceName).restoreTable(0);
+    runStatements(queries);
+    assertThat(cluster.scanRows(targetName)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"version, 3, 50", "version, 5, 30", "partial_update, 3, 50"})
+  void ignoresLateRowOfInsertOnlyStatement(String mergeRule, int secondVersion, int expectedPrice)
+      throws Exception {
+    var streams = (StreamTableEnvironment) tables;
+    streams.createTemporaryView("inserts", streams.toChangelogStream(streams.from("kept")));
+    runAcrossDelete(
+        "'merge_rule' = '%s', 'version_column' = 'weight'".formatted(mergeRule),
+        ("SELECT id, revision, price FROM inserts,"
+                + " UNNEST(ARRAY[ROW(5, 50), ROW(%d, 30)]) AS events (revision, price)")
+            .formatted(secondVersion),
+        "SELECT id, weight, 1 FROM deleted");
+    assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 5, expectedPrice));
+  }
+
+  @Test
+  void discardsStoredRowsOfRemovedStatement() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(3, 10), List.of(4, 10));
+    cluster.commitRows(otherName, List.of(4, 20));
+    tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
+    String insert = "INSERT INTO " + targetName + " SELECT * FROM ";
+    CompiledPlan plan =
+        createStatementSet(
+                List.of(insert + "deleted", insert + "kept", insert + "kept WHERE MOD(id, 2) = 0"))
+            .compilePlan();
+    stopAtLatestSnapshots(plan.execute());
+    cluster.client.openTable(otherName).restoreTable(0);
+    tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "true");
+    stopAtLatestSnapshots(tables.executePlan(removeSecondStatement(plan)));
+    // Key 1 does not return, key 3 has no retraction, and key 4 is also in the third statement.
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(3, 10), List.of(4, 10));
+  }
+
+  /** Keeps the ids of the other nodes, from which Flink derives the ids of their state. */
+  private static PlanReference removeSecondStatement(CompiledPlan plan) throws Exception {
+    JsonNode root = new ObjectMapper().readTree(plan.asJsonString());
+    ArrayNode nodes = (ArrayNode) root.get("nodes");
+    ArrayNode edges = (ArrayNode) root.get("edges");
+    List<JsonNode> sinkIds =
+        nodes
+            .valueStream()
+            .filter(node -> node.has("dynamicTableSink"))
+            .map(node -> node.get("id"))
+            .toList();
+    Set<JsonNode> keptIds = new HashSet<>(List.of(sinkIds.get(0), sinkIds.get(2)));
+    for (JsonNode edge : edges.valueStream().toList().reversed()) {
+      if (keptIds.contains(edge.get("target"))) {
+        keptIds.add(edge.get("source"));
+      }
+    }
+    nodes.removeIf(node -> !keptIds.contains(node.get("id")));
+    edges.removeIf(edge -> !keptIds.contains(edge.get("target")));
+    return PlanReference.fromJsonString(root.toString());
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.foldlake.flink.sink;
 
 import io.foldlake.flink.SerializedFields;
+import io.foldlake.flink.source.FoldlakeTableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import org.apache.flink.streaming.api.operators.UdfStreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.api.transformations.WithBoundedness;
 import org.apache.flink.table.runtime.operators.rank.RetractableTopNFunction;
@@ -62,8 +64,30 @@ final class PlanNode {
     return description;
   }
 
-  String getDescriptionWithoutHints() {
-    return HINTS.matcher(description).replaceFirst("");
+  /**
+   * Returns the description without hints, and without the effects of a column that was added to a
+   * scanned table: Flink then pushes a projection into the scan, in the order of the query.
+   */
+  String getStableDescription() {
+    String withoutHints = HINTS.matcher(description).replaceFirst("");
+    if (!hasKind("TableSourceScan")) {
+      return withoutHints;
+    }
+    String columns = String.join(", ", getColumnNames());
+    String projection = ", project=[" + columns + "]";
+    return withoutHints
+        .replace(projection + ", metadata=[]", "")
+        .replace(projection, "")
+        .replace(
+            "fields=[" + columns + "]", "fields=[" + String.join(", ", sortScannedColumns()) + "]");
+  }
+
+  /** Returns the columns of a scan, ordered by field id if it reads a Foldlake table. */
+  private List<String> sortScannedColumns() {
+    if (transformation instanceof SourceTransformation<?, ?, ?> scan) {
+      return FoldlakeTableSource.sortColumnsByFieldId(scan.getSource(), getColumnNames());
+    }
+    return getColumnNames();
   }
 
   /** Returns the operator's name in a plan, or an empty string if it has none. */

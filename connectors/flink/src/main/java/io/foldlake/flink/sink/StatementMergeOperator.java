@@ -34,6 +34,7 @@ import org.apache.flink.table.types.logical.IntType;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.RowType;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a key that moves between statements. The new row can arrive before the retraction of the
@@ -62,6 +63,9 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   private final RowDataSerializer valueSerializer;
   private final List<Integer> statementIds;
 
+  /** Reads the version of a stored row. Null if the table has no version column. */
+  private final RowData.@Nullable FieldGetter versionGetter;
+
   /**
    * At most one row of each statement, in the order of arrival. A retraction stays while the key
    * has a row of an unknown statement, to record that this row is not its statement's.
@@ -71,13 +75,19 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   private transient StatementHistory history;
 
   private StatementMergeOperator(
-      RowType indexedType, RowType storedType, RowType outputType, List<Integer> statementIds) {
+      RowType indexedType, RowType storedType, SinkSettings settings, List<Integer> statementIds) {
     this.statementIds = statementIds;
     valueSerializer = new RowDataSerializer(storedType);
     serializer = new RowDataSerializer(indexedType);
     columnIndexes = IntStream.range(0, storedType.getFieldCount()).toArray();
     outputIndexes =
-        outputType.getFieldNames().stream().mapToInt(storedType::getFieldIndex).toArray();
+        settings.rowType().getFieldNames().stream().mapToInt(storedType::getFieldIndex).toArray();
+    if (settings.versionFieldIndex() < 0) {
+      versionGetter = null;
+    } else {
+      int versionIndex = outputIndexes[settings.versionFieldIndex()];
+      versionGetter = RowData.createFieldGetter(storedType.getTypeAt(versionIndex), versionIndex);
+    }
   }
 
   /**
@@ -122,8 +132,7 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
             .transform(
                 "StatementMerge",
                 InternalTypeInfo.of(settings.rowType()),
-                new StatementMergeOperator(
-                    indexedType, storedType, settings.rowType(), statementIds));
+                new StatementMergeOperator(indexedType, storedType, settings, statementIds));
     provider.generateUid("foldlake-statement-merge").ifPresent(merged::uid);
     return merged;
   }
@@ -179,7 +188,7 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   }
 
   private static int hashPlan(PlanNode node) {
-    int hash = node.getDescriptionWithoutHints().hashCode();
+    int hash = node.getStableDescription().hashCode();
     for (PlanNode input : node.getInputs()) {
       hash = 31 * hash + hashPlan(input);
     }
@@ -202,8 +211,16 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     List<RowData> rows = new ArrayList<>();
     liveRows.get().forEach(rows::add);
     rows.removeIf(row -> history.isRemoved(getStatementId(row)));
-    findReplacedRow(rows, change).ifPresent(index -> rows.remove(index));
     emitRow(change);
+    OptionalInt replacedIndex = findReplacedRow(rows, change);
+    if (replacedIndex.isPresent()) {
+      RowData replacedRow = rows.get(replacedIndex.getAsInt());
+      if (!isLateRow(change, replacedRow)) {
+        rows.remove(replacedIndex.getAsInt());
+      } else if (!isUnknown(replacedRow)) {
+        return;
+      }
+    }
     boolean hasUnknownRow =
         rows.stream().anyMatch(row -> isUnknown(row) && RowDataUtil.isAccumulateMsg(row));
     if (RowDataUtil.isRetractMsg(change)) {
@@ -216,6 +233,21 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
       rows.removeIf(RowDataUtil::isRetractMsg);
     }
     liveRows.update(rows);
+  }
+
+  /** Returns whether the version column makes the table ignore {@code change} after {@code row}. */
+  private boolean isLateRow(RowData change, RowData row) {
+    if (versionGetter == null
+        || RowDataUtil.isRetractMsg(change)
+        || RowDataUtil.isRetractMsg(row)) {
+      return false;
+    }
+    Object version = versionGetter.getFieldOrNull(change);
+    Object storedVersion = versionGetter.getFieldOrNull(row);
+    // The sink refuses a row without a version.
+    return version != null
+        && storedVersion != null
+        && !VersionResetOperator.selectHigher(version, storedVersion).equals(version);
   }
 
   private boolean isUnknown(RowData row) {

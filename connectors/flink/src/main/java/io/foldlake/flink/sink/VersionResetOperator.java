@@ -110,7 +110,7 @@ final class VersionResetOperator extends AbstractStreamOperator<RowData>
 
   /** Flink's classes of integers, dates and timestamps are all comparable. */
   @SuppressWarnings("unchecked")
-  private static Object selectHigher(Object first, Object second) {
+  static Object selectHigher(Object first, Object second) {
     return ((Comparable<Object>) first).compareTo(second) >= 0 ? first : second;
   }
 }

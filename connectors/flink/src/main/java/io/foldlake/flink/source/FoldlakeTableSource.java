@@ -11,10 +11,12 @@ import io.foldlake.flink.SerializedFields;
 import io.foldlake.flink.TableReference;
 import io.foldlake.flink.lookup.KeyLookupFunction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.configuration.ExecutionOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.table.api.ValidationException;
@@ -113,6 +115,17 @@ public final class FoldlakeTableSource
                 ? new SubmissionSnapshot(table, settings.isBatch())
                 : null);
     return SourceProvider.of(source.hasIdleTimeout() ? new SingleReaderSource(source) : source);
+  }
+
+  /** Returns {@code columns} unchanged if {@code source} is of another connector. */
+  public static List<String> sortColumnsByFieldId(Source<?, ?, ?> source, List<String> columns) {
+    Object unwrapped = source instanceof SingleReaderSource wrapper ? wrapper.source() : source;
+    if (unwrapped instanceof FoldlakeSource scan) {
+      return columns.stream()
+          .sorted(Comparator.comparing(column -> scan.fieldIds().getOrDefault(column, -1)))
+          .toList();
+    }
+    return columns;
   }
 
   @Override
