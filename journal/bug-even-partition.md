@@ -23,6 +23,7 @@ A second test found that the leader could keep a side that was one failure domai
 
 Dedicated gateways probed no node, so they belonged to no side, and none was chosen. They now probe four workers. They are no vertices of the graph, since a
 gateway that reaches both sides does not connect them. A side also counted the failure domain of a drained node, which takes no copy.
+An independent test of that fix found that readers stayed for 43 s on a gateway that reached only the excluded side. Such a gateway is now suspected too.
 
 ## Commits on the excluded side
 
@@ -34,7 +35,8 @@ Waiting for a third copy would stop commits while two of four disks are stalled 
 began, since the leader need not choose: a worker that reaches two of four storage nodes is not suspected. With three storage nodes, no put waits.
 With more, commits pause until the suspicion when all but two fail together.
 
-With six or more storage nodes, all three copies of a file can be on the excluded side. Its reads then get `DATA_UNAVAILABLE`, as G17 allows.
+If three or more storage nodes are excluded, all copies of a file can be on them. Its reads then get `DATA_UNAVAILABLE`, as G17 allows, and the commits that need it fail until the partition ends.
+The same test saw that with 6 and 5 nodes. On a loaded machine, commits usually resumed after about 2 s, and six times after 3.6 to 5.7 s.
 
 ## Test
 

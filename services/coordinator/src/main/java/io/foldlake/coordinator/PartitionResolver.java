@@ -81,10 +81,27 @@ final class PartitionResolver {
         excludedIds.addAll(ids);
       }
     }
+    excludedIds.addAll(findCutOffGateways(allReports, view, chosenIds, excludedIds));
     if (!excludedIds.equals(excludedNodeIds)) {
       LOG.info("The nodes outside the chosen side of a partition are now nodeIds={}", excludedIds);
     }
     excludedNodeIds = excludedIds;
+  }
+
+  /** Returns the dedicated gateways that reach only excluded nodes, so that clients leave them. */
+  private static List<String> findCutOffGateways(
+      Map<String, Reachability> reports,
+      ClusterView view,
+      Set<String> chosenIds,
+      Set<String> excludedIds) {
+    return reports.entrySet().stream()
+        .filter(report ->
+            PeerMonitor.isDedicatedGateway(requireNonNull(view.nodes().get(report.getKey())))
+                && !Collections.disjoint(report.getValue().reachableNodeIds(), excludedIds)
+                && Collections.disjoint(report.getValue().reachableNodeIds(), chosenIds)
+                && !Collections.disjoint(report.getValue().unreachableNodeIds(), chosenIds))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /**

@@ -304,6 +304,24 @@ class CoordinatorServiceTest {
   }
 
   @Test
+  void suspectsADedicatedGatewayThatReachesOnlyTheExcludedSide() {
+    Stream.of("n0", "n1", "n2", "n3").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
+    Stream.of("g0", "g1").forEach(nodeId -> startNode(nodeId, NodeRole.GATEWAY));
+    for (String address : List.of("n0:1", "n1:1", "g0:1")) {
+      Stream.of("n2:1", "n3:1", "g1:1").forEach(other -> network.blockLink(address, other));
+    }
+    waitUntil(
+        "one side is suspected with its gateway",
+        () ->
+            List.of(Set.of("n0", "n1", "g0"), Set.of("n2", "n3", "g1"))
+                .contains(client.getClusterStatus().view().suspectedNodeIds()));
+    network.healLinks();
+    waitUntil(
+        "no node is suspected",
+        () -> client.getClusterStatus().view().suspectedNodeIds().isEmpty());
+  }
+
+  @Test
   void suspectsAWorkerThatIsCutFromStorageButNotOneThatIsCutFromGateways() {
     Stream.of("w0", "w1", "w2").forEach(nodeId -> startNode(nodeId, NodeRole.WORKER));
     for (int index = 0; index < 3; index++) {

@@ -114,6 +114,7 @@ final class MemberStorage implements AutoCloseable {
     RatisServer started;
     try {
       TornWriteRepair.repairLog(directory);
+      TermFileRepair.repairTermFile(directory);
       started = starter.startServer(directory.getFile().initialMembers());
     } catch (IOException | RuntimeException e) {
       Throwable rootCause = findRootCause(e);

@@ -25,7 +25,7 @@ final class RaftTreeSyncer {
   /** Closing any descriptor of this file would release the lock that Ratis holds on it. */
   static final String LOCK_FILE = "in_use.lock";
 
-  private static final String VOTE_FILE = "raft-meta";
+  static final String VOTE_FILE = "raft-meta";
 
   /** {@code content} changes whenever the file or directory needs another sync. */
   private record Version(String name, @Nullable Object fileKey, Object content) {}

@@ -1,5 +1,6 @@
 package io.foldlake.coordinator.raft;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,23 @@ final class TornWriteRepair {
         }
       }
     }
+  }
+
+  /** Returns the term of the last entry before the segment's end or damage, or 0. */
+  static long findLastTerm(byte[] bytes) throws IOException {
+    long term = 0;
+    int start = HEADER_BYTES;
+    while (start < bytes.length && bytes[start] != 0) {
+      int end = findEntryEnd(bytes, start);
+      if (end < 0 || !hasValidChecksum(bytes, start, end)) {
+        break;
+      }
+      term =
+          LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(bytes, start, end - start))
+              .getTerm();
+      start = end;
+    }
+    return term;
   }
 
   /** Returns the offset of the torn entry; empty if the segment is intact or corrupt. */

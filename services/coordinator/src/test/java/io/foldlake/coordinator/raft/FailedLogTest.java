@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log of a running member fails, stalls or vanishes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -136,6 +138,24 @@ class FailedLogTest {
               .appendEntry(new LogEntry(1, null, new Command.DeleteToken("absent")));
       waitUntil("the member has reported its loss", reported::isDone);
       group.assertMemberHoldsAllCommits(member);
+    }
+  }
+
+  /** Ratis leaves an empty file if a full disk fails its write of a new term. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsTheLogsOfMembersWhoseTermFilesAreEmpty(int memberCount) throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, memberCount)) {
+      for (int restartCount = 0; restartCount < 3; restartCount++) {
+        group.commitSnapshots(3);
+        group.stopAllMembers();
+        for (String member : group.addresses) {
+          Files.write(group.findFiles(member, "raft-meta").getFirst(), new byte[0]);
+        }
+        group.addresses.forEach(group::startMember);
+      }
+      group.commitSnapshots(3);
+      group.assertNoCommitLost();
     }
   }
 
