@@ -133,6 +133,24 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     assertThat(cluster.scanRows(targetName)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an edited statement's insert replaces the stored row of another edited statement",
+      withExceptions = AssertionError.class)
+  void keepsSharedKeyWhenBothStatementsAreEdited() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    cluster.commitRows(sourceName, List.of(3, 10));
+    String query = "SELECT * FROM %s WHERE MOD(id, %d) > 0";
+    runStatements(query.formatted("deleted", 9), query.formatted("kept", 9));
+    // The first statement inserts key 3 of the second, and then deletes keys 1, 2 and 3.
+    cluster.commitRows(otherName, List.of(3, 30));
+    cluster.client.openTable(otherName).restoreTable(0);
+    runStatements(query.formatted("deleted", 8), query.formatted("kept", 8));
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10));
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 9", "3, 9", "1, 8"})
   void keepsRowOfEditedStatementWhenAnotherChangesItsKey(int key, int restoredDivisor)
@@ -303,6 +321,41 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     cluster.client.openTable(otherName).restoreTable(0);
     stopAtLatestSnapshots(createStatementSet(statements).execute());
     assertThat(cluster.scanRows(targetName)).containsExactly(Arrays.asList(1, 10, price));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "statements with different connection options have separate writers",
+      withExceptions = AssertionError.class)
+  void keepsRowOfStatementWithOtherConnectionOptions() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    tables.executeSql(
+        ("CREATE TEMPORARY TABLE redeclared (id INT PRIMARY KEY NOT ENFORCED, weight INT) WITH"
+                + " ('connector' = 'foldlake', 'endpoint' = '%s', 'table' = '%s', 'discovery' = 'false')")
+            .formatted(cluster.getEndpoints(), targetName));
+    var statements =
+        List.of(
+            "INSERT INTO " + targetName + " SELECT * FROM deleted",
+            "INSERT INTO redeclared SELECT * FROM kept");
+    stopAtLatestSnapshots(createStatementSet(statements).execute());
+    cluster.client.openTable(otherName).restoreTable(0);
+    stopAtLatestSnapshots(createStatementSet(statements).execute());
+    assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 10));
+  }
+
+  @Test
+  @ExpectedToFail("the type of the merge's state has every column of the sink table")
+  void restoresStatementsAfterColumnIsAddedToSink() throws Exception {
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight INT, price INT)"
+            .formatted(targetName));
+    String[] queries = {"(id, weight) SELECT * FROM deleted", "(id, weight) SELECT * FROM kept"};
+    runStatements(queries);
+    cluster.client.openTable(otherName).restoreTable(0);
+    tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");
+    runStatements(queries);
+    assertThat(cluster.scanRows(targetName)).containsExactly(Arrays.asList(1, 10, null, null));
   }
 
   private StatementSet createStatementSet(List<String> inserts) {

@@ -1,0 +1,105 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.table.catalog.GenericInMemoryCatalog;
+import org.apache.flink.table.connector.source.DynamicTableSource;
+import org.apache.flink.table.connector.source.LookupTableSource;
+import org.apache.flink.table.connector.source.lookup.AsyncLookupFunctionProvider;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.factories.DynamicTableFactory;
+import org.apache.flink.table.factories.DynamicTableSourceFactory;
+import org.apache.flink.table.factories.Factory;
+import org.apache.flink.table.functions.AsyncLookupFunction;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A stop at a snapshot while a row waits in Flink's operator for key-ordered lookups. */
+public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
+  /** A LOOKUP retry would block the common pool. The delay is below Flink's timeout of 180 s. */
+  public static final class DelayedLookupFunction extends AsyncLookupFunction {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public CompletableFuture<Collection<RowData>> asyncLookup(RowData key) {
+      return new CompletableFuture<Collection<RowData>>()
+          .completeOnTimeout(List.of(GenericRowData.of(key.getInt(0), 7)), 170, TimeUnit.SECONDS);
+    }
+  }
+
+  private static final class DelayedLookupSource
+      implements LookupTableSource, DynamicTableSourceFactory {
+    @Override
+    public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
+      return AsyncLookupFunctionProvider.of(new DelayedLookupFunction());
+    }
+
+    @Override
+    public DynamicTableSource copy() {
+      return this;
+    }
+
+    @Override
+    public String asSummaryString() {
+      return factoryIdentifier();
+    }
+
+    @Override
+    public DynamicTableSource createDynamicTableSource(DynamicTableFactory.Context context) {
+      return this;
+    }
+
+    @Override
+    public String factoryIdentifier() {
+      return "delayed-lookup";
+    }
+
+    @Override
+    public Set<ConfigOption<?>> requiredOptions() {
+      return Set.of();
+    }
+
+    @Override
+    public Set<ConfigOption<?>> optionalOptions() {
+      return Set.of();
+    }
+  }
+
+  FlinkKeyOrderedLookupTest(FlinkTestCluster cluster) {
+    super(cluster);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the operator for key-ordered lookups does not report its pending rows",
+      withExceptions = AssertionError.class)
+  void writesRowThatWaitsInKeyOrderedLookupAtStop() throws Exception {
+    tables.registerCatalog(
+        "delayed",
+        new GenericInMemoryCatalog("delayed") {
+          @Override
+          public Optional<Factory> getFactory() {
+            return Optional.of(new DelayedLookupSource());
+          }
+        });
+    tables.executeSql(
+        "CREATE TABLE delayed.`default`.rates (id INT PRIMARY KEY NOT ENFORCED, rate INT)"
+            + " WITH ('connector' = 'delayed-lookup')");
+    tables.getConfig().set("table.exec.async-lookup.key-ordered-enabled", "true");
+    tables.getConfig().set("table.exec.async-lookup.output-mode", "ALLOW_UNORDERED");
+    runJob(
+        ("INSERT INTO %s SELECT a.id, b.rate FROM (SELECT id, PROCTIME() AS arrival FROM consumed"
+                + " /*+ OPTIONS('scan.stop-snapshot-id' = '1') */) AS a LEFT JOIN"
+                + " delayed.`default`.rates FOR SYSTEM_TIME AS OF a.arrival AS b ON a.id = b.id")
+            .formatted(sinkName));
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 7L));
+  }
+}
