@@ -10,6 +10,16 @@ import java.util.concurrent.CancellationException;
  */
 final class DeferredInterrupt implements AutoCloseable {
   private boolean isDeferred;
+  private boolean isOutcomeUnknown;
+
+  /** Returns whether an attempt of the call, which can have several requests, was unanswered. */
+  boolean isOutcomeUnknown() {
+    return isOutcomeUnknown;
+  }
+
+  void markOutcomeUnknown() {
+    isOutcomeUnknown = true;
+  }
 
   /** Throws {@link CancellationException} if the thread is or has been interrupted. */
   void checkInterrupt() {

@@ -150,6 +150,11 @@ public final class Table {
     return copy;
   }
 
+  /** Returns the description that this handle's schema comes from, without a request. */
+  public TableDescription getCachedDescription() {
+    return definition;
+  }
+
   /** Returns the current state, which includes every commit acknowledged before the call. */
   public TableDescription describeTable() {
     return Json.convertValue(runAction("describe_table"), TableDescription.class);
@@ -189,10 +194,18 @@ public final class Table {
     // The condition keeps an abandoned attempt from fencing this instance or a later one.
     long epoch = 0;
     JsonNode reply;
-    do {
-      reply = runAction("resume_writer", "writer_id", writerId, "expected_epoch", epoch);
-      epoch = reply.required("writer_epoch").asLong();
-    } while (!reply.required("applied").asBoolean());
+    // After a lost reply, applied=false can be the effect of this call's own attempt.
+    try (DeferredInterrupt interrupt = new DeferredInterrupt()) {
+      do {
+        byte[] action =
+            Gateway.encodeAction(
+                "resume_writer", encodeRequest("writer_id", writerId, "expected_epoch", epoch));
+        reply =
+            Gateway.parseActionResult(
+                UnaryCall.executeCall(getPool(), FlightMethod.DO_ACTION, action, interrupt));
+        epoch = reply.required("writer_epoch").asLong();
+      } while (!reply.required("applied").asBoolean());
+    }
     WriterDescription last = Json.convertValue(reply.required("writer"), WriterDescription.class);
     return new TableWriter(
         copyHandle(), writerId, epoch, last.sequence() + 1, last.sourcePosition());

@@ -59,7 +59,14 @@ public final class TableWriter implements AutoCloseable {
     this.schemaSnapshotId = table.getSchemaSnapshotId();
     this.locator = new BucketLocator(table, Duration.ofSeconds(10));
     // A busy writer stays with its first gateway.
-    locator.awaitLocations(null);
+    try {
+      locator.awaitLocations(null);
+    } catch (CancellationException e) {
+      // A new epoch has fenced the former writer already, and the locations are only a hint.
+      if (writerEpoch == null) {
+        throw e;
+      }
+    }
     this.pipeline =
         new RequestPipeline<>(
             table.getPool(), FlightMethod.DO_PUT, new CommitProtocol(), firstSequence);

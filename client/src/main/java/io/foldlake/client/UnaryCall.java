@@ -41,6 +41,12 @@ final class UnaryCall implements GatewayCall.Listener {
     }
   }
 
+  /** Runs one of several requests with an effect that share the {@code interrupt} of a call. */
+  static byte[] executeCall(
+      GatewayPool pool, FlightMethod method, byte[] request, DeferredInterrupt interrupt) {
+    return repeatAttempts(pool, method, request, true, interrupt);
+  }
+
   private static byte[] repeatAttempts(
       GatewayPool pool,
       FlightMethod method,
@@ -49,7 +55,7 @@ final class UnaryCall implements GatewayCall.Listener {
       @Nullable DeferredInterrupt interrupt) {
     RetryPolicy retryPolicy = pool.createRetryPolicy();
     Gateway gateway = null;
-    boolean isOutcomeUnknown = false;
+    boolean isOutcomeUnknown = interrupt != null && interrupt.isOutcomeUnknown();
     while (true) {
       if (interrupt != null && !isOutcomeUnknown) {
         interrupt.checkInterrupt();
@@ -68,6 +74,9 @@ final class UnaryCall implements GatewayCall.Listener {
         return attempt.reply;
       }
       isOutcomeUnknown |= hasEffect && failure.isOutcomeUnknown() && call.wasConnected();
+      if (isOutcomeUnknown && interrupt != null) {
+        interrupt.markOutcomeUnknown();
+      }
       try {
         retryPolicy.awaitRetry(failure);
       } catch (CancellationException e) {
@@ -105,7 +114,18 @@ final class UnaryCall implements GatewayCall.Listener {
   static <T> T runFollowUp(String requestName, Supplier<T> read) {
     boolean wasInterrupted = Thread.interrupted();
     try {
-      return read.get();
+      while (true) {
+        try {
+          return read.get();
+        } catch (CancellationException e) {
+          if (wasInterrupted) {
+            throw e;
+          }
+          // Only the second interrupt of a call abandons it.
+          wasInterrupted = true;
+          var unused = Thread.interrupted();
+        }
+      }
     } catch (FoldlakeException | CancellationException e) {
       throw new FoldlakeException(
           ErrorCode.COMMIT_UNKNOWN,

@@ -111,6 +111,8 @@ final class ScriptedCluster implements AutoCloseable {
   /** Selects, by their type, the actions that end without a reply. */
   volatile Predicate<String> isActionLost = type -> false;
 
+  final AtomicInteger writerEpoch = new AtomicInteger();
+
   /** Returns the error message for an action of a type, or null to answer it. */
   volatile UnaryOperator<String> findActionError = type -> null;
 
@@ -232,6 +234,18 @@ final class ScriptedCluster implements AutoCloseable {
                                     "alive",
                                     true))
                             .toList());
+                case "resume_writer" -> {
+                  int expectedEpoch =
+                      Json.parseValue(action.getBody()).required("expected_epoch").asInt();
+                  boolean isApplied = writerEpoch.compareAndSet(expectedEpoch, expectedEpoch + 1);
+                  yield Json.encodeObject(
+                      "applied",
+                      isApplied,
+                      "writer_epoch",
+                      writerEpoch.get(),
+                      "writer",
+                      Map.of("sequence", 0, "snapshot_id", 0));
+                }
                 case "set_consumer" -> Json.encodeObject("applied", true, "version", 1);
                 case "list_tables" ->
                     Json.encodeObject("tables", List.of(Map.of("table", "t", "table_id", "1")));

@@ -136,7 +136,7 @@ final class TableCommand {
     @Override
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
       printer.printResult(
-          ShutdownGuard.runRequest(() -> table.renameTable(newName)).describeTable(),
+          ShutdownGuard.runRequest(() -> table.renameTable(newName)).getCachedDescription(),
           "Renamed table %s to %s".formatted(tableName, newName));
       return 0;
     }
