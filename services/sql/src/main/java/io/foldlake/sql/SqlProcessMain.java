@@ -21,14 +21,13 @@ public final class SqlProcessMain {
   /** DuckDB plans recursively, and a stack overflow in native code would end the process. */
   private static final long THREAD_STACK_BYTES = 64 << 20;
 
-  /** The heap counts against the limit of all queries, and only a full collection shrinks it. */
-  private static final long MAX_IDLE_HEAP_BYTES = 64 << 20;
-
   private final Path directory;
   private final Path socket;
   private final NodeClient node;
   private final Map<Long, Execution> executions = new ConcurrentHashMap<>();
   private final CompletableFuture<List<Database>> databases = new CompletableFuture<>();
+  private final HeapShrinker heapShrinker =
+      new HeapShrinker(Runtime.getRuntime()::totalMemory, System::gc);
   private volatile @Nullable DataLimit dataLimit;
 
   private SqlProcessMain(Path directory) {
@@ -110,13 +109,12 @@ public final class SqlProcessMain {
         if (limit != null) {
           limit.setLimit(request.maxResidentBytes());
         }
+        heapShrinker.startQuery(request.queryId());
         var execution = new Execution(request, node);
         executions.put(request.queryId(), execution);
         ProcessMessage outcome = execution.runStatement(opened, connection);
         executions.remove(request.queryId());
-        if (Runtime.getRuntime().totalMemory() > MAX_IDLE_HEAP_BYTES) {
-          System.gc();
-        }
+        heapShrinker.finishQuery(request.queryId());
         connection.sendMessage(outcome);
       }
     } catch (UncheckedIOException _) {
