@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.c.ArrowArray;
 import org.apache.arrow.c.ArrowSchema;
-import org.apache.arrow.c.CDataDictionaryProvider;
 import org.apache.arrow.c.Data;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.vector.FieldVector;
@@ -157,10 +156,9 @@ final class Session implements AutoCloseable {
   }
 
   private Schema importSchema(Handle result) {
-    try (ArrowSchema exported = ArrowSchema.allocateNew(allocator);
-        var dictionaries = new CDataDictionaryProvider()) {
+    try (ArrowSchema exported = ArrowSchema.allocateNew(allocator)) {
       callFunction("arrow_result_get_schema", result.address(), exported.memoryAddress());
-      return Data.importSchema(allocator, exported, dictionaries, false);
+      return SchemaImporter.importSchema(allocator, exported);
     }
   }
 
