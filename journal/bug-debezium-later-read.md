@@ -36,4 +36,4 @@ An event for a row that a later snapshot never had stops the import. So can a ke
 
 In `DebeziumReplayTest`, these failed before the fix: `reportsAMovedValueThatALaterReadHasReplaced`, `completesAKeyChangeWhoseRowWasReadAfterAnUpdate`,
 `completesAKeyChangeBetweenRowsThatWereReadAfterIt` and `movesARowThroughAKeyThatWasReadWithALaterRow`. Of 53 histories of `DebeziumHistory` with later reads, 7 stopped before the fix and none after it.
-The tests' events are synthetic. The fix was not run against Debezium.
+The tests' events are synthetic. The fix caused [a wrong value](bug-debezium-pass-through.md) and [an OutOfMemoryError](bug-debezium-wide-snapshot.md).

@@ -9,7 +9,7 @@ The reads were applied again, the transaction was skipped, and the import then s
 the snapshot repeated a key change and overwrote the moved TOAST value with exit code 0. A replay of events before a final snapshot stopped.
 
 **Fix.** The position keeps the last streamed event, and also records the snapshot's LSN and whether a new event has followed it. The rows of such a snapshot are repeated events.
-Events that are redelivered directly after a new snapshot are skipped without a comparison, since its rows are later. No cost.
+Events that are redelivered directly after a new snapshot are skipped without a comparison, since its rows are later, with [exceptions](bug-debezium-skip-after-snapshot.md). No cost.
 
 **Tests.** In `DebeziumReplayTest`: `appliesTheTransactionAfterARepeatedSnapshot`, `repeatsASnapshotWhoseOpenTransactionChangesAKey` and `repeatsEventsBeforeAFinalSnapshot`.
 The last two failed with the reset.

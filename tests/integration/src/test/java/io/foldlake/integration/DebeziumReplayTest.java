@@ -218,9 +218,14 @@ class DebeziumReplayTest extends RunningClusterTest {
         importEvents(table, source.events.subList(start, end));
       } catch (FoldlakeException e) {
         // The input ends before the event that replaces an unavailable or a skipped value.
+        // A replay skips events only up to the last key change.
+        boolean skipsEvents =
+            source.listEventsFrom(start).stream()
+                .anyMatch(
+                    event -> event.startsWith("{\"op\":\"c\"") && event.contains(UNAVAILABLE));
         assertThat(e)
             .hasMessageFindingMatch(
-                "an unchanged TOAST value|--null-arrays" + (seed % 2 == 1 ? "|ends inside" : ""));
+                "an unchanged TOAST value|--null-arrays" + (skipsEvents ? "|ends inside" : ""));
       }
       importEvents(
           table, source.listEventsFrom(random.nextBoolean() ? end : random.nextInt(end + 1)));
@@ -573,8 +578,16 @@ class DebeziumReplayTest extends RunningClusterTest {
     assertImports("missing_delete", events, Map.of(3, "a"));
   }
 
-  /** Imports {@code events} as one input, twice. */
+  /** Imports {@code events} as one input, twice, and as two inputs split at each event. */
   private void assertImport(String name, List<String> events, Map<Integer, String> documents)
+      throws IOException {
+    assertWholeImport(name, events, documents);
+    for (int split = 1; split < events.size(); split++) {
+      assertSplitImport(name, events, split, documents);
+    }
+  }
+
+  private void assertWholeImport(String name, List<String> events, Map<Integer, String> documents)
       throws IOException {
     Table table = createTable(name);
     for (int count = 0; count < 2; count++) {
@@ -583,16 +596,143 @@ class DebeziumReplayTest extends RunningClusterTest {
     }
   }
 
+  /** The two imports must give the expected rows or report an ambiguous key change. */
+  private void assertSplitImport(
+      String name, List<String> events, int split, Map<Integer, String> documents)
+      throws IOException {
+    Table table = createTable(name + "_split" + split);
+    try {
+      importEvents(table, events.subList(0, split));
+      importEvents(table, events.subList(split, events.size()));
+    } catch (FoldlakeException e) {
+      assertThat(e).hasMessageFindingMatch("snapshot's row|a snapshot has read");
+      return;
+    }
+    assertRows(table, createSource(documents));
+  }
+
   @Test
-  void completesAKeyChangeBetweenRowsThatWereReadAfterIt() throws IOException {
+  @ExpectedToFail(
+      value = "Debezium: an input that ends in a transaction of unknown order is not applied",
+      withExceptions = FoldlakeException.class)
+  void appliesANewDeleteOfUnknownOrderAfterANewSnapshot() throws IOException {
+    Table table = createTable("new_delete_of_unknown_order");
+    importEvents(
+        table,
+        listEventsAfterKeyChange(
+            formatEvent('r', 0, 500, 9, 7, "b"), formatEvent('d', 0, 120, 3, 2, "")));
+    assertRows(table, createSource(Map.of(7, "b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'c', 'd', 't'})
+  void refusesToSkipAnEventOfUnknownOrderAfterANewSnapshot(char operation) {
     List<String> events =
         listEventsAfterKeyChange(
-            formatEvent('r', 0, 500, 9, 2, "b"),
-            formatEvent('r', 0, 500, 9, 3, "a"),
-            formatEvent('d', 0, 600, 10, 2, ""),
-            formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
-            formatEvent('c', 650, 700, 11, 2, "b"));
-    assertImport("later_reads", events, Map.of(2, "b", 3, "a"));
+            formatEvent('r', 0, 500, 9, 7, "b"), formatEvent(operation, 0, 120, 3, 2, "c"));
+    assertThatThrownBy(() -> importEvents(createTable("unknown_order_" + operation), events))
+        .hasMessageContainingAll("line=5", "--reapply-events");
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {'d', 't'})
+  void refusesToSkipALateRemovalAfterANewSnapshot(char operation) {
+    List<String> events =
+        listEventsAfterKeyChange(
+            formatEvent('c', 350, 400, 4, 7, "b"),
+            formatEvent('r', 0, 500, 9, 7, "b"),
+            formatEvent(operation, 250, 300, 3, 2, ""));
+    assertThatThrownBy(() -> importEvents(createTable("late_removal_" + operation), events))
+        .hasMessageContainingAll("line=6", "--reapply-events");
+  }
+
+  @Test
+  void returnsAReadRowFromAKeyThatWasReadWithALaterRow() throws IOException {
+    List<String> events =
+        List.of(
+            formatEvent('r', 0, 100, 1, 1, "a"),
+            formatEvent('r', 0, 100, 1, 2, "b"),
+            formatEvent('r', 150, 200, 0, 1, "a"),
+            formatEvent('r', 150, 200, 0, 20, "b"),
+            formatEvent('d', 250, 300, 3, 1, ""),
+            formatEvent('c', 250, 300, 3, 20, UNAVAILABLE),
+            formatEvent('d', 250, 310, 3, 20, ""),
+            formatEvent('c', 250, 310, 3, 1, UNAVAILABLE),
+            formatEvent('d', 250, 320, 3, 2, ""),
+            formatEvent('c', 250, 320, 3, 20, UNAVAILABLE));
+    assertImport("returned_read_row", events, Map.of(1, "a", 20, "b"));
+  }
+
+  /** Returns events in which the row "a" passes through key 3, which was read with a later row. */
+  private static List<String> listEventsThroughLaterRead() {
+    return listEventsAfterKeyChange(
+        formatEvent('r', 250, 200, 0, 3, "b"),
+        formatEvent('d', 250, 300, 3, 2, ""),
+        formatEvent('c', 250, 300, 3, 3, UNAVAILABLE),
+        formatEvent('d', 350, 400, 4, 3, ""),
+        formatEvent('c', 350, 400, 4, 4, UNAVAILABLE),
+        formatEvent('c', 450, 500, 5, 3, "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void reportsAMovedValueThatIsOnlyInMemoryAtTheEndOfTheInput(int end) {
+    List<String> events = listEventsThroughLaterRead().subList(0, end);
+    assertThatThrownBy(() -> importEvents(createTable("only_in_memory" + end), events))
+        .hasMessageContainingAll("line=" + end, "key=[3]", "new snapshot");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: the value of a row at a key that was read later is only in memory",
+      withExceptions = AssertionError.class)
+  void movesARowThroughALaterReadAfterAnInterruption() throws IOException {
+    Table table = createTable("interrupted_at_later_read");
+    List<String> events = listEventsThroughLaterRead();
+    try {
+      importEvents(table, events.subList(0, 6));
+    } catch (FoldlakeException e) {
+      // A killed import has the same commits and no error.
+      assertThat(e).hasMessageContaining("a snapshot has read");
+    }
+    importEvents(table, events.subList(6, events.size()));
+    assertRows(table, createSource(Map.of(3, "b", 4, "a")));
+  }
+
+  /** Returns events in which both keys of a key change were read after it. */
+  private static List<String> listEventsAfterTwoLaterReads() {
+    return listEventsAfterKeyChange(
+        formatEvent('r', 0, 500, 9, 2, "b"),
+        formatEvent('r', 0, 500, 9, 3, "a"),
+        formatEvent('d', 0, 600, 10, 2, ""),
+        formatEvent('c', 0, 600, 10, 3, UNAVAILABLE),
+        formatEvent('c', 650, 700, 11, 2, "b"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: an import does not know the reads of an earlier one",
+      withExceptions = AssertionError.class)
+  void completesAKeyChangeBetweenRowsThatAnEarlierImportHasRead() throws IOException {
+    for (int split : List.of(5, 6)) {
+      assertSplitImport(
+          "earlier_import", listEventsAfterTwoLaterReads(), split, Map.of(2, "b", 3, "a"));
+    }
+  }
+
+  @Test
+  void completesAKeyChangeBetweenRowsThatWereReadAfterIt() throws IOException {
+    List<String> events = listEventsAfterTwoLaterReads();
+    Map<Integer, String> documents = Map.of(2, "b", 3, "a");
+    assertWholeImport("later_reads", events, documents);
+    for (int split : List.of(1, 2, 3, 4, 7)) {
+      assertSplitImport("later_reads", events, split, documents);
+    }
+    // Without the last insert, the read of key 2 can also precede the key change.
+    Table table = createTable("undecided_later_reads");
+    assertThatThrownBy(() -> importEvents(table, events.subList(0, 7)))
+        .hasMessageContainingAll("line=7", "key=[3]", "new snapshot");
+    assertRows(table, createSource(Map.of(3, "a")));
   }
 
   @Test
@@ -608,14 +748,7 @@ class DebeziumReplayTest extends RunningClusterTest {
 
   @Test
   void movesARowThroughAKeyThatWasReadWithALaterRow() throws IOException {
-    List<String> events =
-        listEventsAfterKeyChange(
-            formatEvent('r', 250, 200, 0, 3, "b"),
-            formatEvent('d', 250, 300, 3, 2, ""),
-            formatEvent('c', 250, 300, 3, 3, UNAVAILABLE),
-            formatEvent('d', 350, 400, 4, 3, ""),
-            formatEvent('c', 350, 400, 4, 4, UNAVAILABLE),
-            formatEvent('c', 450, 500, 5, 3, "b"));
+    List<String> events = listEventsThroughLaterRead();
     assertImport("moved_through", events, Map.of(3, "b", 4, "a"));
     // Without the last insert, the read can show the moved row after a gap in the events.
     assertThatThrownBy(() -> importEvents(createTable("moved_after_gap"), events.subList(0, 8)))

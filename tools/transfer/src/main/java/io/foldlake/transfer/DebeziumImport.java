@@ -149,6 +149,7 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     compareSkippedChanges();
     snapshotRows.checkMovedRows();
     unconfirmedValues.checkValues();
+    snapshotRows.checkStreamedRows();
   }
 
   /** Returns null for an invalid row, which is decoded again in order, when more is evident. */
@@ -224,7 +225,8 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
         && eventId != null
         && last.hasMovedValues()
         && (order != Order.EQUAL || last.kind() != Kind.DELETE)) {
-      boolean isConfirmed = followsNewSnapshot || seenEvents.isConfirmed(eventId);
+      boolean isConfirmed =
+          seenEvents.isConfirmed(eventId) || isSupersededBySnapshot(order, decoded);
       boolean canReapply =
           order != Order.UNKNOWN && event.operation() != 'r' && last.isAfterSkippedEvents(position);
       if (!canReapply || (isConfirmed && !hasReappliedEvent)) {
@@ -277,6 +279,18 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     if (!change.isDelete()) {
       sourceTables.add(event.sourceTable());
     }
+  }
+
+  /** Returns whether the reads of a new snapshot have replaced the effect of a repeated event. */
+  private boolean isSupersededBySnapshot(@Nullable Order order, List<DebeziumChange> decoded) {
+    // An event of UNKNOWN order can be new, and no read has the effect of a truncate.
+    if (!followsNewSnapshot || order == Order.UNKNOWN || decoded.isEmpty()) {
+      return false;
+    }
+    // snapshotRows tracks a read at its commit.
+    commitChanges();
+    return decoded.stream()
+        .allMatch(change -> !change.isDelete() || snapshotRows.hasReadValues(change));
   }
 
   private EventId createEventId(

@@ -20,6 +20,9 @@ final class SnapshotRows {
   /** Bounds the memory of {@link #readsByKeyHash}. */
   private static final int MAX_READ_COUNT = 200_000;
 
+  /** Bounds the row count times the column count of each map, at 4 bytes a value. */
+  private static final int MAX_VALUE_COUNT = 25_000_000;
+
   private static final class ReadRow {
     final int[] valueHashes;
 
@@ -29,11 +32,22 @@ final class SnapshotRows {
     /** The row that a key change brought to this key before the read, if it has other values. */
     @Nullable String @Nullable [] streamedRow;
 
+    /** Tracks the values of {@link #streamedRow} if they are those of another read. */
+    @Nullable MovedRow origin;
+
+    /** The insert of the key change that set {@link #streamedRow}. */
+    @Nullable DebeziumChange keyChange;
+
     @Nullable MovedRow movedRow;
 
     ReadRow(@Nullable String[] values) {
       valueHashes = hashValues(values);
       columns.set(0, values.length);
+    }
+
+    /** Returns false also if {@link #streamedRow} has the values of a later row of its old key. */
+    boolean hasStreamedRow() {
+      return streamedRow != null && (origin == null || !origin.isAmbiguous);
     }
   }
 
@@ -45,6 +59,12 @@ final class SnapshotRows {
     /** Whether those are the values of {@link ReadRow#streamedRow}. */
     final boolean hasStreamedValues;
 
+    /** The {@link ReadRow#origin} of those values. */
+    final @Nullable MovedRow origin;
+
+    /** Whether this is the {@link ReadRow#origin} of a read. */
+    boolean isOrigin;
+
     /** The hashes of the stored text at the first key change, or empty before it. */
     int[] storedHashes = {};
 
@@ -54,7 +74,8 @@ final class SnapshotRows {
 
     MovedRow(ReadRow read) {
       columns = (BitSet) read.columns.clone();
-      hasStreamedValues = read.streamedRow != null;
+      hasStreamedValues = read.hasStreamedRow();
+      origin = hasStreamedValues ? read.origin : null;
       isAmbiguous = hasStreamedValues;
     }
   }
@@ -107,10 +128,24 @@ final class SnapshotRows {
     return readsByKeyHash.isEmpty() ? null : readsByKeyHash.get(unconfirmedValues.hashKey(change));
   }
 
-  /** Saves the row of a key change whose new key keeps the other values of a read. */
-  void saveStreamedRow(DebeziumChange change, @Nullable String[] row) {
-    if (deletedRow == null || deletedRow.hasStreamedValues) {
-      Objects.requireNonNull(findRead(change)).streamedRow = row;
+  /**
+   * Saves the row of a key change whose new key keeps the other values of a read. {@code
+   * normalizedRow} is the text that the table would store for {@code change} with {@code row}.
+   */
+  void saveStreamedRow(
+      DebeziumChange change, @Nullable String[] row, @Nullable String[] normalizedRow) {
+    ReadRow read = Objects.requireNonNull(findRead(change));
+    read.streamedRow = row;
+    read.keyChange = change;
+    read.origin =
+        deletedRow != null && deletedRow.hasStreamedValues ? deletedRow.origin : deletedRow;
+    MovedRow origin = read.origin;
+    if (origin != null) {
+      origin.isOrigin = true;
+      origin.columns.and(change.findUnavailableColumns());
+      if (origin.storedHashes.length == 0) {
+        origin.storedHashes = hashValues(normalizedRow);
+      }
     }
   }
 
@@ -118,7 +153,8 @@ final class SnapshotRows {
   @Nullable String @Nullable [] findDeletedRow(
       DebeziumChange delete, @Nullable String @Nullable [] storedRow) {
     ReadRow read = findRead(delete);
-    @Nullable String[] streamedRow = read == null ? null : read.streamedRow;
+    @Nullable String[] streamedRow =
+        read == null || !read.hasStreamedRow() ? null : read.streamedRow;
     if (read == null || streamedRow == null || storedRow == null) {
       return storedRow;
     }
@@ -143,6 +179,10 @@ final class SnapshotRows {
     if (change.isDelete()) {
       if (read != null && hasReadValues) {
         moved = new MovedRow(read);
+        if (moved.hasStreamedValues) {
+          moved.lineNumber = change.lineNumber();
+          moved.key = change.getKey(keyIndexes);
+        }
         read.movedRow = moved;
         read.columns.clear();
         read.streamedRow = null;
@@ -175,7 +215,7 @@ final class SnapshotRows {
       if (earlier != null && earlier.hasStreamedValues) {
         earlier.isAmbiguous &= earlier == moved;
       } else if (earlier != null
-          && (moved == null || moved.columns.isEmpty() || moved.hasStreamedValues)
+          && canBeLaterRow(moved, earlier)
           && equalsRead(change, filled, read, earlier)) {
         earlier.isAmbiguous = true;
         needsCheck = true;
@@ -183,9 +223,25 @@ final class SnapshotRows {
     }
   }
 
+  /**
+   * Returns whether {@code moved} can be the row that was read at the old key of {@code earlier}.
+   */
+  private static boolean canBeLaterRow(@Nullable MovedRow moved, MovedRow earlier) {
+    if (moved == null || moved.columns.isEmpty()) {
+      return true;
+    }
+    return moved != earlier
+        && moved.origin != earlier
+        && (moved.hasStreamedValues || earlier.isOrigin);
+  }
+
+  private static int computeMaxRowCount(DebeziumChange change) {
+    return Math.min(MAX_READ_COUNT, MAX_VALUE_COUNT / change.values().length);
+  }
+
   private void addRead(UUID keyHash, DebeziumChange read) {
     readsByKeyHash.putLast(keyHash, new ReadRow(read.values()));
-    if (readsByKeyHash.size() > MAX_READ_COUNT) {
+    if (readsByKeyHash.size() > computeMaxRowCount(read)) {
       readsByKeyHash.pollFirstEntry();
       hasAllRows = false;
     }
@@ -199,7 +255,7 @@ final class SnapshotRows {
     moved.key = filled.getKey(keyIndexes);
     needsCheck |= moved.isAmbiguous;
     movedRowsByKeyHash.put(keyHash, moved);
-    if (movedRowsByKeyHash.size() > MAX_READ_COUNT) {
+    if (movedRowsByKeyHash.size() > computeMaxRowCount(filled)) {
       movedRowsByKeyHash.pollFirstEntry();
     }
   }
@@ -242,7 +298,8 @@ final class SnapshotRows {
                     || entry.getValue().hasStreamedValues
                     || readsByKeyHash.containsKey(entry.getKey()))
             .map(Map.Entry::getValue)
-            .filter(moved -> moved.isAmbiguous)
+            .filter(
+                moved -> moved.isAmbiguous || (moved.origin != null && moved.origin.isAmbiguous))
             .toList();
     if (!ambiguousRows.isEmpty()) {
       throw FoldlakeException.invalidArgument(
@@ -253,5 +310,28 @@ final class SnapshotRows {
           ambiguousRows.getFirst().lineNumber, ambiguousRows.getFirst().key, ambiguousRows.size());
     }
     needsCheck = false;
+  }
+
+  /** Throws INVALID_ARGUMENT if the next import can need values that are only in memory. */
+  void checkStreamedRows() {
+    if (deletedRow != null && deletedRow.hasStreamedValues && deletedRow.storedHashes.length == 0) {
+      throw createStreamedRowError(deletedRow.lineNumber, deletedRow.key);
+    }
+    for (ReadRow read : readsByKeyHash.values()) {
+      if (read.hasStreamedRow()) {
+        DebeziumChange change = Objects.requireNonNull(read.keyChange);
+        throw createStreamedRowError(change.lineNumber(), change.getKey(keyIndexes));
+      }
+    }
+  }
+
+  private static FoldlakeException createStreamedRowError(
+      long lineNumber, List<@Nullable String> key) {
+    return FoldlakeException.invalidArgument(
+        "line=%d moves a row to or from key=%s, which a snapshot has read with a different TOAST"
+            + " value, and the input ends before an event decides between the two values, so the row"
+            + " can keep the wrong one; continue with the next event and import a new snapshot of"
+            + " the source table, which REPLICA IDENTITY FULL makes exact",
+        lineNumber, key);
   }
 }
