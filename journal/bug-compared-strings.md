@@ -60,6 +60,22 @@ that condition to the equality, for each row. No type changes. The rewrite is us
 Cost: each query with an equality, a key lookup included, is bound once more. On three cores of a loaded machine, a lookup by `id = N` took a median of 17 ms, against
 14 ms by `BETWEEN N AND N`, which skips that step. A query with such a cast is bound three more times.
 
+## Regressions of the added condition
+
+An independent test of that fix found these.
+
+| Regression | Cause | Fix |
+|---|---|---|
+| Ten nested `if(... = 2, '2', '3')` exhausted the heap | Each level copied its operand three times | A lambda binds an operand that has a rewritten equality. In `WHERE` and `ON`, only that operand of `=` changes, which keeps hash joins |
+| Two nested simple `CASE`s of 40 branches were refused | The parser also repeats the operand for each `WHEN` | A lambda binds it for the whole `CASE`, unless a branch has a subquery, window, aggregate or macro |
+| `if(random() < 0.5, '1.5', '1') = 2` matched | The copies had different values | The same lambda |
+| `LIKE ... ESCAPE` or `RESPECT NULLS` disabled the rewrite | The printed query parsed to a tree that differs in a flag without effect | The comparison of trees ignores both flags |
+| `code IN (2, '7')` was rounded in a long statement | The shortened list had only the string, so no cast | It keeps an integer and a string |
+| A parameter over 16 KiB that is cast to a list disabled the rewrite | Its placeholder `''` did not bind | A second probe uses null |
+| A join on `NOT (code <> id)` or `(code = id) = true` was quadratic | The added condition hid the equality | The original filter stays as a further conjunct |
+
+A new seeded test also found a subquery with an equality rounded when `GROUP BY` repeated it. Its two copies now share their predicates.
+
 ## Still open
 
 A join with `USING` or `NATURAL` has no expression to extend, and its cast has no location in the plan. The attempt, on plain DuckDB, gave both sides a further
@@ -69,9 +85,12 @@ That would change joins that are right today, so it was not kept.
 `COLUMNS(...) = 2` is one expression with a cast for each column. A statement is not rewritten if it has over 20,000 tokens, since its syntax trees would exceed
 the query's memory, or if its plan exceeds the JSON parser's depth of 1,000.
 
+A search in a list, as in `trim(code) IN zones`, is a function call and not an equality; no fix was attempted. For a statement with a bit string literal,
+`json_serialize_plan` returns an empty text, so its casts are unknown. Ignoring the flags above did not help there.
+
 ## Tests
 
 In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
 For the regressions: `keepsTheStringThatNullifReturns`, `takesTheScaleOnlyFromStringsThatReachTheComparison` and `keepsTheNamesOfColumnsThatCompareStrings`. The planning time has no test.
 For string columns: `keepsDigitsOfStringColumnsInEveryKindOfEquality`, `comparesRandomStringsWithNumbersLikeBigDecimal`, `SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber`
-and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has three that are expected to fail.
+and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has five that are expected to fail.

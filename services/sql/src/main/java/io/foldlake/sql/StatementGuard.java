@@ -125,7 +125,9 @@ final class StatementGuard {
   }
 
   /**
-   * Keeps one of the constants with which an IN list starts. The tree takes about 1 KB for each.
+   * Of the constants with which an IN list starts, keeps the last, and one of the other kind
+   * (integer or string), since both decide the type of the comparison. The tree takes about 1 KB
+   * for each.
    */
   static String shortenLists(List<String> tokens) {
     var text = new StringBuilder();
@@ -134,10 +136,16 @@ final class StatementGuard {
       boolean startsList =
           index > 0 && isToken(tokens, index - 1, "IN") && isToken(tokens, index, "(");
       text.append(tokens.get(index++));
+      boolean hasBothKinds = false;
       while (startsList
           && isConstant(tokens, index)
           && isToken(tokens, index + 1, ",")
           && isConstant(tokens, index + 2)) {
+        if (!hasBothKinds
+            && tokens.get(index).startsWith("'") != tokens.get(index + 2).startsWith("'")) {
+          text.append(tokens.get(index)).append(',');
+          hasBothKinds = true;
+        }
         index += 2;
       }
     }

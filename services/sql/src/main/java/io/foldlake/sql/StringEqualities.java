@@ -9,12 +9,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.foldlake.common.FoldlakeException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the digits of a string column or string expression in an equality. DuckDB converts it to
@@ -31,6 +35,9 @@ final class StringEqualities {
   private static final Pattern NEGATION = Pattern.compile("COMPARE_(NOTEQUAL|DISTINCT_FROM)");
   private static final Pattern STRING_TYPE = Pattern.compile("(?i)(char|string|json|:\"text)\"");
 
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of("gen_random_uuid", "random", "uuid", "uuidv4", "uuidv7");
+
   /** A plan takes several KB for each constant, so a longer query is bound with short lists. */
   private static final int MAX_UNSHORTENED_TOKEN_COUNT = 200;
 
@@ -43,8 +50,18 @@ final class StringEqualities {
    */
   private record Equality(ObjectNode node, TokenSpan span, JsonNode scope) {}
 
+  /** The {@code predicates} are keyed by operand index, negative from the end. */
+  private record RoundedEquality(Equality equality, Map<Integer, String> predicates) {}
+
   private final Session session;
   private final SyntaxTrees trees;
+
+  /** The equalities to rewrite, by their node. */
+  private final IdentityHashMap<JsonNode, RoundedEquality> roundedEqualities =
+      new IdentityHashMap<>();
+
+  /** The conjuncts of WHERE and ON, where null acts like false and DuckDB finds its join keys. */
+  private final Set<JsonNode> filters = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private StringEqualities(Session session) {
     this.session = session;
@@ -91,13 +108,9 @@ final class StringEqualities {
     if (tokens.size() > SyntaxTrees.MAX_TOKEN_COUNT) {
       return query;
     }
-    Map<Integer, Map<Integer, String>> predicates =
-        findPredicates(
-            inlineParameters(
-                tokens.size() > MAX_UNSHORTENED_TOKEN_COUNT
-                    ? StatementGuard.shortenLists(tokens)
-                    : query,
-                parameters));
+    String probe =
+        tokens.size() > MAX_UNSHORTENED_TOKEN_COUNT ? StatementGuard.shortenLists(tokens) : query;
+    Map<Integer, Map<Integer, String>> predicates = findPredicates(probe, parameters);
     if (predicates.isEmpty()) {
       return query;
     }
@@ -106,8 +119,128 @@ final class StringEqualities {
     addAliases(
         tree,
         predicates.keySet().stream().<JsonNode>map(index -> equalities.get(index).node()).toList());
-    predicates.forEach((index, operands) -> rewriteEquality(equalities.get(index), operands));
+    predicates.forEach((index, operands) ->
+        roundedEqualities.put(
+            equalities.get(index).node(), new RoundedEquality(equalities.get(index), operands)));
+    visitObjects(
+        tree,
+        node -> {
+          addFilters(node.path("where_clause"));
+          addFilters(node.path("condition"));
+        });
+    rewriteNode(tree);
     return trees.formatVerifiedQuery(tree).orElse(query);
+  }
+
+  private void addFilters(JsonNode condition) {
+    if (hasType(condition, "CONJUNCTION_AND")) {
+      condition.path("children").forEach(this::addFilters);
+    } else if (condition.has("class")) {
+      filters.add(condition);
+    }
+  }
+
+  /** Rewrites the rounded equalities in {@code node}, each after those in its operands. */
+  private void rewriteNode(JsonNode node) {
+    if (isNestedSimpleCase(node)) {
+      rewriteNestedSimpleCase((ObjectNode) node);
+      return;
+    }
+    RoundedEquality rounded = roundedEqualities.get(node);
+    boolean isRepeatable = rounded == null || hasRepeatableOperands(node);
+    JsonNode joinKey = filters.contains(node) && isIndirectEquality(node) ? node.deepCopy() : null;
+    node.forEach(this::rewriteNode);
+    if (rounded != null) {
+      rewriteEquality(rounded.equality(), rounded.predicates(), isRepeatable);
+    } else if (joinKey != null) {
+      // The rewritten filter implies the original, from which DuckDB derives a hash join.
+      replaceNode(
+          (ObjectNode) node, trees.createExpression("CAST($1 AND $2 AS BOOLEAN)", joinKey, node));
+    }
+  }
+
+  /** Copies of a rewritten operand grow exponentially, and those of a volatile one differ. */
+  private boolean hasRepeatableOperands(JsonNode equality) {
+    return listOperands(equality).stream()
+        .noneMatch(operand -> hasRoundedEquality(operand) || isVolatile(operand));
+  }
+
+  private boolean hasRoundedEquality(JsonNode expression) {
+    return SyntaxTrees.containsNode(expression, roundedEqualities::containsKey);
+  }
+
+  private static boolean isVolatile(JsonNode expression) {
+    return SyntaxTrees.containsNode(
+        expression, node -> VOLATILE_FUNCTIONS.contains(SyntaxTrees.getFunctionName(node)));
+  }
+
+  /** Returns whether {@code filter} has the form {@code NOT (a <> b)} or {@code (a = b) = true}. */
+  private boolean isIndirectEquality(JsonNode filter) {
+    boolean isNegated = hasType(filter, "OPERATOR_NOT");
+    JsonNode equality = isNegated ? filter.at("/children/0") : filter.path("left");
+    boolean isComparedWithTrue =
+        hasType(filter, "COMPARE_EQUAL")
+            && filter.path("right").equals(trees.createExpression("true"));
+    return (isNegated || isComparedWithTrue)
+        && roundedEqualities.containsKey(equality)
+        && hasClass(equality, "COMPARISON")
+        && isNegated == NEGATION.matcher(equality.path("type").asText()).matches()
+        && hasRepeatableOperands(equality);
+  }
+
+  /**
+   * Returns whether {@code node} is a simple CASE with scalar branches whose operand, which the
+   * parser repeats for each WHEN, has a rounded equality.
+   */
+  private boolean isNestedSimpleCase(JsonNode node) {
+    JsonNode checks = node.path("case_checks");
+    JsonNode operand = checks.at("/0/when_expr/left");
+    return checks.size() > 1
+        && isScalarExpression(node.path("else_expr"))
+        && checks
+            .valueStream()
+            .allMatch(check ->
+                hasType(check.path("when_expr"), "COMPARE_EQUAL")
+                    && isScalarExpression(check.at("/when_expr/right"))
+                    && isScalarExpression(check.path("then_expr"))
+                    && check.at("/when_expr/left").equals(operand))
+        && hasRoundedEquality(operand)
+        && !isVolatile(operand);
+  }
+
+  /** Returns whether {@code expression} can be moved into the body of a lambda. */
+  private boolean isScalarExpression(JsonNode expression) {
+    return !SyntaxTrees.containsNode(
+        expression,
+        node ->
+            hasClass(node, "SUBQUERY")
+                || hasClass(node, "WINDOW")
+                || hasClass(node, "STAR")
+                || (hasClass(node, "FUNCTION")
+                    && !FunctionKinds.getKinds(session).isPureScalar(node)));
+  }
+
+  private static boolean isLiteral(JsonNode expression) {
+    return hasClass(expression, "CONSTANT") || hasClass(expression, "PARAMETER");
+  }
+
+  /** Binds the operand of the CASE once for all its branches. */
+  private void rewriteNestedSimpleCase(ObjectNode simpleCase) {
+    JsonNode operand = simpleCase.at("/case_checks/0/when_expr/left");
+    for (JsonNode check : simpleCase.path("case_checks")) {
+      check.withObjectProperty("when_expr").set("left", trees.createColumnReference("_operand"));
+    }
+    rewriteNode(operand);
+    simpleCase.forEach(this::rewriteNode);
+    String alias = simpleCase.path("alias").asText();
+    replaceNode(
+        simpleCase,
+        trees
+            .createExpression(
+                "list_transform([$1], lambda _operand: $2)[1]",
+                operand,
+                simpleCase.put("alias", ""))
+            .put("alias", alias));
   }
 
   /** Keeps the names of the columns whose expressions change, after which DuckDB names them. */
@@ -130,14 +263,29 @@ final class StringEqualities {
     return SyntaxTrees.containsNode(expression, node -> node.path("columns").asBoolean());
   }
 
-  private String inlineParameters(String query, List<QueryParameter> parameters) {
+  /** A long parameter is probed as an empty text, and as null if that yields no cast. */
+  private Map<Integer, Map<Integer, String>> findPredicates(
+      String query, List<QueryParameter> parameters) {
+    Map<Integer, Map<Integer, String>> predicates =
+        findPredicates(inlineParameters(query, parameters, ""));
+    return predicates.isEmpty() && parameters.stream().anyMatch(StringEqualities::isLongParameter)
+        ? findPredicates(inlineParameters(query, parameters, null))
+        : predicates;
+  }
+
+  private static boolean isLongParameter(QueryParameter parameter) {
+    return parameter.text() != null && parameter.text().length() > MAX_INLINED_LENGTH;
+  }
+
+  private String inlineParameters(
+      String query, List<QueryParameter> parameters, @Nullable String longParameterText) {
     if (parameters.isEmpty()) {
       return query;
     }
     Map<String, QueryParameter> parametersByName = session.mapParameters(query, parameters);
     parametersByName.replaceAll((_, parameter) ->
-        parameter.text() != null && parameter.text().length() > MAX_INLINED_LENGTH
-            ? new QueryParameter(parameter.typeName(), "")
+        isLongParameter(parameter)
+            ? new QueryParameter(parameter.typeName(), longParameterText)
             : parameter);
     Map<TokenSpan, UnaryOperator<String>> literals =
         ComparedStrings.mapParametersToLiterals(
@@ -190,9 +338,11 @@ final class StringEqualities {
 
   private static boolean isRepetition(Equality first, Equality second) {
     return hasType(first.scope(), "SELECT_NODE")
-        && first.scope().equals(second.scope())
         && ComparedStrings.normalizeExpression(first.node())
-            .equals(ComparedStrings.normalizeExpression(second.node()));
+            .equals(ComparedStrings.normalizeExpression(second.node()))
+        && (first.scope().equals(second.scope())
+            || ComparedStrings.normalizeExpression(first.scope())
+                .equals(ComparedStrings.normalizeExpression(second.scope())));
   }
 
   /** Returns each equality after those in its operands. */
@@ -236,15 +386,65 @@ final class StringEqualities {
         : equality.path("children").valueStream().toList();
   }
 
-  private void rewriteEquality(Equality equality, Map<Integer, String> predicates) {
+  private void rewriteEquality(
+      Equality equality, Map<Integer, String> predicates, boolean isRepeatable) {
     ObjectNode node = equality.node();
     String alias = node.path("alias").asText();
     node.put("alias", "");
-    ObjectNode replacement =
-        isNullif(node)
-            ? createExactNullif(listOperands(node), predicates)
-            : createExactEquality(node, predicates, isAsOfKey(equality));
+    boolean isNullSafeJoinKey =
+        filters.contains(node) && hasType(node, "COMPARE_NOT_DISTINCT_FROM") && !isVolatile(node);
+    ObjectNode replacement;
+    if (isRepeatable || isNullSafeJoinKey) {
+      replacement = createExactForm(node, predicates, isAsOfKey(equality));
+    } else if (filters.contains(node) && hasType(node, "COMPARE_EQUAL")) {
+      replacement = createExactFilter(node, predicates);
+    } else {
+      replacement = createBoundForm(node, predicates);
+    }
     replaceNode(node, replacement.put("alias", alias));
+  }
+
+  private ObjectNode createExactForm(
+      ObjectNode equality, Map<Integer, String> predicates, boolean isAsOfKey) {
+    return isNullif(equality)
+        ? createExactNullif(listOperands(equality), predicates)
+        : createExactEquality(equality, predicates, isAsOfKey);
+  }
+
+  /** Replaces a rounded string by null, which leaves an equality with one copy of each operand. */
+  private ObjectNode createExactFilter(ObjectNode equality, Map<Integer, String> predicates) {
+    ObjectNode filter = equality.deepCopy();
+    predicates.forEach((index, predicate) -> {
+      String side = index == 0 ? "left" : "right";
+      filter.set(
+          side,
+          trees.createExpression(
+              "list_transform([$1], lambda _operand: CASE WHEN $2 THEN NULL ELSE _operand END)[1]",
+              filter.path(side),
+              applyPredicate(predicate, trees.createColumnReference("_operand"))));
+    });
+    return filter;
+  }
+
+  /** Evaluates each operand once. A literal stays in the comparison, whose type it adopts. */
+  private ObjectNode createBoundForm(ObjectNode equality, Map<Integer, String> predicates) {
+    ObjectNode body = equality.deepCopy();
+    List<JsonNode> values = new ArrayList<>();
+    for (JsonNode operand : listOperands(body)) {
+      if (!isLiteral(operand)) {
+        values.add(operand.deepCopy());
+        replaceNode(
+            (ObjectNode) operand,
+            trees.createExpression(
+                "struct_extract_at(_operands, $1)", trees.createInteger(values.size())));
+      }
+    }
+    ObjectNode row = trees.createExpression("abs(0)");
+    SyntaxTrees.replaceCall(row, "row", values);
+    return trees.createExpression(
+        "list_transform([$1], lambda _operands: $2)[1]",
+        row,
+        createExactForm(body, predicates, false));
   }
 
   /**

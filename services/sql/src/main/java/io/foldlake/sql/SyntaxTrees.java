@@ -54,12 +54,14 @@ final class SyntaxTrees {
 
   /**
    * Returns the query node without the differences that printing makes: a subquery around each
-   * VALUES list, and an alias on each named argument.
+   * VALUES list, an alias on each named argument, a function call for LIKE with ESCAPE, and no
+   * RESPECT NULLS.
    */
   private static JsonNode normalizeQuery(JsonNode tree) {
     visitObjects(
         tree,
         node -> {
+          node.remove(List.of("is_operator", "has_ignore_nulls"));
           JsonNode source = node.at("/subquery/node/from_table");
           if (hasType(source, "EXPRESSION_LIST")
               && node.path("alias").equals(source.path("alias"))) {

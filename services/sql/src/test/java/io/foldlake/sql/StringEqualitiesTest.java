@@ -187,15 +187,19 @@ class StringEqualitiesTest {
 
   @Test
   void matchesPlainDuckDbWithExactCasts() throws SQLException {
+    assertMatchesPlainDuckDb(STRINGS, 10);
+  }
+
+  private void assertMatchesPlainDuckDb(List<String> strings, int roundCount) throws SQLException {
     var random = new Random(24);
     List<String> failures = new ArrayList<>();
-    int queryCount = 10 * QUERIES.size();
+    int queryCount = roundCount * QUERIES.size();
 
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
       for (int index = 0; index < queryCount; index++) {
         String query = SOURCE + QUERIES.get(index % QUERIES.size());
         String equality = chooseItem(random, EQUALITIES);
-        String string = chooseItem(random, STRINGS);
+        String string = chooseItem(random, strings);
         String number = chooseItem(random, NUMBERS);
         String sql = query.formatted(equality.formatted(string, number));
         String exactSql =
@@ -279,6 +283,119 @@ class StringEqualitiesTest {
             readRows(
                 "SELECT a.id FROM t a ASOF JOIN t b ON a.code IS NOT DISTINCT FROM b.q AND a.id >= b.id"))
         .containsExactly("[2]", "[3]", "[4]", "[6]");
+  }
+
+  /** Returns {@code template} applied {@code depth} times to the column {@code code}. */
+  private static String nestExpression(String template, int depth) {
+    String expression = "code";
+    for (int level = 0; level < depth; level++) {
+      expression = template.formatted(expression);
+    }
+    return expression;
+  }
+
+  @Test
+  void runsNestedEqualities() {
+    String mapping = "CASE %s " + joinTerms(40, " ", "WHEN %1$d THEN '%1$d'") + " END";
+    for (String expression :
+        List.of(
+            nestExpression(mapping, 2),
+            nestExpression("CASE %s " + joinTerms(20, " ", "WHEN %d THEN trim(code)") + " END", 2),
+            nestExpression("if(%s = 2, '2', '1.5')", 14),
+            nestExpression("if(%s NOT IN (2, 7), '1.5', '2')", 14),
+            nestExpression("trim(nullif(%s, 7))", 8),
+            nestExpression("(SELECT '2' WHERE %s = 2)", 6))) {
+      assertThat(readRows("SELECT id FROM t WHERE code IS NOT NULL AND " + expression + " = 2"))
+          .as("%.60s", expression)
+          .containsExactly("[2]", "[3]");
+    }
+  }
+
+  @Test
+  void matchesPlainDuckDbWithNestedEqualities() throws SQLException {
+    assertMatchesPlainDuckDb(
+        List.of(
+            "if(id::VARCHAR = 6, '2.5', code)",
+            "(SELECT min(code) FROM t other WHERE other.id = t.id AND other.id::VARCHAR <> 3)",
+            "CASE CASE id::VARCHAR WHEN 3 THEN '2' WHEN 4 THEN '3' ELSE '1' END WHEN 2 THEN '2.0' WHEN 3 THEN NULL ELSE trim(code) END"),
+        4);
+  }
+
+  @Test
+  void evaluatesVolatileOperandOnce() {
+    String operand = "if(random() < 0.5, '1.5', '1')";
+    for (String condition :
+        List.of("%s = 2", "%s IN (2, 3)", "NOT (%s <> 2)", "nullif(%s, 2) IS NULL")) {
+      assertThat(
+              readRows("SELECT count(*) FROM range(10000) WHERE " + condition.formatted(operand)))
+          .as(condition)
+          .containsExactly("[0]");
+    }
+  }
+
+  @Test
+  void rewritesQueriesThatDuckDbPrintsDifferently() {
+    for (String suffix :
+        List.of(
+            "AND code LIKE '%' ESCAPE '!'",
+            "AND code NOT ILIKE 'a!%' ESCAPE '!'",
+            "QUALIFY first_value(id RESPECT NULLS) OVER () > 0")) {
+      assertThat(readRows("SELECT id FROM t WHERE code = 2 " + suffix))
+          .as(suffix)
+          .containsExactly("[2]", "[3]");
+    }
+  }
+
+  @Test
+  void keepsDigitsInLongListOfIntegersAndStrings() {
+    String list = joinTerms(120, ", ", "10%d");
+    assertThat(readRows("SELECT id FROM t WHERE code IN (2, " + list + ", '7', '8')"))
+        .containsExactly("[2]", "[3]");
+  }
+
+  /** A nested loop join of these rows would exceed the query's timeout. */
+  @Test
+  void keepsHashJoinsOfIndirectAndNestedEqualities() {
+    for (String condition :
+        List.of(
+            "NOT (code <> q)",
+            "NOT (code IS DISTINCT FROM q)",
+            "(code = q) = true",
+            "if(code = -1, '0', code) = q",
+            "if(code = -1, '0', code) IS NOT DISTINCT FROM q")) {
+      assertThat(
+              readRows(
+                  "SELECT count(*) FROM (SELECT (range / 2)::VARCHAR AS code FROM range(400000)) JOIN (SELECT range AS q FROM range(400000)) ON "
+                      + condition))
+          .as(condition)
+          .containsExactly("[200000]");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: a search in a list rounds a string column or expression",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringExpressionThatIsSearchedInList() {
+    assertThat(readRows("SELECT id FROM t WHERE list_contains([2, 7], trim('1.5'))")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "WRONG-24: a statement with a bit string literal rounds a string column",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnBesideBitString() {
+    assertThat(readRows("SELECT id FROM t WHERE code = 2 AND b'1' IS NOT NULL"))
+        .containsExactly("[2]", "[3]");
+  }
+
+  @Test
+  void keepsDigitsOfStringColumnBesideLongParameter() {
+    var ids = new QueryParameter("VARCHAR", "[" + joinTerms(5000, ", ", "%d") + "]");
+    assertThat(
+            readRows(
+                "SELECT id FROM t WHERE code = 2 AND id IN (SELECT * FROM unnest(?::INT[]))", ids))
+        .containsExactly("[2]", "[3]");
   }
 
   @Test
