@@ -20,18 +20,17 @@ import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.Factory;
 import org.apache.flink.table.functions.AsyncLookupFunction;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stop at a snapshot while a row waits in Flink's operator for key-ordered lookups. */
 public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
-  /** A LOOKUP retry would block the common pool. The delay is below Flink's timeout of 180 s. */
+  /** A LOOKUP retry would block the common pool. */
   public static final class DelayedLookupFunction extends AsyncLookupFunction {
     private static final long serialVersionUID = 1;
 
     @Override
     public CompletableFuture<Collection<RowData>> asyncLookup(RowData key) {
       return new CompletableFuture<Collection<RowData>>()
-          .completeOnTimeout(List.of(GenericRowData.of(key.getInt(0), 7)), 170, TimeUnit.SECONDS);
+          .completeOnTimeout(List.of(GenericRowData.of(key.getInt(0), 7)), 10, TimeUnit.SECONDS);
     }
   }
 
@@ -78,9 +77,6 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the operator for key-ordered lookups does not report its pending rows",
-      withExceptions = AssertionError.class)
   void writesRowThatWaitsInKeyOrderedLookupAtStop() throws Exception {
     tables.registerCatalog(
         "delayed",

@@ -324,9 +324,6 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "statements with different connection options have separate writers",
-      withExceptions = AssertionError.class)
   void keepsRowOfStatementWithOtherConnectionOptions() throws Exception {
     tables.executeSql(
         "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");

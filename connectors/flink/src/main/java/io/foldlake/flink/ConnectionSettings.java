@@ -4,7 +4,9 @@ import io.foldlake.client.ClientOptions;
 import io.foldlake.client.FoldlakeClient;
 import java.io.Serializable;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.flink.configuration.ReadableConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,15 @@ public record ConnectionSettings(
     boolean isDiscoveryEnabled)
     implements Serializable {
 
+  /** Shows that both reach one cluster. A table id does not, since a copy of a cluster keeps it. */
+  public boolean sharesEndpoint(ConnectionSettings other) {
+    return !Collections.disjoint(listEndpoints(), other.listEndpoints());
+  }
+
+  private List<String> listEndpoints() {
+    return Stream.of(endpoints.split(",")).map(String::strip).toList();
+  }
+
   public static ConnectionSettings parseOptions(ReadableConfig options) {
     return new ConnectionSettings(
         options.get(ConnectorOptions.ENDPOINT),
@@ -31,8 +42,7 @@ public record ConnectionSettings(
 
   public FoldlakeClient connectClient() {
     ClientOptions options =
-        ClientOptions.forEndpoints(Arrays.stream(endpoints.split(",")).map(String::strip).toList())
-            .withDiscovery(isDiscoveryEnabled);
+        ClientOptions.forEndpoints(listEndpoints()).withDiscovery(isDiscoveryEnabled);
     if (tokenFile != null) {
       options = options.withTokenFile(Path.of(tokenFile));
     }

@@ -6,12 +6,14 @@ import io.foldlake.flink.SerializedFields;
 import io.foldlake.flink.source.PendingRows;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
+import org.apache.flink.streaming.api.operators.StreamingRuntimeContext;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperator;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
 import org.apache.flink.streaming.api.operators.async.queue.StreamElementQueue;
@@ -19,6 +21,8 @@ import org.apache.flink.streaming.api.operators.legacy.YieldingOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
+import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperator;
+import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperatorFactory;
 
 /**
  * Makes asynchronous operators report to {@link PendingRows}. Flink stores their pending rows in a
@@ -31,7 +35,8 @@ final class PendingLookups {
   static void addReports(Transformation<?> sinkInput) {
     for (Transformation<?> step : sinkInput.getTransitivePredecessors()) {
       if (step instanceof OneInputTransformation<?, ?> operator
-          && operator.getOperatorFactory() instanceof AsyncWaitOperatorFactory<?, ?> factory) {
+          && (operator.getOperatorFactory() instanceof AsyncWaitOperatorFactory
+              || operator.getOperatorFactory() instanceof TableKeyedAsyncWaitOperatorFactory)) {
         List<Optional<String>> tableIds =
             step.getTransitivePredecessors().stream()
                 .filter(PlanNode::isUnboundedSource)
@@ -42,7 +47,8 @@ final class PendingLookups {
               operator,
               "operatorFactory",
               new ReportingFactory<>(
-                  factory, tableIds.stream().flatMap(Optional::stream).distinct().toList()));
+                  operator.getOperatorFactory(),
+                  tableIds.stream().flatMap(Optional::stream).distinct().toList()));
         }
       }
     }
@@ -61,7 +67,7 @@ final class PendingLookups {
     private final StreamOperatorFactory<O> original;
     private final List<String> tableIds;
 
-    ReportingFactory(AsyncWaitOperatorFactory<I, O> original, List<String> tableIds) {
+    ReportingFactory(StreamOperatorFactory<O> original, List<String> tableIds) {
       this.tableIds = tableIds;
       this.original = original;
       chainingStrategy = original.getChainingStrategy();
@@ -72,27 +78,63 @@ final class PendingLookups {
     public <T extends StreamOperator<O>> T createStreamOperator(
         StreamOperatorParameters<O> parameters) {
       return (T)
-          new AsyncWaitOperator<I, O>(
-              parameters,
+          (original instanceof AsyncWaitOperatorFactory
+              ? createOperator(parameters)
+              : createKeyedOperator(parameters));
+    }
+
+    private StreamOperator<O> createOperator(StreamOperatorParameters<O> parameters) {
+      return new AsyncWaitOperator<I, O>(
+          parameters,
+          getValue(original, "asyncFunction"),
+          getValue(original, "timeout"),
+          getValue(original, "capacity"),
+          getValue(original, "outputMode"),
+          getValue(original, "asyncRetryStrategy"),
+          processingTimeService,
+          getMailboxExecutor()) {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        public void prepareSnapshotPreBarrier(long checkpointId) throws Exception {
+          StreamElementQueue<O> queue = getValue(AsyncWaitOperator.class, this, "queue");
+          if (queue.values().stream().anyMatch(StreamElement::isRecord)) {
+            reportCheckpoint(getRuntimeContext(), checkpointId);
+          }
+        }
+      };
+    }
+
+    private StreamOperator<O> createKeyedOperator(StreamOperatorParameters<O> parameters) {
+      var operator =
+          new TableKeyedAsyncWaitOperator<I, O, Object>(
               getValue(original, "asyncFunction"),
+              getValue(original, "keySelector"),
               getValue(original, "timeout"),
               getValue(original, "capacity"),
-              getValue(original, "outputMode"),
-              getValue(original, "asyncRetryStrategy"),
               processingTimeService,
               getMailboxExecutor()) {
             private static final long serialVersionUID = 1;
 
             @Override
             public void prepareSnapshotPreBarrier(long checkpointId) throws Exception {
-              StreamElementQueue<O> queue = getValue(AsyncWaitOperator.class, this, "queue");
-              if (queue.values().stream().anyMatch(StreamElement::isRecord)) {
-                for (String tableId : tableIds) {
-                  PendingRows.reportCheckpoint(getRuntimeContext(), tableId, checkpointId);
-                }
+              AtomicInteger rowCount =
+                  getValue(TableKeyedAsyncWaitOperator.class, this, "totalInflightNum");
+              if (rowCount.get() > 0) {
+                reportCheckpoint(getRuntimeContext(), checkpointId);
               }
             }
           };
+      operator.setup(
+          parameters.getContainingTask(), parameters.getStreamConfig(), parameters.getOutput());
+      return operator;
+    }
+
+    private void reportCheckpoint(StreamingRuntimeContext context, long checkpointId)
+        throws Exception {
+      for (String tableId : tableIds) {
+        PendingRows.reportCheckpoint(context, tableId, checkpointId);
+      }
     }
 
     @Override

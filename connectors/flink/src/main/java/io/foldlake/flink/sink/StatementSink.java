@@ -156,7 +156,7 @@ final class StatementSink {
   private boolean canShareKeys(SinkSettings other) {
     return settings.needsStatementMerge()
         && other.needsStatementMerge()
-        && settings.table().connection().equals(other.table().connection())
+        && settings.table().connection().sharesEndpoint(other.table().connection())
         && settings.table().tableId().equals(other.table().tableId())
         && collectWrittenTypes(settings).equals(collectWrittenTypes(other));
   }
