@@ -10,4 +10,8 @@ as with an old disk, and the recovery rule makes it abstain. No cost.
 
 **Rejected.** Starting Ratis at term 0 to read its last term would let a single member elect itself below its log's term.
 
-**Test:** `FailedLogTest.keepsTheLogsOfMembersWhoseTermFilesAreEmpty`.
+**The same mistake elsewhere.** An independent test of that fix emptied the two other files that Ratis writes so. An empty snapshot digest hid all snapshots, so every member
+set its log aside; it is now computed again before each start and snapshot. An empty configuration file brought back former members once the log was purged; it is
+now rewritten before each snapshot. Until then a restart replays its entry.
+
+**Tests:** `FailedLogTest.keepsTheLogsOfMembersWhoseTermFilesAreEmpty`, `keepsTheLogsOfMembersWhoseSnapshotDigestsAreEmpty` and `rewritesAnEmptyConfigurationFileBeforeTheLogIsPurged`.

@@ -114,7 +114,8 @@ final class MemberStorage implements AutoCloseable {
     RatisServer started;
     try {
       TornWriteRepair.repairLog(directory);
-      TermFileRepair.repairTermFile(directory);
+      EmptyFileRepair.repairTermFile(directory);
+      EmptyFileRepair.repairDigests(directory.listRaftPaths());
       started = starter.startServer(directory.getFile().initialMembers());
     } catch (IOException | RuntimeException e) {
       Throwable rootCause = findRootCause(e);

@@ -7,8 +7,11 @@ import io.foldlake.coordinator.state.Outcome;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
@@ -48,6 +51,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LogHealth health;
   private final Runnable leadershipListener;
   private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
+  private volatile @Nullable LogEntryProto configurationEntry;
   private volatile long lastEntryTerm;
   private volatile @Nullable String leaderAddress;
   private volatile @Nullable String previousLeaderAddress;
@@ -152,6 +156,7 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
+    repairEmptyFiles(file.getParentFile().toPath());
     directory.writeAtomically(file.toPath(), state.encodeSnapshot());
     latestSnapshot =
         storage.updateLatestSnapshot(
@@ -160,6 +165,18 @@ final class RatisStateMachine extends BaseStateMachine {
     // Ratis now purges the log, and at a start prefers an older snapshot to one without a digest.
     directory.syncRaftFiles();
     return applied.getIndex();
+  }
+
+  /** Does not walk the log's directory, whose files are renamed meanwhile. */
+  private void repairEmptyFiles(Path snapshotDirectory) throws IOException {
+    try (Stream<Path> paths = Files.list(snapshotDirectory)) {
+      EmptyFileRepair.repairDigests(paths.toList());
+    }
+    LogEntryProto entry = configurationEntry;
+    if (entry != null) {
+      EmptyFileRepair.repairConfiguration(
+          directory, snapshotDirectory.resolveSibling("current").resolve("raft-meta.conf"), entry);
+    }
   }
 
   /**
@@ -178,6 +195,17 @@ final class RatisStateMachine extends BaseStateMachine {
           "Replacing the damaged snapshot={}: {}", snapshot.getFile().getPath(), e.toString());
       takeSnapshot();
     }
+  }
+
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    configurationEntry =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(configuration)
+            .build();
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The log of a running member fails, stalls or vanishes. */
 @Execution(ExecutionMode.CONCURRENT)
 class FailedLogTest {
+  private static final String DIGEST = "snapshot\\..*\\.md5";
   private static final String OPEN_SEGMENT = "log_inprogress_\\d+";
 
   @TempDir Path root;
@@ -156,6 +158,46 @@ class FailedLogTest {
       }
       group.commitSnapshots(3);
       group.assertNoCommitLost();
+    }
+  }
+
+  @Test
+  void keepsTheLogsOfMembersWhoseSnapshotDigestsAreEmpty() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      for (int index = 0; index < 5; index++) {
+        group.getClient().createTable("large" + index, new byte[1 << 20]);
+      }
+      group.commitSnapshots(RatisGroup.SNAPSHOT_ENTRY_COUNT + 20);
+      for (String member : group.addresses) {
+        waitUntil(
+            "the first segment is purged",
+            () ->
+                !group.findFiles(member, DIGEST).isEmpty()
+                    && group.findFiles(member, "log_(0-\\d+|inprogress_0)").isEmpty());
+      }
+      group.stopAllMembers();
+      for (String member : group.addresses) {
+        Files.write(group.findFiles(member, DIGEST).getLast(), new byte[0]);
+      }
+      group.addresses.forEach(group::startMember);
+      group.assertNoCommitLost();
+    }
+  }
+
+  @Test
+  void rewritesAnEmptyConfigurationFileBeforeTheLogIsPurged() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
+      group.commitSnapshots(3);
+      String leader = group.awaitLeader();
+      Path file = group.findFiles(leader, "raft-meta\\.conf").getFirst();
+      Files.write(file, new byte[0]);
+      group.commitSnapshots(RatisGroup.SNAPSHOT_ENTRY_COUNT + 20);
+      waitUntil("a snapshot exists", () -> !group.findFiles(leader, DIGEST).isEmpty());
+      assertThat(
+              LogEntryProto.parseFrom(Files.readAllBytes(file))
+                  .getConfigurationEntry()
+                  .getPeersCount())
+          .isEqualTo(3);
     }
   }
 
