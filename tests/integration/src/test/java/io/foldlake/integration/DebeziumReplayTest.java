@@ -699,6 +699,75 @@ class DebeziumReplayTest extends RunningClusterTest {
     assertRows(table, createSource(Map.of(3, "b", 4, "a")));
   }
 
+  private static String setWeights(String event, String weights) {
+    return event.replace("\"weights\":null", "\"weights\":\"" + weights + "\"");
+  }
+
+  /** Returns events in which key 2 is read with {@code readWeights}, a second TOAST value. */
+  private static List<String> listEventsWithTwoToastColumns(String readWeights) {
+    return List.of(
+        setWeights(formatEvent('c', 0, 100, 1, 1, "a"), "w"),
+        setWeights(formatEvent('r', 150, 100, 0, 2, "b"), readWeights),
+        formatEvent('d', 150, 200, 2, 1, ""),
+        setWeights(formatEvent('c', 150, 200, 2, 2, UNAVAILABLE), UNAVAILABLE),
+        setWeights(formatEvent('u', 150, 210, 2, 2, "b"), UNAVAILABLE));
+  }
+
+  @Test
+  void acceptsAnUpdateOfTheOnlyToastColumnThatDiffersFromARead() throws IOException {
+    Table table = createTable("equal_second_column");
+    importEvents(table, listEventsWithTwoToastColumns("w"));
+    Source expected = new Source();
+    expected.rows.put(2, new Source.Row("b", 0, "w"));
+    assertRows(table, expected);
+  }
+
+  @Test
+  void reportsASecondToastColumnThatStillDiffersFromARead() {
+    Table table = createTable("differing_second_column");
+    assertThatThrownBy(() -> importEvents(table, listEventsWithTwoToastColumns("x")))
+        .hasMessageContainingAll("line=4", "key=[2]", "new snapshot");
+  }
+
+  /** Returns events that move the row "a" from key 3 to 1, then read and insert "b" at key 3. */
+  private static List<String> listEventsWithReadOfOldKey() {
+    return List.of(
+        formatEvent('r', 0, 100, 1, 3, "a").replace("\"true\"", "\"first\""),
+        formatEvent('d', 150, 200, 2, 3, ""),
+        formatEvent('c', 150, 200, 2, 1, UNAVAILABLE),
+        formatEvent('r', 240, 250, 0, 3, "b"),
+        formatEvent('c', 240, 300, 3, 3, "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsAMovedValueInAReplayAfterAReadOfTheOldKey(int start) throws IOException {
+    List<String> events = listEventsWithReadOfOldKey();
+    Source expected = createSource(Map.of(1, "a", 3, "b"));
+    List<String> input = new ArrayList<>(events.subList(0, 4));
+    Table table = createTable("old_key_read_split" + start);
+    importEvents(table, input);
+    importEvents(table, events.subList(start, 5));
+    assertRows(table, expected);
+    input.addAll(events.subList(start, 5));
+    table = createTable("old_key_read_redelivered" + start);
+    importEvents(table, input);
+    assertRows(table, expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Debezium: the position does not record that its delete was applied again",
+      withExceptions = AssertionError.class)
+  void keepsAMovedValueInAnInterruptedReplayAfterAReadOfTheOldKey() throws IOException {
+    List<String> events = listEventsWithReadOfOldKey();
+    Table table = createTable("old_key_read_interrupted");
+    importEvents(table, events.subList(0, 4));
+    importEvents(table, events.subList(1, 2));
+    importEvents(table, events.subList(2, 5));
+    assertRows(table, createSource(Map.of(1, "a", 3, "b")));
+  }
+
   /** Returns events in which both keys of a key change were read after it. */
   private static List<String> listEventsAfterTwoLaterReads() {
     return listEventsAfterKeyChange(

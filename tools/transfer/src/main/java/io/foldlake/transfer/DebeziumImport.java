@@ -55,6 +55,9 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
   private final UnconfirmedValues unconfirmedValues;
   private final SnapshotRows snapshotRows;
 
+  /** Whether the last applied streamed event repeats the delete at a position of kind READ. */
+  private boolean followsReappliedDelete;
+
   /** Empty unless {@link #changes} is. */
   private final List<DebeziumChange> skippedChanges = new ArrayList<>();
 
@@ -261,6 +264,22 @@ final class DebeziumImport implements UnavailableValues.RowLookup {
     }
     DebeziumChange change = decoded.getLast();
     boolean movesValues = change.movesValues(debezium.nullArrayAction() == NullArrayAction.IGNORE);
+    if (movesValues && followsReappliedDelete && order == Order.EQUAL) {
+      // The old key can have had a later read's row, so a row at the new key keeps its values.
+      // snapshotRows tracks a read at its commit.
+      commitChanges();
+      if (!snapshotRows.hasReadValues(change)) {
+        change = change.markRepeated();
+      }
+    }
+    if (!change.isRead()) {
+      followsReappliedDelete =
+          change.isDelete()
+              && order == Order.EQUAL
+              && last != null
+              && last.hasMovedValues()
+              && (last.kind() == Kind.READ || followsReappliedDelete);
+    }
     if (isRepeated && !movesValues) {
       change = change.markRepeated();
     } else if (position != null && change.isRead()) {

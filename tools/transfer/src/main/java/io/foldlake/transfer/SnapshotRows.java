@@ -32,6 +32,9 @@ final class SnapshotRows {
     /** The row that a key change brought to this key before the read, if it has other values. */
     @Nullable String @Nullable [] streamedRow;
 
+    /** The columns in which {@link #streamedRow} differs and that no event has replaced since. */
+    final BitSet differingColumns = new BitSet();
+
     /** Tracks the values of {@link #streamedRow} if they are those of another read. */
     @Nullable MovedRow origin;
 
@@ -130,12 +133,20 @@ final class SnapshotRows {
 
   /**
    * Saves the row of a key change whose new key keeps the other values of a read. {@code
-   * normalizedRow} is the text that the table would store for {@code change} with {@code row}.
+   * normalizedRow} is the text that the table would store for {@code change} with {@code row}, and
+   * {@code normalizedRead} is that with the values of the read.
    */
   void saveStreamedRow(
-      DebeziumChange change, @Nullable String[] row, @Nullable String[] normalizedRow) {
+      DebeziumChange change,
+      @Nullable String[] row,
+      @Nullable String[] normalizedRow,
+      @Nullable String[] normalizedRead) {
     ReadRow read = Objects.requireNonNull(findRead(change));
     read.streamedRow = row;
+    for (int column = 0; column < normalizedRow.length; column++) {
+      read.differingColumns.set(
+          column, !Objects.equals(normalizedRow[column], normalizedRead[column]));
+    }
     read.keyChange = change;
     read.origin =
         deletedRow != null && deletedRow.hasStreamedValues ? deletedRow.origin : deletedRow;
@@ -208,7 +219,8 @@ final class SnapshotRows {
     }
     if (read != null) {
       read.columns.and(copiedColumns);
-      if (read.columns.isEmpty()) {
+      read.differingColumns.and(change.findUnavailableColumns());
+      if (read.columns.isEmpty() || read.differingColumns.isEmpty()) {
         read.streamedRow = null;
       }
       MovedRow earlier = read.movedRow;

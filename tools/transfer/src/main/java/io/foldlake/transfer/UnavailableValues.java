@@ -176,7 +176,7 @@ final class UnavailableValues {
     }
     if (isTargetRead) {
       // The new key had no row before the key change, so its read is later.
-      snapshotRows.saveStreamedRow(change, sourceRow, candidates.getFirst());
+      snapshotRows.saveStreamedRow(change, sourceRow, candidates.getFirst(), candidates.getLast());
       return targetRow;
     }
     throw FoldlakeException.invalidArgument(
