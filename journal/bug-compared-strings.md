@@ -87,10 +87,11 @@ the query's memory, or if its plan exceeds the JSON parser's depth of 1,000.
 
 A search in a list, as in `trim(code) IN zones`, is a function call and not an equality; no fix was attempted. For a statement with a bit string literal,
 `json_serialize_plan` returns an empty text, so its casts are unknown. Ignoring the flags above did not help there.
+An independent test found that the rewrite is dropped if the `ORDER BY` of a set operation repeats an equality; no fix was attempted.
 
 ## Tests
 
 In `SqlEngineTest`: `keepsDigitsOfStringsInEveryKindOfComparison`, `keepsDigitsOfStringsThatGroupBySpellsDifferently` and `keepsDigitsOfNestedStringsAndStringExpressions`.
 For the regressions: `keepsTheStringThatNullifReturns`, `takesTheScaleOnlyFromStringsThatReachTheComparison` and `keepsTheNamesOfColumnsThatCompareStrings`. The planning time has no test.
 For string columns: `keepsDigitsOfStringColumnsInEveryKindOfEquality`, `comparesRandomStringsWithNumbersLikeBigDecimal`, `SqlValuesTest.keepsDigitsOfStringColumnThatIsComparedWithNumber`
-and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has five that are expected to fail.
+and `StringEqualitiesTest`. The last compares seeded queries with plain DuckDB, has a test for each later regression, and has six that are expected to fail.

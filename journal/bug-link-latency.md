@@ -8,6 +8,8 @@ At 400 and 560 ms, requests got "No coordinator leader answered". Without the de
 ## Cause
 
 By reading: the election timeout is 300 to 450 ms, and `QuorumCheck` waits 400 ms. Neither grows with the round-trip time.
+At a load average of 160 on 32 cores, one test's new cluster did not form in 60 s, probably for the same cause; it left no log. Sixteen clusters whose nodes
+were paused at random for their first 30 s all served a request within 6 s afterwards.
 
 ## Why it is open
 

@@ -454,6 +454,15 @@ class StringEqualitiesTest {
 
   @Test
   @ExpectedToFail(
+      value = "WRONG-24: a set operation whose ORDER BY repeats an equality rounds a string column",
+      withExceptions = AssertionError.class)
+  void keepsDigitsOfStringColumnInOrderedUnion() {
+    String query = "SELECT id, code = 2 FROM t UNION SELECT 0, false ORDER BY id, ";
+    assertThat(readRows(query + "code = 2")).isEqualTo(readRows(query + "2"));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "WRONG-24: a statement of over 20,000 tokens rounds a string column",
       withExceptions = AssertionError.class)
   void keepsDigitsOfStringColumnInLongStatement() {

@@ -28,7 +28,8 @@ final class UnconfirmedValues {
     SKIPPED_EVENT(
         "differs from the table, which has later events and a key change, so the event was skipped;"
             + " if the input ends inside a replay, continue with its next event; if the table was"
-            + " restored or edited, or the events arrived late, repeat them with --reapply-events");
+            + " restored or edited, or the events arrived late or are the first transaction after a"
+            + " connector restart, repeat them with --reapply-events");
 
     private final String explanation;
 
