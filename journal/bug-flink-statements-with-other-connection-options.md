@@ -4,7 +4,7 @@ An independent test of the connector declared one table twice, once with `'disco
 
 **Cause.** Statements were merged only if all their connection options were equal.
 
-**Fix.** They are merged if they have the same table id and share an endpoint. The id alone would also merge the tables of a cluster and of its copy,
-and leave one unwritten. Declarations without a common endpoint stay separate. The cost is the merge's state.
+**Fix.** They are merged if they have the same table id, and [refused without a common endpoint](bug-flink-statement-unwritten-with-partial-endpoints.md).
+The cost is the merge's state.
 
 **Test:** `FlinkStatementMergeTest.keepsRowOfStatementWithOtherConnectionOptions`.

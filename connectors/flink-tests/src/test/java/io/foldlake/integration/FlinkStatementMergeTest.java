@@ -1,6 +1,7 @@
 package io.foldlake.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -321,6 +322,45 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     cluster.client.openTable(otherName).restoreTable(0);
     stopAtLatestSnapshots(createStatementSet(statements).execute());
     assertThat(cluster.scanRows(targetName)).containsExactly(Arrays.asList(1, 10, price));
+  }
+
+  /** Declares the target as {@code gateway_0} and {@code gateway_1}, each with one endpoint. */
+  private void createTargetWithSingleEndpoints() {
+    String columns = " (id INT PRIMARY KEY NOT ENFORCED, weight INT)";
+    tables.executeSql("CREATE TABLE " + targetName + columns);
+    List<String> endpoints = List.of(cluster.getEndpoints().split(","));
+    for (int index = 0; index < endpoints.size(); index++) {
+      tables.executeSql(
+          ("CREATE TEMPORARY TABLE gateway_%d %s WITH"
+                  + " ('connector' = 'foldlake', 'endpoint' = '%s', 'table' = '%s')")
+              .formatted(index, columns, endpoints.get(index), targetName));
+    }
+  }
+
+  @Test
+  void writesAllStatementsThatShareAnEndpointWithOneDeclaration() throws Exception {
+    createTargetWithSingleEndpoints();
+    var statements =
+        List.of(
+            "INSERT INTO " + targetName + " SELECT * FROM deleted WHERE MOD(id, 3) = 2",
+            "INSERT INTO gateway_0 SELECT * FROM kept",
+            "INSERT INTO gateway_1 SELECT * FROM deleted WHERE MOD(id, 3) = 0");
+    cluster.commitRows(otherName, List.of(3, 30));
+    stopAtLatestSnapshots(createStatementSet(statements).execute());
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(2, 20), List.of(3, 30));
+  }
+
+  @Test
+  void refusesUpdatingStatementsWithoutACommonEndpoint() {
+    createTargetWithSingleEndpoints();
+    String first = "INSERT INTO gateway_0 %s SELECT * FROM deleted";
+    String second = "INSERT INTO gateway_1 %s SELECT * FROM kept";
+    var shared = createStatementSet(List.of(first.formatted(""), second.formatted("")));
+    assertThatThrownBy(shared::explain).hasStackTraceContaining("have no common endpoint");
+    String hint = "/*+ OPTIONS('sink.disjoint-keys' = 'true') */";
+    assertThat(createStatementSet(List.of(first.formatted(hint), second.formatted(hint))).explain())
+        .contains("gateway_0", "gateway_1");
   }
 
   @Test

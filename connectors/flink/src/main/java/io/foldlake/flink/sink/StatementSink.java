@@ -1,5 +1,6 @@
 package io.foldlake.flink.sink;
 
+import io.foldlake.flink.ConnectionSettings;
 import io.foldlake.flink.SerializedFields;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.apache.flink.streaming.api.datastream.DataStreamSink;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
+import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.types.logical.LogicalType;
@@ -102,6 +104,7 @@ final class StatementSink {
     if (sinks.stream().noneMatch(sink -> sink.canRetract)) {
       return;
     }
+    checkSameCluster(sinks.stream().map(sink -> sink.settings.table().connection()).toList());
     List<StatementMergeOperator.Statement> statements = new ArrayList<>();
     for (StatementSink sink : sinks) {
       for (Transformation<RowData> rows : sink.splitUnion(sink.input.getTransformation())) {
@@ -126,6 +129,22 @@ final class StatementSink {
     activeSink.writerOperator.setDiscardsRows(false);
     activeSink.replaceInput(merged.getTransformation());
     sinks.forEach(sink -> sink.disableWriter(merged));
+  }
+
+  /** A merge would leave a copy of the cluster unwritten, and separate writers can lose a key. */
+  private void checkSameCluster(List<ConnectionSettings> connections) {
+    if (connections.stream()
+        .noneMatch(common -> connections.stream().allMatch(common::sharesEndpoint))) {
+      throw new ValidationException(
+          ("The statements into table=%s have no common endpoint, so their keys cannot be merged:"
+                  + " endpoints=%s. Give every declaration the same 'endpoint'. If the statements"
+                  + " write different keys or clusters, add the hint 'sink.disjoint-keys' = 'true' to each")
+              .formatted(
+                  settings.table().name(),
+                  connections.stream()
+                      .map(ConnectionSettings::endpoints)
+                      .collect(Collectors.joining(" and "))));
+    }
   }
 
   /**
@@ -156,7 +175,6 @@ final class StatementSink {
   private boolean canShareKeys(SinkSettings other) {
     return settings.needsStatementMerge()
         && other.needsStatementMerge()
-        && settings.table().connection().sharesEndpoint(other.table().connection())
         && settings.table().tableId().equals(other.table().tableId())
         && collectWrittenTypes(settings).equals(collectWrittenTypes(other));
   }
