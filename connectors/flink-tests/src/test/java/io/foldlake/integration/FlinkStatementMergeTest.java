@@ -382,7 +382,6 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
   }
 
   @Test
-  @ExpectedToFail("the type of the merge's state has every column of the sink table")
   void restoresStatementsAfterColumnIsAddedToSink() throws Exception {
     tables.executeSql(
         "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight INT, price INT)"

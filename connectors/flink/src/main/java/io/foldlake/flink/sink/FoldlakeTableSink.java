@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.ReadableConfig;
@@ -272,6 +273,11 @@ public final class FoldlakeTableSink implements DynamicTableSink, SupportsTarget
             table,
             UUID.randomUUID().toString(),
             rowType,
+            description.columns().stream()
+                .collect(
+                    Collectors.toMap(
+                        TableDescription.ColumnDescription::name,
+                        TableDescription.ColumnDescription::fieldId)),
             fieldIndexes,
             description.primaryKey(),
             rowType.getFieldNames().indexOf(getVersionColumn()),

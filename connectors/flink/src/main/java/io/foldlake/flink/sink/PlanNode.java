@@ -37,6 +37,7 @@ final class PlanNode {
           "CAST\\((.+) AS (TINYINT|SMALLINT|INTEGER|BIGINT|VARCHAR\\(2147483647\\)[^()]*)\\)");
 
   private static final Pattern HINTS = Pattern.compile(", hints=\\[\\[\\[.*]]]", Pattern.DOTALL);
+  private static final Pattern GENERATED_NAME_INDEX = Pattern.compile("(?<=EXPR\\$)\\d+");
 
   /** These operators pass on every change with the same columns. */
   private static final List<String> FORWARDING_KINDS =
@@ -80,6 +81,22 @@ final class PlanNode {
         .replace(projection, "")
         .replace(
             "fields=[" + columns + "]", "fields=[" + String.join(", ", sortScannedColumns()) + "]");
+  }
+
+  /**
+   * Returns the stable description without the effects of sink columns that the query omits: Flink
+   * selects a null for each, and names an expression by the index of its sink column.
+   */
+  String getSinkIndependentDescription() {
+    String result = getStableDescription();
+    List<String> expressions = isCalc() ? parseProjection().expressions() : List.of();
+    for (int index = 0; index < expressions.size(); index++) {
+      if (expressions.get(index).startsWith("null:")) {
+        String column = expressions.get(index) + " AS " + getColumnNames().get(index);
+        result = result.replace(column + ", ", "").replace(", " + column + "]", "]");
+      }
+    }
+    return GENERATED_NAME_INDEX.matcher(result).replaceAll("1");
   }
 
   /** Returns the columns of a scan, ordered by field id if it reads a Foldlake table. */

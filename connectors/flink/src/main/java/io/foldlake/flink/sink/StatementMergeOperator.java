@@ -1,17 +1,21 @@
 package io.foldlake.flink.sink;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.state.ListState;
-import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -19,6 +23,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.UnionTransformation;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
@@ -54,6 +59,8 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
    */
   record Statement(Transformation<RowData> rows, RowType rowType, boolean needsChainBreak) {}
 
+  private final RowType storedType;
+  private final SinkSettings settings;
   private final RowDataSerializer serializer;
   private final int[] columnIndexes;
 
@@ -73,9 +80,12 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   private transient ListState<RowData> liveRows;
 
   private transient StatementHistory history;
+  private transient LiveRowsSchema schema;
 
   private StatementMergeOperator(
       RowType indexedType, RowType storedType, SinkSettings settings, List<Integer> statementIds) {
+    this.storedType = storedType;
+    this.settings = settings;
     this.statementIds = statementIds;
     valueSerializer = new RowDataSerializer(storedType);
     serializer = new RowDataSerializer(indexedType);
@@ -176,9 +186,19 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
    * 9376b3e5 has the statement's index in the same field.
    */
   private static List<Integer> computeStatementIds(List<Statement> statements) {
+    List<PlanNode> plans = statements.stream().map(Statement::rows).map(PlanNode::new).toList();
+    List<Integer> hashes =
+        plans.stream()
+            .map(plan -> hashPlan(plan, PlanNode::getSinkIndependentDescription))
+            .toList();
     List<Integer> ids = new ArrayList<>();
-    for (Statement statement : statements) {
-      int id = hashPlan(new PlanNode(statement.rows())) | Integer.MIN_VALUE;
+    for (int index = 0; index < plans.size(); index++) {
+      int hash = hashes.get(index);
+      if (Collections.frequency(hashes, hash) > 1) {
+        // These statements can differ in the sink columns that they omit.
+        hash = hashPlan(plans.get(index), PlanNode::getStableDescription);
+      }
+      int id = hash | Integer.MIN_VALUE;
       while (ids.contains(id)) {
         id = (id + 1) | Integer.MIN_VALUE;
       }
@@ -187,22 +207,35 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     return ids;
   }
 
-  private static int hashPlan(PlanNode node) {
-    int hash = node.getStableDescription().hashCode();
+  private static int hashPlan(PlanNode node, Function<PlanNode, String> describeNode) {
+    int hash = describeNode.apply(node).hashCode();
     for (PlanNode input : node.getInputs()) {
-      hash = 31 * hash + hashPlan(input);
+      hash = 31 * hash + hashPlan(input, describeNode);
     }
     return hash;
   }
 
   @Override
   public void open() throws Exception {
-    liveRows = getRuntimeContext().getListState(new ListStateDescriptor<>("live-rows", serializer));
+    liveRows = schema.openRows(getKeyedStateStore(), getKeyedStateBackend());
   }
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     history = new StatementHistory(context.getOperatorStateStore(), statementIds);
+    schema =
+        new LiveRowsSchema(context.getOperatorStateStore(), storedType, settings, statementIds);
+  }
+
+  @Override
+  public OperatorSnapshotFutures snapshotState(
+      long checkpointId, long timestamp, CheckpointOptions options, CheckpointStreamFactory factory)
+      throws Exception {
+    schema.snapshotSchema(
+        options.getCheckpointType().isSavepoint()
+            || !CheckpointingOptions.isUnalignedCheckpointEnabled(
+                getContainingTask().getJobConfiguration()));
+    return super.snapshotState(checkpointId, timestamp, options, factory);
   }
 
   @Override
