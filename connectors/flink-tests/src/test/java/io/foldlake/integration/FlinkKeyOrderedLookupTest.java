@@ -19,7 +19,8 @@ import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.Factory;
 import org.apache.flink.table.functions.AsyncLookupFunction;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stop at a snapshot while a row waits in Flink's operator for key-ordered lookups. */
 public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
@@ -76,8 +77,12 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
     super(cluster);
   }
 
-  @Test
-  void writesRowThatWaitsInKeyOrderedLookupAtStop() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesRowThatWaitsInKeyOrderedLookupAtStop(boolean isUnaligned) throws Exception {
+    if (isUnaligned) {
+      enableUnalignedCheckpoints();
+    }
     tables.registerCatalog(
         "delayed",
         new GenericInMemoryCatalog("delayed") {

@@ -30,6 +30,12 @@ abstract class StoppedJobFixture {
     cluster.commitRows(sourceName, List.of(1, 10));
   }
 
+  final void enableUnalignedCheckpoints() {
+    tables.getConfig().set("execution.checkpointing.unaligned.enabled", "true");
+    // A row then stays in its output buffer until a barrier overtakes it.
+    tables.getConfig().set("execution.buffer-timeout.enabled", "false");
+  }
+
   /** Runs an insert up to the source's latest snapshot. The next job restores its savepoint. */
   void runJob(String insert) throws InterruptedException {
     tables.dropTemporaryTable("consumed");

@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
+import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.operators.StreamOperator;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
@@ -102,6 +105,17 @@ final class PendingLookups {
             reportCheckpoint(getRuntimeContext(), checkpointId);
           }
         }
+
+        @Override
+        public OperatorSnapshotFutures snapshotState(
+            long checkpointId,
+            long timestamp,
+            CheckpointOptions options,
+            CheckpointStreamFactory factory)
+            throws Exception {
+          reportAlignment(getRuntimeContext(), checkpointId, options);
+          return super.snapshotState(checkpointId, timestamp, options, factory);
+        }
       };
     }
 
@@ -124,6 +138,17 @@ final class PendingLookups {
                 reportCheckpoint(getRuntimeContext(), checkpointId);
               }
             }
+
+            @Override
+            public OperatorSnapshotFutures snapshotState(
+                long checkpointId,
+                long timestamp,
+                CheckpointOptions options,
+                CheckpointStreamFactory factory)
+                throws Exception {
+              reportAlignment(getRuntimeContext(), checkpointId, options);
+              return super.snapshotState(checkpointId, timestamp, options, factory);
+            }
           };
       operator.setup(
           parameters.getContainingTask(), parameters.getStreamConfig(), parameters.getOutput());
@@ -134,6 +159,17 @@ final class PendingLookups {
         throws Exception {
       for (String tableId : tableIds) {
         PendingRows.reportCheckpoint(context, tableId, checkpointId);
+      }
+    }
+
+    /** A barrier with an alignment timeout counts too: it can have become unaligned upstream. */
+    private void reportAlignment(
+        StreamingRuntimeContext context, long checkpointId, CheckpointOptions options)
+        throws Exception {
+      if (options.needsChannelState()) {
+        for (String tableId : tableIds) {
+          PendingRows.reportUnalignedCheckpoint(context, tableId, checkpointId);
+        }
       }
     }
 

@@ -11,9 +11,11 @@ import io.foldlake.flink.ConnectorOptions.ScanMode;
 import io.foldlake.flink.UnrecoverableException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -33,8 +35,12 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketEnumerator.class);
   private static final long PIN_RENEWAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-  /** The splits that a reader had in a completed checkpoint. */
-  record CheckpointedSplits(List<BucketSplit> splits) implements SourceEvent {}
+  /**
+   * The splits that a reader had in a completed checkpoint. {@code mayHaveInFlightRows} is set at
+   * the stop snapshot, if the barrier could overtake rows before an asynchronous operator.
+   */
+  record CheckpointedSplits(List<BucketSplit> splits, boolean mayHaveInFlightRows)
+      implements SourceEvent {}
 
   private final FoldlakeSource source;
   private final SplitEnumeratorContext<BucketSplit> context;
@@ -43,6 +49,8 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private final EnumeratorState initialState;
   private final List<BucketSplit> unassignedSplits;
   private final Map<Integer, BucketSplit> checkpointedSplits = new HashMap<>();
+  private final Set<Integer> inFlightBuckets = new HashSet<>();
+  private final CheckpointAlignment alignment;
   private volatile boolean isScanning;
   private volatile boolean isCheckpointed;
 
@@ -58,6 +66,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       @Nullable EnumeratorState restoredState) {
     this.source = source;
     this.context = context;
+    alignment = new CheckpointAlignment(context);
     client = source.table().connection().connectClient();
     try {
       table = source.table().openTable(client);
@@ -224,15 +233,30 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
 
   @Override
   public void handleSourceEvent(int subtaskId, SourceEvent event) {
-    ((CheckpointedSplits) event)
-        .splits()
-        .forEach(split -> checkpointedSplits.put(split.bucket(), split));
+    CheckpointedSplits checkpoint = (CheckpointedSplits) event;
+    for (BucketSplit split : checkpoint.splits()) {
+      checkpointedSplits.put(split.bucket(), split);
+      if (checkpoint.mayHaveInFlightRows()) {
+        inFlightBuckets.add(split.bucket());
+      } else {
+        inFlightBuckets.remove(split.bucket());
+      }
+    }
     if (checkpointedSplits.size() < source.bucketCount()
         || checkpointedSplits.values().stream().anyMatch(BucketSplit::isScanning)) {
       return;
     }
-    checkpointedSnapshotId =
+    long snapshotId =
         checkpointedSplits.values().stream().mapToLong(BucketSplit::snapshotId).min().orElseThrow();
+    if (!inFlightBuckets.isEmpty()
+        && snapshotId > checkpointedSnapshotId
+        && snapshotId >= requireNonNull(source.settings().stopSnapshotId())) {
+      // Only an aligned checkpoint proves that all rows have reached the asynchronous operators.
+      alignment.suspendUnalignedCheckpoints();
+      return;
+    }
+    alignment.resumeUnalignedCheckpoints();
+    checkpointedSnapshotId = snapshotId;
     context.callAsync(this::storePosition, this::handleOutcome);
   }
 
@@ -267,6 +291,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   /** A pin that a checkpoint may need stays until its lease ends. */
   @Override
   public void close() {
+    alignment.resumeUnalignedCheckpoints();
     try (client) {
       if (isScanning && !isCheckpointed) {
         table.unpinSnapshot(initialState.pinName());

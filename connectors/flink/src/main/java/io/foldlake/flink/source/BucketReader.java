@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.RichSourceReaderContext;
 import org.apache.flink.api.connector.source.SourceReader;
@@ -183,19 +184,30 @@ final class BucketReader implements SourceReader<RowData, BucketSplit> {
     List<BucketSplit> state = splitsByCheckpointId.get(checkpointId);
     splitsByCheckpointId.headMap(checkpointId, true).clear();
     if (state != null && !isStopIncomplete(state, checkpointId)) {
-      context.sendSourceEventToCoordinator(new BucketEnumerator.CheckpointedSplits(state));
+      boolean mayHaveInFlightRows =
+          source.settings().consumer() != null
+              && hasStopSnapshot(state)
+              && PendingRows.isUnaligned(
+                  getRuntimeContext(), source.table().tableId(), checkpointId);
+      context.sendSourceEventToCoordinator(
+          new BucketEnumerator.CheckpointedSplits(state, mayHaveInFlightRows));
     }
   }
 
   /** The consumer must not show the stop snapshot while rows wait in an asynchronous operator. */
   private boolean isStopIncomplete(List<BucketSplit> state, long checkpointId) throws IOException {
+    return hasStopSnapshot(state)
+        && PendingRows.hasPendingRows(getRuntimeContext(), source.table().tableId(), checkpointId);
+  }
+
+  private boolean hasStopSnapshot(List<BucketSplit> state) {
     Long stopSnapshotId = source.settings().stopSnapshotId();
     return stopSnapshotId != null
-        && state.stream().anyMatch(split -> split.snapshotId() >= stopSnapshotId)
-        && PendingRows.hasPendingRows(
-            ((RichSourceReaderContext) context).getRuntimeContext(),
-            source.table().tableId(),
-            checkpointId);
+        && state.stream().anyMatch(split -> split.snapshotId() >= stopSnapshotId);
+  }
+
+  private RuntimeContext getRuntimeContext() {
+    return ((RichSourceReaderContext) context).getRuntimeContext();
   }
 
   @Override

@@ -11,10 +11,11 @@ import org.apache.flink.streaming.api.operators.StreamingRuntimeContext;
  * The last checkpoint of a job in which an asynchronous operator stored rows of a source with
  * {@code scan.stop-snapshot-id}. The job manager keeps it, and an operator reports before it
  * acknowledges the checkpoint, so the value is final when a source learns of the checkpoint's
- * completion.
+ * completion. The same holds for the last checkpoint whose barrier could overtake such rows.
  */
 public final class PendingRows {
   private static final String AGGREGATE_PREFIX = "foldlake-pending-rows-";
+  private static final String UNALIGNED_PREFIX = "foldlake-unaligned-checkpoint-";
   private static final long NO_CHECKPOINT = -1;
 
   private static final class MaxFunction implements AggregateFunction<Long, Long, Long> {
@@ -54,19 +55,30 @@ public final class PendingRows {
 
   public static void reportCheckpoint(RuntimeContext context, String tableId, long checkpointId)
       throws IOException {
-    updateLastCheckpoint(context, tableId, checkpointId);
+    updateLastCheckpoint(context, AGGREGATE_PREFIX + tableId, checkpointId);
+  }
+
+  public static void reportUnalignedCheckpoint(
+      RuntimeContext context, String tableId, long checkpointId) throws IOException {
+    updateLastCheckpoint(context, UNALIGNED_PREFIX + tableId, checkpointId);
   }
 
   /** Returns whether {@code checkpointId} or a later checkpoint has pending rows of the table. */
   static boolean hasPendingRows(RuntimeContext context, String tableId, long checkpointId)
       throws IOException {
-    return updateLastCheckpoint(context, tableId, NO_CHECKPOINT) >= checkpointId;
+    return updateLastCheckpoint(context, AGGREGATE_PREFIX + tableId, NO_CHECKPOINT) >= checkpointId;
+  }
+
+  /** Returns whether {@code checkpointId} or a later checkpoint was reported as unaligned. */
+  static boolean isUnaligned(RuntimeContext context, String tableId, long checkpointId)
+      throws IOException {
+    return updateLastCheckpoint(context, UNALIGNED_PREFIX + tableId, NO_CHECKPOINT) >= checkpointId;
   }
 
   private static long updateLastCheckpoint(
-      RuntimeContext context, String tableId, long checkpointId) throws IOException {
+      RuntimeContext context, String aggregateName, long checkpointId) throws IOException {
     return ((StreamingRuntimeContext) context)
         .getGlobalAggregateManager()
-        .updateGlobalAggregate(AGGREGATE_PREFIX + tableId, checkpointId, new MaxFunction());
+        .updateGlobalAggregate(aggregateName, checkpointId, new MaxFunction());
   }
 }
