@@ -170,12 +170,6 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public long findFileSizeBytes(String path) throws IOException {
-    // The exceptions for a missing file cost a tenth of a small put.
-    return Files.exists(root.resolve(path)) ? Disk.super.findFileSizeBytes(path) : -1;
-  }
-
-  @Override
   public long getFreeBytes() throws IOException {
     return fileStore.getUsableSpace();
   }

@@ -27,7 +27,7 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
       throws IOException {
     Path file = directory.resolve(FILE_NAME);
     // An empty file names no other node. A power loss leaves one after an unsynced copy.
-    if (!Files.exists(file) || Files.size(file) == 0) {
+    if (Files.notExists(file) || Files.size(file) == 0) {
       return null;
     }
     var fields = new Properties();

@@ -33,6 +33,16 @@ class DataDirectoriesTest {
   }
 
   @Test
+  void keepsAnIdentityThatCannotBeLookedUp(@TempDir Path dataDirectory) throws IOException {
+    Path identity = dataDirectory.resolve(DirectoryIdentity.FILE_NAME);
+    Files.createSymbolicLink(identity, identity);
+
+    assertThatThrownBy(() -> DataDirectories.claimDirectories(List.of(dataDirectory), "other"))
+        .hasMessageContaining("cannot open data-dir");
+    assertThat(identity).isSymbolicLink();
+  }
+
+  @Test
   void admitsOneProcess() throws IOException {
     try (var _ = openDirectories("a b", "n0")) {
       assertThatThrownBy(() -> openDirectories("c b", "n0"))

@@ -354,6 +354,21 @@ class PackedObjectsTest {
     assertObjects(names);
   }
 
+  @Test
+  void keepsASegmentThatReturnsAfterTheStart() throws IOException {
+    List<String> names = putObjects(10, "a");
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+    Path segment = listFiles(".segment").getFirst();
+    Path unmounted = Files.move(segment, directory.resolve("unmounted"));
+    reopenObjects(disk);
+    Files.move(unmounted, segment);
+    objects.runMaintenance(Long.MAX_VALUE, rateLimiter);
+
+    reopenObjects(disk);
+
+    assertObjects(names);
+  }
+
   /** The fixture has a put and a deletion on each side of its checkpoint. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

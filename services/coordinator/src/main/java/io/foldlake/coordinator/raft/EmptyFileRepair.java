@@ -4,11 +4,13 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +39,25 @@ final class EmptyFileRepair {
     }
   }
 
-  /** Needed before a snapshot, after which the log can lose the configuration's {@code entry}. */
+  /**
+   * Needed before a snapshot, after which the log can lose the configuration's {@code entry}. Ratis
+   * only logs a failure to store it, so the file can also be missing or stale.
+   */
   static void repairConfiguration(MemberDirectory directory, Path path, LogEntryProto entry)
       throws IOException {
-    if (Files.exists(path) && Files.size(path) == 0) {
-      LOG.warn("Rewriting the empty file={}", path);
+    if (readConfigurationIndex(path) < entry.getIndex()) {
+      LOG.warn("Rewriting file={} with the configuration at index={}", path, entry.getIndex());
       directory.writeAtomically(path, entry.toByteArray());
+    }
+  }
+
+  /** Returns -1 if the file has no configuration. */
+  private static long readConfigurationIndex(Path path) throws IOException {
+    try {
+      byte[] content = Files.readAllBytes(path);
+      return content.length == 0 ? -1 : LogEntryProto.parseFrom(content).getIndex();
+    } catch (NoSuchFileException | InvalidProtocolBufferException _) {
+      return -1;
     }
   }
 

@@ -92,7 +92,7 @@ final class MemberDirectory implements AutoCloseable {
 
   private MemberFile loadFile() throws IOException {
     Path path = root.resolve("member");
-    if (!Files.exists(path)) {
+    if (Files.notExists(path)) {
       return MemberFile.createEmpty(hasRaftFiles() ? DiskStatus.INCOMPLETE : DiskStatus.NEW);
     }
     try {
@@ -127,7 +127,7 @@ final class MemberDirectory implements AutoCloseable {
   }
 
   boolean hasRaftFiles() throws IOException {
-    if (!Files.isDirectory(getRaftDirectory())) {
+    if (Files.notExists(getRaftDirectory())) {
       return false;
     }
     try (Stream<Path> entries = Files.list(getRaftDirectory())) {

@@ -2,6 +2,7 @@ package io.foldlake.coordinator.raft;
 
 import static io.foldlake.coordinator.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
@@ -182,6 +183,26 @@ class FailedLogTest {
       group.addresses.forEach(group::startMember);
       group.assertNoCommitLost();
     }
+  }
+
+  @Test
+  void rewritesAStaleOrMissingConfigurationFile() throws IOException {
+    Path file = root.resolve("raft-meta.conf");
+    try (var directory = new MemberDirectory(root, _ -> {})) {
+      for (long index : new long[] {5, 7, 6}) {
+        EmptyFileRepair.repairConfiguration(
+            directory, file, LogEntryProto.newBuilder().setIndex(index).build());
+        assertThat(LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex())
+            .isEqualTo(index == 5 ? 5 : 7);
+      }
+    }
+  }
+
+  @Test
+  void refusesAMemberFileThatCannotBeLookedUp() throws IOException {
+    Files.createSymbolicLink(root.resolve("member"), Path.of("member"));
+
+    assertThatIOException().isThrownBy(() -> new MemberDirectory(root, _ -> {}).close());
   }
 
   @Test

@@ -139,7 +139,9 @@ final class LocationIndex {
     flushedChanges.forEach(entry -> changes.remove(entry.getKey(), entry.getValue()));
   }
 
-  /** Deletes the files of merged runs. No checkpoint on the disk may name them. */
+  /**
+   * Deletes the files of merged runs. A start from a checkpoint that names one rebuilds the index.
+   */
   void deleteObsoleteRuns() throws IOException {
     while (!obsoleteRunIds.isEmpty()) {
       disk.delete(SegmentPaths.getRunPath(obsoleteRunIds.getLast()));

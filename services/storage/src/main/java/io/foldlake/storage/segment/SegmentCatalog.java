@@ -143,10 +143,13 @@ final class SegmentCatalog {
     }
     // A file that a power loss restores must still be in the checkpoint.
     disk.syncDirectory(SegmentPaths.DIRECTORY);
-    synchronized (this) {
-      segmentIds.forEach(segments::remove);
-      changeCount++;
-    }
+    removeSegments(segmentIds);
+  }
+
+  /** Removes segments from the catalog, and leaves their files. */
+  synchronized void removeSegments(Collection<Long> segmentIds) {
+    segmentIds.forEach(segments::remove);
+    changeCount += segmentIds.size();
   }
 
   /** Writes a checkpoint if anything changed, and the index has {@code minChangeCount} changes. */
@@ -174,7 +177,9 @@ final class SegmentCatalog {
     }
   }
 
-  /** Bounds the memory of a rebuild, during which the disk has no checkpoint. */
+  /**
+   * Bounds the memory of a recovery. It can delete runs of the checkpoint, which is then rebuilt.
+   */
   void spillIndex(int minChangeCount) throws IOException {
     State state = copyChangedState(minChangeCount);
     if (state != null) {

@@ -192,11 +192,21 @@ final class SegmentRecovery {
         : classifyBody.apply(record.name(), body);
   }
 
-  /** Removes the entries of lost segments, and reports those beyond the end of their files. */
+  /**
+   * Removes missing segments and their entries, and reports entries beyond the end of their files.
+   */
   private void checkSegmentFiles(SegmentCatalog catalog) throws IOException {
     Map<Long, Long> shortFileSizes = new HashMap<>();
+    Set<Long> missingIds = new TreeSet<>();
     for (Segment segment : catalog.listSegments()) {
-      long fileBytes = disk.findFileSizeBytes(SegmentPaths.getSegmentPath(segment.segmentId()));
+      // A file that has appeared since the listing was not replayed.
+      long fileBytes =
+          storedSegmentIds.contains(segment.segmentId())
+              ? disk.findFileSizeBytes(SegmentPaths.getSegmentPath(segment.segmentId()))
+              : -1;
+      if (fileBytes < 0) {
+        missingIds.add(segment.segmentId());
+      }
       if (segment.liveCount() > 0 && fileBytes < segment.lengthBytes()) {
         shortFileSizes.put(segment.segmentId(), fileBytes);
       }
@@ -205,7 +215,7 @@ final class SegmentRecovery {
     while (!shortFileSizes.isEmpty()) {
       var entries = catalog.getIndex().listEntries("", previousName, PAGE_ENTRY_COUNT);
       if (entries.isEmpty()) {
-        return;
+        break;
       }
       for (var entry : entries) {
         Location location = entry.getValue();
@@ -218,8 +228,11 @@ final class SegmentRecovery {
       }
       previousName = entries.getLast().getKey();
       if (!isReadOnly) {
-        catalog.writeCheckpoint(PackedStore.MAX_CHANGE_COUNT);
+        // A checkpoint would list a missing segment without its live records.
+        catalog.spillIndex(PackedStore.MAX_CHANGE_COUNT);
       }
     }
+    // As an empty segment, a file that returns would be deleted. An unknown one causes a rebuild.
+    catalog.removeSegments(missingIds);
   }
 }
