@@ -246,7 +246,8 @@ def test_converts_json_text_and_every_day_of_date32():
 
 def test_refuses_one_key_or_row_as_a_sequence_of_keys():
     frame = pd.DataFrame({"id": [1], "value": [2]})
-    for keys in ({"id": "12"}, bytearray(b"12"), frame.iloc[0], next(frame.itertuples())):
+    rows = (frame.iloc[0], next(frame.itertuples()), frame.to_records()[0])
+    for keys in ({"id": "12"}, bytearray(b"12"), *rows):
         with pytest.raises(foldlake.InvalidArgumentError):
             convert_keys(keys, pa.schema({"id": pa.int64()}))
 
@@ -255,6 +256,49 @@ def test_matches_the_fields_of_a_named_tuple_with_the_key_columns():
     key = collections.namedtuple("Key", ["line", "order"])(line=1, order=2)
     key_schema = pa.schema({"order": pa.int64(), "line": pa.int64()})
     assert convert_keys([key], key_schema).to_pylist() == [{"order": 2, "line": 1}]
+
+
+NAMED_KEY_FORMS = {
+    "multi_index": pd.MultiIndex.from_frame,
+    "record_array": lambda frame: frame.to_records(index=False),
+    "structured_array": lambda frame: np.asarray(frame.to_records(index=False)),
+    "named_tuples": lambda frame: list(frame.itertuples(index=False)),
+}
+
+
+@pytest.mark.parametrize("form", NAMED_KEY_FORMS)
+def test_never_assigns_a_named_key_value_to_another_key_column(form):
+    key_schema = pa.schema({"order": pa.int64(), "line": pa.int64()})
+
+    def convert_key(**values):
+        return convert_keys(NAMED_KEY_FORMS[form](pd.DataFrame([values])), key_schema).to_pylist()
+
+    expected = [{"order": 2, "line": 1}]
+    assert convert_key(line=1, order=2) == convert_key(order=2, line=1) == expected
+    assert convert_key(first=2, second=1) == convert_key(order=2, second=1) == expected
+    with pytest.raises(foldlake.InvalidArgumentError, match="fields="):
+        convert_key(line=1, order_id=2)
+
+
+@pytest.mark.parametrize("element_type", [pl.Categorical, pl.Enum(["b", "a"])])
+def test_stores_polars_categories_inside_nested_columns(client, element_type):
+    list_type = pa.list_(pa.string())
+    table = create_table(
+        client,
+        {"id": pa.int64(), "tags": list_type, "pair": list_type, "route": pa.struct({"hubs": list_type})},
+    )
+    rows = [
+        {"id": key, "tags": values, "pair": values, "route": {"hubs": values}}
+        for key, values in enumerate([["b", "b"], ["a", "b"], None, [None, "a"]])
+    ]
+    frame = pl.DataFrame(rows).cast({"pair": pl.Array(pl.String, 2)})
+    polars_types = {
+        "tags": pl.List(element_type),
+        "pair": pl.Array(element_type, 2),
+        "route": pl.Struct({"hubs": pl.List(element_type)}),
+    }
+    table.upsert_rows(frame.cast(polars_types).slice(1))
+    assert read_rows(table) == rows[1:]
 
 
 def test_follows_a_table_with_a_nested_uuid(client):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Mapping, Sequence, Set
 from typing import Any, TypeAlias
 
@@ -87,11 +88,11 @@ def _get_pandas_columns(frame: Any) -> dict[str, Any]:
     return columns
 
 
-def _find_key_rows(keys: Rows, names: Sequence[str]) -> Rows:
-    """Return a sequence of values or of tuples as rows, and any other `keys` unchanged."""
+def _find_key_rows(keys: Rows, names: Sequence[str], field_names: Sequence[Any] = ()) -> Rows:
+    """Return a sequence of values or of tuples with `field_names` as rows, and any other `keys` unchanged."""
     is_series = isinstance(keys, get_classes("pandas", "Series"))
     # The values of a row, as `iterrows` and `itertuples` yield it, would each be taken for a key.
-    labels = keys.index if is_series else getattr(type(keys), "_fields", ())
+    labels = keys.index if is_series else () if is_array(keys) else _get_field_names(keys)
     if isinstance(keys, str | bytes | bytearray | memoryview) or all(name in labels for name in names):
         raise InvalidArgumentError(f"keys={keys!r:.200} must be a sequence of keys, not one key or row")
     if is_array(keys):
@@ -101,18 +102,32 @@ def _find_key_rows(keys: Rows, names: Sequence[str]) -> Rows:
         if len(names) == 1 and (is_temporal or is_arrow):
             return {names[0]: keys}
     if hasattr(keys, "tolist"):
-        return _find_key_rows(keys.tolist(), names)
+        return _find_key_rows(keys.tolist(), names, _get_field_names(keys))
     if not isinstance(keys, Sequence | Set) or any(isinstance(key, Mapping) for key in keys):
         return keys
-    return [_name_key_values(key if isinstance(key, tuple) else (key,), names) for key in keys]
+    return [_name_key_values(key if isinstance(key, tuple) else (key,), names, field_names) for key in keys]
 
 
-def _name_key_values(key: tuple[Any, ...], names: Sequence[str]) -> dict[str, Any]:
+def _get_field_names(value: Any) -> Sequence[Any]:
+    """Return the names in a pandas MultiIndex, a NumPy record or array of records, or a named tuple."""
+    if isinstance(value, get_classes("pandas", "MultiIndex")):
+        return tuple(value.names)
+    if isinstance(value, get_classes("numpy", "ndarray", "void")):
+        return value.dtype.names or ()
+    return getattr(type(value), "_fields", ())
+
+
+def _name_key_values(
+    key: tuple[Any, ...], names: Sequence[str], field_names: Sequence[Any]
+) -> dict[str, Any]:
     if len(key) != len(names):
         raise InvalidArgumentError(f"key={key} does not match primary_key={names}")
-    field_names = getattr(key, "_fields", ())
-    is_named = field_names and set(field_names) == set(names)
-    return dict(zip(field_names if is_named else names, key, strict=True))
+    if field_names := getattr(key, "_fields", field_names):
+        if set(field_names) == set(names):
+            names = field_names
+        elif any(field in names and field != name for field, name in zip(field_names, names, strict=True)):
+            raise InvalidArgumentError(f"fields={list(field_names)} do not match primary_key={names}")
+    return dict(zip(names, key, strict=True))
 
 
 def convert_keys(keys: Rows, key_schema: pa.Schema) -> pa.Table:
@@ -174,22 +189,27 @@ def _flatten_column(column: pa.ChunkedArray, plain_type: pa.DataType) -> pa.Chun
         return pa.chunked_array(
             [chunk.dictionary.cast(plain_type).take(chunk.indices) for chunk in column.chunks], plain_type
         )
-    return column if column.type == plain_type else column.cast(plain_type)
+    if column.type == plain_type:
+        return column
+    # pyarrow cannot decode a nested dictionary of views, so the first cast replaces the views.
+    return column.cast(_get_plain_type(column.type, keeps_dictionaries=True)).cast(plain_type)
 
 
-def _get_plain_type(data_type: pa.DataType) -> pa.DataType:
+def _get_plain_type(data_type: pa.DataType, keeps_dictionaries: bool = False) -> pa.DataType:
+    get_child_type = functools.partial(_get_plain_type, keeps_dictionaries=keeps_dictionaries)
     if pa.types.is_dictionary(data_type):
-        return _get_plain_type(data_type.value_type)
+        value_type = get_child_type(data_type.value_type)
+        return pa.dictionary(data_type.index_type, value_type) if keeps_dictionaries else value_type
     if pa.types.is_struct(data_type):
-        return pa.struct([field.with_type(_get_plain_type(field.type)) for field in data_type])
+        return pa.struct([field.with_type(get_child_type(field.type)) for field in data_type])
     if pa.types.is_map(data_type):
-        return pa.map_(_get_plain_type(data_type.key_type), _get_plain_type(data_type.item_type))
+        return pa.map_(get_child_type(data_type.key_type), get_child_type(data_type.item_type))
     if (
         pa.types.is_list(data_type)
         or pa.types.is_large_list(data_type)
         or pa.types.is_fixed_size_list(data_type)
     ):
-        element_type = _get_plain_type(data_type.value_type)
+        element_type = get_child_type(data_type.value_type)
         return data_type if element_type == data_type.value_type else pa.large_list(element_type)
     if pa.types.is_string_view(data_type):
         return pa.large_string()
