@@ -198,6 +198,7 @@ final class Execution {
       return startStatement(opened, statement, values);
     }
     StringEqualities.Rewrite rewrite = StringEqualities.addConditions(opened, statement, values);
+    DateTruncMacros.createMacros(opened, rewrite.statement(), isUtc);
     return startStatement(opened, rewrite.statement(), rewrite.parameters());
   }
 

@@ -434,6 +434,9 @@ class SqlPushdownTest {
             "größe = 'é'",
             "f < 0",
             "z6 >= '2027-01-01'",
+            "date_trunc('hour', z6) >= '2027-01-01'",
+            "date_trunc('minute', t6) > '2027-01-07'",
+            "date_trunc('month', day) >= '2027-01-01'",
             "z9 IS NOT NULL AND flag = true")) {
       long rowCountBefore = getCounter("sql_input_rows");
       String digest = digestResult(actual, "SELECT region FROM " + TABLE + " WHERE " + predicate);
