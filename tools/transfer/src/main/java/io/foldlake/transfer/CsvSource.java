@@ -28,6 +28,7 @@ final class CsvSource implements TextSource {
   private List<String> columnNames = List.of();
   private int[] fieldIndexes = {};
   private int[] keyFieldIndexes = {};
+  private long headerLineNumber;
   private int fieldCount;
   private boolean isPadded;
   private EscapedFields escapedFields = EscapedFields.NONE;
@@ -44,8 +45,7 @@ final class CsvSource implements TextSource {
     for (char delimiter : DELIMITERS) {
       CsvSource source = new CsvSource(options, delimiter);
       boolean isBetter =
-          source.readHeader(keyNames)
-              && (best == null || source.columnNames.size() > best.columnNames.size());
+          source.readHeader(keyNames) && (best == null || source.hasBetterHeader(best));
       CsvSource discarded = isBetter ? best : source;
       best = isBetter ? source : best;
       if (discarded != null) {
@@ -62,6 +62,13 @@ final class CsvSource implements TextSource {
       best.escapedFields = EscapedFields.ALL;
     }
     return best;
+  }
+
+  /** A later row is data, whatever it contains. In one row, the column count decides. */
+  private boolean hasBetterHeader(CsvSource other) {
+    return headerLineNumber == other.headerLineNumber
+        ? columnNames.size() > other.columnNames.size()
+        : headerLineNumber < other.headerLineNumber;
   }
 
   private boolean readHeader(List<String> keyNames) throws IOException {
@@ -86,6 +93,7 @@ final class CsvSource implements TextSource {
               .toList();
       fieldCount = record.getValueCount();
       if (keyNames.stream().allMatch(name -> ColumnNames.findName(name, columnNames).isPresent())) {
+        headerLineNumber = record.getLineNumber();
         keyFieldIndexes =
             keyNames.stream()
                 .map(name -> ColumnNames.findName(name, columnNames).orElseThrow())

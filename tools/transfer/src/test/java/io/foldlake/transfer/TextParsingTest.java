@@ -157,6 +157,14 @@ class TextParsingTest {
   }
 
   @Test
+  void takesTheFirstHeaderUnderAnyDelimiter() throws IOException {
+    assertThat(readCsvColumn("id,checks\n1,visa\n2,visa;id;ticket\n"))
+        .containsExactly("visa", "visa;id;ticket");
+    assertThat(readCsvColumn("Title\n,\n,\n,\nid\tchecks\n1\tvisa,id,ticket\n"))
+        .containsExactly("visa,id,ticket");
+  }
+
+  @Test
   void dropsSpacesAroundValuesOnlyIfTheHeaderHasThem() throws IOException {
     assertThat(
             readCsvColumn("id, \"full, name\", city\n1, Ann , a\n2, \" B,\nC\", b\n3, , c\n4,D,d"))
