@@ -20,6 +20,7 @@ import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of one job that write the same key. */
@@ -254,18 +255,52 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 5, expectedPrice));
   }
 
-  @Test
-  void discardsStoredRowsOfRemovedStatement() throws Exception {
+  /**
+   * Flink loads the sinks of a JSON plan in the iteration order of a 16-bucket hash map of node
+   * ids. The ids come from a counter of the JVM, which each compilation advances.
+   */
+  private CompiledPlan compileThreeStatements(boolean isReorderedOnLoad) throws Exception {
     tables.executeSql(
         "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
     cluster.commitRows(sourceName, List.of(3, 10), List.of(4, 10));
     cluster.commitRows(otherName, List.of(4, 20));
     tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
     String insert = "INSERT INTO " + targetName + " SELECT * FROM ";
-    CompiledPlan plan =
-        createStatementSet(
-                List.of(insert + "deleted", insert + "kept", insert + "kept WHERE MOD(id, 2) = 0"))
-            .compilePlan();
+    var inserts =
+        List.of(insert + "deleted", insert + "kept", insert + "kept WHERE MOD(id, 2) = 0");
+    for (int attempt = 0; attempt < 16; attempt++) {
+      CompiledPlan plan = createStatementSet(inserts).compilePlan();
+      List<JsonNode> sinkIds = listSinkIds(new ObjectMapper().readTree(plan.asJsonString()));
+      if (isReorderedOnLoad == (sinkIds.get(0).asInt() % 16 > sinkIds.get(2).asInt() % 16)) {
+        return plan;
+      }
+    }
+    throw new AssertionError("No plan has isReorderedOnLoad=" + isReorderedOnLoad);
+  }
+
+  private static List<JsonNode> listSinkIds(JsonNode plan) {
+    return plan.get("nodes")
+        .valueStream()
+        .filter(node -> node.has("dynamicTableSink"))
+        .map(node -> node.get("id"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresCompiledPlanFromItsJson(boolean isReorderedOnLoad) throws Exception {
+    CompiledPlan plan = compileThreeStatements(isReorderedOnLoad);
+    stopAtLatestSnapshots(plan.execute());
+    cluster.client.openTable(otherName).restoreTable(0);
+    stopAtLatestSnapshots(tables.executePlan(PlanReference.fromJsonString(plan.asJsonString())));
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10), List.of(4, 10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardsStoredRowsOfRemovedStatement(boolean isReorderedOnLoad) throws Exception {
+    CompiledPlan plan = compileThreeStatements(isReorderedOnLoad);
     stopAtLatestSnapshots(plan.execute());
     cluster.client.openTable(otherName).restoreTable(0);
     tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "true");
@@ -280,12 +315,7 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     JsonNode root = new ObjectMapper().readTree(plan.asJsonString());
     ArrayNode nodes = (ArrayNode) root.get("nodes");
     ArrayNode edges = (ArrayNode) root.get("edges");
-    List<JsonNode> sinkIds =
-        nodes
-            .valueStream()
-            .filter(node -> node.has("dynamicTableSink"))
-            .map(node -> node.get("id"))
-            .toList();
+    List<JsonNode> sinkIds = listSinkIds(root);
     Set<JsonNode> keptIds = new HashSet<>(List.of(sinkIds.get(0), sinkIds.get(2)));
     for (JsonNode edge : edges.valueStream().toList().reversed()) {
       if (keptIds.contains(edge.get("target"))) {

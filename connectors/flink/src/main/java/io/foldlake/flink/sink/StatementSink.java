@@ -104,6 +104,11 @@ final class StatementSink {
     if (sinks.stream().noneMatch(sink -> sink.canRetract)) {
       return;
     }
+    // Flink adds the sinks of a JSON plan in hash order. Their uids differ only in the node id.
+    sinks.sort(
+        Comparator.comparing(
+            StatementSink::generateWriterUid,
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder())));
     checkSameCluster(sinks.stream().map(sink -> sink.settings.table().connection()).toList());
     List<StatementMergeOperator.Statement> statements = new ArrayList<>();
     for (StatementSink sink : sinks) {
@@ -124,11 +129,19 @@ final class StatementSink {
                 .thenComparing(sink -> sink.needsChainBreak(sink.input.getTransformation())));
     DataStream<RowData> merged =
         StatementMergeOperator.addOperator(
-            input.getExecutionEnvironment(), statements, activeSink.settings, provider);
+            input.getExecutionEnvironment(),
+            statements,
+            activeSink.settings,
+            sinks.get(sinks.size() - 1).provider);
     sinks.remove(activeSink);
     activeSink.writerOperator.setDiscardsRows(false);
     activeSink.replaceInput(merged.getTransformation());
     sinks.forEach(sink -> sink.disableWriter(merged));
+  }
+
+  /** Returns an empty string if the plan has no uids. */
+  private String generateWriterUid() {
+    return provider.generateUid("foldlake-sink").orElse("");
   }
 
   /** A merge would leave a copy of the cluster unwritten, and separate writers can lose a key. */
