@@ -31,6 +31,7 @@ import io.foldlake.server.recovery.CatalogCopier;
 import io.foldlake.server.recovery.FencedObjectStore;
 import io.foldlake.server.recovery.NewClusterGuard;
 import io.foldlake.server.recovery.PlacementHistory;
+import io.foldlake.server.recovery.RevocationImporter;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
@@ -186,6 +187,7 @@ public final class Node implements AutoCloseable {
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));
       if (security != null) {
+        addComponent(new RevocationImporter(context));
         var guard = new NewClusterGuard(context);
         security
             .tokens()

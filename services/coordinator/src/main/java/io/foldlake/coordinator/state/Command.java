@@ -100,13 +100,15 @@ public sealed interface Command {
   /**
    * Ends a series of restoring commands. Only this command raises the catalog's version, so an
    * interrupted restore is repeated. Format versions 2 and 3 have {@code droppedTableIds} and
-   * {@code tokens}, and later ones {@code coverage}.
+   * {@code tokens}, and later ones {@code coverage} and {@code versionFloor}, which exceeds every
+   * lost version if it exceeds the known ones.
    */
   record FinishRestore(
       long catalogVersion,
       @Nullable List<String> droppedTableIds,
       @Nullable List<TokenState> tokens,
-      @Nullable CheckCoverage coverage)
+      @Nullable CheckCoverage coverage,
+      long versionFloor)
       implements Command {}
 
   /**

@@ -263,7 +263,11 @@ public final class CoordinatorState {
 
   /** Skips the versions of the lost entries, which clients and running nodes can still hold. */
   private Outcome finishRestore(Command.FinishRestore command) {
-    version = Math.max(version, command.catalogVersion()) + RESTORE_VERSION_GAP;
+    long knownVersion = Math.max(version, command.catalogVersion());
+    version =
+        command.versionFloor() > knownVersion
+            ? command.versionFloor()
+            : knownVersion + RESTORE_VERSION_GAP;
     outdatedVersion = 0;
     if (command.coverage() == Command.CheckCoverage.PARTIAL) {
       versionGaps.add(new Catalog.VersionGap(command.catalogVersion(), version));

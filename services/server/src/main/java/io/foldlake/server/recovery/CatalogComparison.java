@@ -49,9 +49,6 @@ final class CatalogComparison {
 
   private static final int PART_TABLE_ID_COUNT = 10_000;
 
-  /** Exceeds the number of lost placement maps, which missing nodes can have recorded. */
-  private static final long PLACEMENT_VERSION_GAP = 1_000_000;
-
   private final ServerContext context;
   private final CatalogCheck check;
   private final boolean acceptsLoss;
@@ -119,6 +116,9 @@ final class CatalogComparison {
       }
       recoverTables(catalog);
     }
+    if (acceptsLoss) {
+      reportMissingNodes(catalog);
+    }
     if (isDryRun) {
       return List.copyOf(reports.values());
     }
@@ -127,7 +127,7 @@ final class CatalogComparison {
         restoredTables.put(
             table.tableName(),
             TableRecovery.excludeLostObjects(
-                restoredTables.getOrDefault(table.tableName(), table)));
+                context.scheduler(), restoredTables.getOrDefault(table.tableName(), table)));
       }
     }
     context.coordinator().finishCatalogCheck(check, createCommands(catalog));
@@ -172,8 +172,7 @@ final class CatalogComparison {
   /** Throws unless the survey is enough to tell whether the state is old. */
   private void checkSurvey(boolean hasWaitEnded) {
     ObjectStore.Listing listing = survey.getListing();
-    if (storedNames.stream()
-        .anyMatch(name -> check.catalog().hasSkippedVersion(name.getVersion()))) {
+    if (hasDiverged()) {
       throw createRefusal(
           "the coordinators started from old copies while storage nodes were missing, and have served tables without the"
               + " changes that those nodes hold; accept the loss of these changes with cluster recover --allow-missing-nodes");
@@ -200,6 +199,12 @@ final class CatalogComparison {
           "the object store has no catalog copy of cluster_id=%s, so storage nodes are missing or were emptied"
               .formatted(clusterId));
     }
+  }
+
+  /** Returns whether the state has served tables without changes that the store now shows. */
+  private boolean hasDiverged() {
+    return storedNames.stream()
+        .anyMatch(name -> check.catalog().hasSkippedVersion(name.getVersion()));
   }
 
   /** An old state is restored only from listings that show every acknowledged object. */
@@ -288,6 +293,25 @@ final class CatalogComparison {
     return !storedNames.isEmpty() && storedNames.getLast().kind() == CatalogCopy.Kind.UNVERSIONED;
   }
 
+  private void reportMissingNodes(Catalog catalog) {
+    List<String> missingIds =
+        StorageQuorum.ofPlacement(check.placement(), Set.of())
+            .findMissingNodes(survey.getListing());
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    visitTables(
+        catalog,
+        table -> {
+          if (!reports.containsKey(table.tableName())) {
+            // A report reads only the head, so it needs no listing of the table.
+            addReport(new TableRecovery(context, table, quorum, true, survey.getListing()), table);
+          }
+        });
+    reports.replaceAll(
+        (_, report) -> report.addNote(StorageQuorum.describeMissingNodes(missingIds)));
+  }
+
   /** A damaged head fails its own table's report, and not the check. */
   private void addReport(TableRecovery recovery, TableState state) {
     try {
@@ -318,7 +342,8 @@ final class CatalogComparison {
         table -> {
           try {
             var recovery = new TableRecovery(context, table, quorum, acceptsLoss);
-            TableState state = recovery.computeState();
+            TableState state =
+                hasDiverged() ? recovery.computeServedState() : recovery.computeState();
             addRestoredTable(recovery, state);
             if (newestCopy != null) {
               reports.put(table.tableName(), recovery.createReport(state, newestCopy, List.of()));
@@ -357,9 +382,17 @@ final class CatalogComparison {
           new Command.SetPlacement(
               map.version(),
               new PlacementMap(
-                  map.version() + PLACEMENT_VERSION_GAP, map.replicaCount(), map.generations())));
+                  LostCounters.skipLostValues(context.scheduler(), map.version()),
+                  map.replicaCount(),
+                  map.generations())));
     }
-    commands.add(new Command.FinishRestore(catalog.version(), null, null, coverage));
+    commands.add(
+        new Command.FinishRestore(
+            catalog.version(),
+            null,
+            null,
+            coverage,
+            LostCounters.computeFloor(context.scheduler())));
     return commands;
   }
 

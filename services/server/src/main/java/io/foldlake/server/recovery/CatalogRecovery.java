@@ -10,6 +10,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.ServerContext;
@@ -236,8 +237,9 @@ public final class CatalogRecovery {
 
   /** Issued tokens stay lost, but a root token is valid unless its revocation is recorded. */
   void importRevocations(Catalog catalog) {
+    List<TokenState> knownTokens = context.coordinator().listTokens();
     catalog.tokens().stream()
-        .filter(token -> token.rights().isEmpty())
+        .filter(token -> token.rights().isEmpty() && !knownTokens.contains(token))
         .forEach(context.coordinator()::putToken);
   }
 
@@ -265,7 +267,7 @@ public final class CatalogRecovery {
       return new RecoveredTable(
           cluster,
           copy.tableId(),
-          acceptsLoss ? TableRecovery.excludeLostObjects(state) : state,
+          acceptsLoss ? TableRecovery.excludeLostObjects(context.scheduler(), state) : state,
           false,
           Math.max(cluster.newestCopy().timeMillis(), recovery.getTimestampMillis(state)),
           recovery.createReport(state, cluster.newestCopy(), cluster.missingNodeIds()));

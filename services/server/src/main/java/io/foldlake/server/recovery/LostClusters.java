@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Reads the catalogs of the other clusters that have used the object store and await recovery. */
@@ -44,9 +45,25 @@ final class LostClusters {
     var unread = unreadCauses.firstEntry();
     if (unread != null) {
       throw FoldlakeException.invalidArgument(
-          "no catalog of cluster_id=%s can be read: %s. To start anew without its tables, empty the data directories of all nodes",
-          unread.getKey(), unread.getValue());
+          "no catalog of cluster_id=%s can be read: %s%s",
+          unread.getKey(),
+          unread.getValue(),
+          describeReusedNodes(unread.getKey())
+              .orElse(
+                  ". To start anew without its tables, empty the data directories of all nodes"));
     }
+  }
+
+  /** Returns a further remedy if only nodes that had left the cluster's map know of it. */
+  private Optional<String> describeReusedNodes(String clusterId) {
+    List<String> nodeIds = survey.listFormerMembers(clusterId);
+    return survey
+        .findLatestPlacement(clusterId)
+        .filter(map ->
+            survey.listCopies(clusterId).isEmpty() && nodeIds.stream().noneMatch(map::containsNode))
+        .map(_ ->
+            ". Only nodes that were drained from that cluster know of it. If its tables do not belong here, empty the data directories of nodes=%s; drain them first if this cluster has tables"
+                .formatted(nodeIds));
   }
 
   /** Returns the damaged copies that {@link #readClusters} has left out. */
@@ -87,8 +104,9 @@ final class LostClusters {
       List<String> missingNodeIds = quorum.findMissingNodes(survey.getListing());
       if (!missingNodeIds.isEmpty() && !allowsMissingNodes) {
         throw FoldlakeException.invalidArgument(
-            "%s; start them with their disks, or accept that loss with --allow-missing-nodes",
-            StorageQuorum.describeMissingNodes(missingNodeIds));
+            "%s; start them with their disks, or accept that loss with --allow-missing-nodes%s",
+            StorageQuorum.describeMissingNodes(missingNodeIds),
+            describeReusedNodes(clusterId).orElse(""));
       }
       if (merged != null) {
         clusters.add(

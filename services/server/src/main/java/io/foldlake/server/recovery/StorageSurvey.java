@@ -100,6 +100,16 @@ final class StorageSurvey {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** Returns the nodes that have recorded a placement map of that cluster. */
+  List<String> listFormerMembers(String clusterId) {
+    return reports.entrySet().stream()
+        .filter(report ->
+            report.getValue().placements().stream()
+                .anyMatch(entry -> entry.clusterId().equals(clusterId)))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   Optional<PlacementMap> findLatestPlacement(String clusterId) {
     return reports.values().stream()
         .flatMap(report -> report.placements().stream())

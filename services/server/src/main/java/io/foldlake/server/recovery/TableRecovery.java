@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TableState.ConsumerPosition;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerContext;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
@@ -42,9 +43,6 @@ import org.slf4j.LoggerFactory;
  * of the highest term can have been published, and every id but the highest certainly was.
  */
 final class TableRecovery {
-  /** Exceeds the number of lost epochs. */
-  private static final long EPOCH_GAP = 1_000_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(TableRecovery.class);
 
   private record Candidate(String manifestName, WriteAttempt attempt) {}
@@ -115,13 +113,13 @@ final class TableRecovery {
    * Returns a state for which no lost or damaged object counts as a sign of a later one, when it is
    * listed again: its term and its epoch are beyond theirs.
    */
-  static TableState excludeLostObjects(TableState state) {
+  static TableState excludeLostObjects(Scheduler scheduler, TableState state) {
     return state
         .startTerm(
-            state.term() + TableState.RECOVERY_TERM_GAP,
+            LostCounters.skipLostValues(scheduler, state.term()),
             state.headSnapshotId(),
             state.headManifest())
-        .startEpoch(state.collectionEpoch() + EPOCH_GAP);
+        .startEpoch(LostCounters.skipLostValues(scheduler, state.collectionEpoch()));
   }
 
   /** Returns the cluster time of the head. */
@@ -307,6 +305,25 @@ final class TableRecovery {
       }
       throw e;
     }
+  }
+
+  /**
+   * As {@link #computeState}, but keeps the copy's head if the latest one does not descend from it.
+   */
+  TableState computeServedState() {
+    TableState latest = computeState();
+    String servedName = copy.headManifest();
+    if (servedName == null
+        || copy.unconfirmedReason() != null
+        || latest.headSnapshotId() <= copy.headSnapshotId()
+        || new TableRecovery(context, latest, quorum, acceptsLoss).isInCopiedHistory(servedName)) {
+      return latest;
+    }
+    notes.clear();
+    notes.add(
+        "the commits of another history, up to its snapshot_id=%d, are left out"
+            .formatted(latest.headSnapshotId()));
+    return copy;
   }
 
   /** Throws DATA_UNAVAILABLE rather than return an outdated head, unless that loss is accepted. */

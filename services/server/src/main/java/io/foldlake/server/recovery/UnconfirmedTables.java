@@ -69,7 +69,9 @@ final class UnconfirmedTables {
       report = RecoveryReport.createFailure(table.tableName(), e, nowMillis);
     }
     if (acceptsLoss && !isDryRun) {
-      context.coordinator().confirmTable(TableRecovery.excludeLostObjects(state));
+      context
+          .coordinator()
+          .confirmTable(TableRecovery.excludeLostObjects(context.scheduler(), state));
     }
     return report;
   }

@@ -46,6 +46,7 @@ final class SimulatedNode {
   private StorageNode storage;
   private TableServer server;
   private ObjectStore store;
+  private ServerContext context;
   private boolean isDestroyed;
   private Duration clockOffset = Duration.ZERO;
 
@@ -162,6 +163,10 @@ final class SimulatedNode {
     return isServing() ? server.getCounters().getOrDefault(name, 0L) : 0;
   }
 
+  ServerContext getContext() {
+    return context;
+  }
+
   ObjectStore getStore() {
     return store;
   }
@@ -221,7 +226,7 @@ final class SimulatedNode {
             started, transport, membership, SpannedDisk.spanRoots(roots), new ChangelogProjector());
     storage.start();
     store = new ReplicatedObjectStore(started, transport, membership, storage);
-    var context = new ServerContext(started, transport, membership, coordinator, store);
+    context = new ServerContext(started, transport, membership, coordinator, store);
     coordinator.setCatalogWriter(new CatalogCopier(context)::storeCopy);
     var _ = new CatalogChecker(context);
     server =

@@ -1,0 +1,157 @@
+package io.foldlake.faulttests.simulation;
+
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.copyCoordinatorState;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.createTable;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.readCoordinator;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.recoverTables;
+import static io.foldlake.faulttests.simulation.RecoveryScenarioTest.scanTable;
+import static io.foldlake.faulttests.simulation.Scenario.put;
+import static io.foldlake.faulttests.simulation.Scenario.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.coordinator.Coordinator;
+import io.foldlake.coordinator.TableState;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.recovery.RecoveryReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Coordinators from old copies continue without the nodes that hold later changes. */
+class AbandonedHistoryScenarioTest {
+  private static final String SHARED = "shared";
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void laterHistoryOutranksTheAbandonedOne(boolean acceptsFirstLoss, boolean acceptsSecondLoss) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, SHARED);
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          List<SimulatedDisk> oldDisks =
+              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          createTable(scenario, "lost");
+          if (acceptsFirstLoss) {
+            stopLastNodes(scenario);
+          }
+          scenario.cluster.revertCoordinators(oldState);
+          awaitLastNodes(scenario, acceptsFirstLoss);
+          for (int key = 100; key < 300; key++) {
+            commitKey(scenario, key);
+          }
+          scenario.sleepSeconds(12);
+
+          stopLastNodes(scenario);
+          scenario.cluster.revertCoordinators(oldState);
+          nodes.get(0).replaceDisk(oldDisks.get(0));
+          nodes.get(1).replaceDisk(oldDisks.get(1));
+          awaitLastNodes(scenario, acceptsSecondLoss);
+          if (!acceptsSecondLoss) {
+            scenario.sleepSeconds(30);
+            assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+                .contains("have served tables without the changes");
+            recoverTables(scenario, true);
+          }
+          createTable(scenario, "new");
+          commitKey(scenario, 2);
+          Map<Long, String> expectedRows = scanTable(scenario, SHARED);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+
+          assertThat(readCoordinator(scenario, Coordinator::listTables))
+              .extracting(TableState::tableName)
+              .containsExactlyInAnyOrder(SimulatedTable.NAME, SHARED, "new");
+          assertThat(scanTable(scenario, SHARED)).isEqualTo(expectedRows);
+        });
+  }
+
+  @Test
+  void acceptedLossKeepsTheServedBranchOfATable() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, SHARED);
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          List<SimulatedDisk> oldDisks =
+              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          // The restore raises the terms of the history that is then abandoned.
+          createTable(scenario, "lost");
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+          for (int key = 100; key < 110; key++) {
+            commitKey(scenario, key);
+          }
+          scenario.commitRows(put(1, "undiverged"));
+          scenario.sleepSeconds(12);
+          stopLastNodes(scenario);
+          scenario.cluster.revertCoordinators(oldState);
+          nodes.get(0).replaceDisk(oldDisks.get(0));
+          nodes.get(1).replaceDisk(oldDisks.get(1));
+          scenario.sleepSeconds(40);
+          commitKey(scenario, 2);
+          scenario.sleepSeconds(40);
+
+          List<RecoveryReport> reports = recoverTables(scenario, true);
+
+          assertThat(scanTable(scenario, SHARED)).containsOnlyKeys(1L, 2L);
+          assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
+          assertThat(reports)
+              .flatExtracting(RecoveryReport::notes)
+              .anyMatch(note -> note.contains("another history"));
+        });
+  }
+
+  @Test
+  void acceptedLossNamesTheMissingNodes() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          scenario.commitRows(put(0, "first"));
+          stopLastNodes(scenario);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+
+          List<RecoveryReport> reports =
+              scenario.cluster.callGateway(
+                  scenario.cluster.getNodes().getFirst(),
+                  service -> service.recoverTables(false, true));
+
+          assertThat(reports)
+              .flatExtracting(RecoveryReport::notes)
+              .anyMatch(note -> note.contains("[n2, n3]"));
+          scenario.sleepSeconds(55);
+        });
+  }
+
+  private static void stopLastNodes(Scenario scenario) {
+    scenario.cluster.getNodes().stream()
+        .skip(2)
+        .forEach(node -> node.crashNode(true, Duration.ofSeconds(60)));
+  }
+
+  private static void awaitLastNodes(Scenario scenario, boolean acceptsLoss) {
+    scenario.sleepSeconds(10);
+    if (acceptsLoss) {
+      scenario.cluster.callGateway(
+          scenario.cluster.getNodes().getFirst(), service -> service.recoverTables(false, true));
+    }
+    scenario.sleepSeconds(55);
+  }
+
+  private static void commitKey(Scenario scenario, int key) {
+    scenario.cluster.callGateway(
+        scenario.cluster.getNodes().getFirst(),
+        service ->
+            Futures.join(
+                Scenario.TABLE.submitCommit(
+                    service.openTable(SHARED, null), null, 0, List.of(put(key, "value")))));
+  }
+}
