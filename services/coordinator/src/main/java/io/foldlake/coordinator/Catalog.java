@@ -11,7 +11,7 @@ import java.util.NavigableMap;
  * @param version the state version of its last change. Nodes and placement do not count, so of two
  *     catalogs of one cluster, that with the higher version is the later
  * @param pins those of clients and Iceberg loads, by table id
- * @param versionGaps the versions that were skipped when a check ended without some storage nodes
+ * @param versionGaps the versions that were skipped by checks that took the state for current
  */
 public record Catalog(
     long version,

@@ -91,7 +91,7 @@ public sealed interface Command {
   /** How much of the object store a catalog check has covered. */
   enum CheckCoverage {
     COMPLETE,
-    /** Storage nodes were missing, and can still show that the state is old. */
+    /** A storage node that was not asked can still show that the state is old. */
     PARTIAL,
     /** An operator has accepted the loss of whatever was not covered. */
     LOSS_ACCEPTED

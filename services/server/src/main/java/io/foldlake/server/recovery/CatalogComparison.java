@@ -109,7 +109,8 @@ final class CatalogComparison {
     boolean resumesTable =
         acceptsLoss
             && catalog.tables().stream().anyMatch(table -> table.unconfirmedReason() != null);
-    if (!laterNames.isEmpty() || resumesTable || !publishLastManifests()) {
+    boolean needsRecovery = !laterNames.isEmpty() || resumesTable || !publishLastManifests();
+    if (needsRecovery) {
       requireAllHolders();
       if (!laterNames.isEmpty()) {
         catalog = CatalogCopy.mergeCopies(context.store(), catalog, laterNames).catalog();
@@ -130,7 +131,7 @@ final class CatalogComparison {
                 context.scheduler(), restoredTables.getOrDefault(table.tableName(), table)));
       }
     }
-    context.coordinator().finishCatalogCheck(check, createCommands(catalog));
+    context.coordinator().finishCatalogCheck(check, createCommands(catalog, needsRecovery));
     if (!restoredTables.isEmpty() || !laterNames.isEmpty()) {
       LOG.warn(
           "The coordinators were behind the object store: restored tables={} and catalogVersion={} over {}",
@@ -369,14 +370,19 @@ final class CatalogComparison {
         index -> visitor.accept(catalog.tables().get(index)));
   }
 
-  private List<Command> createCommands(Catalog catalog) {
+  private List<Command> createCommands(Catalog catalog, boolean isRecovered) {
     boolean hasChanges =
         !restoredTables.isEmpty() || catalog.version() != check.catalog().version();
-    if (!hasChanges && coverage == CheckCoverage.COMPLETE && check.outdatedVersion() == 0) {
+    PlacementMap map = check.placement();
+    // Even a complete survey can lack a storage node, which can refute that the state is current.
+    CheckCoverage recordedCoverage =
+        coverage == CheckCoverage.COMPLETE && !isRecovered && map.version() > 0
+            ? CheckCoverage.PARTIAL
+            : coverage;
+    if (!hasChanges && recordedCoverage == CheckCoverage.COMPLETE && check.outdatedVersion() == 0) {
       return List.of();
     }
     List<Command> commands = hasChanges ? createRestoreCommands(catalog) : new ArrayList<>();
-    PlacementMap map = check.placement();
     if (coverage != CheckCoverage.COMPLETE && map.version() > 0) {
       commands.add(
           new Command.SetPlacement(
@@ -391,7 +397,7 @@ final class CatalogComparison {
             catalog.version(),
             null,
             null,
-            coverage,
+            recordedCoverage,
             LostCounters.computeFloor(context.scheduler())));
     return commands;
   }

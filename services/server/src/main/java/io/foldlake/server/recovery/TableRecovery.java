@@ -384,8 +384,11 @@ final class TableRecovery {
         copy.definition(),
         copy.createdAtMillis(),
         null,
-        candidates.stream().mapToLong(each -> each.attempt().term()).reduce(copy.term(), Math::max)
-            + TableState.RECOVERY_TERM_GAP,
+        LostCounters.skipLostValues(
+            context.scheduler(),
+            candidates.stream()
+                .mapToLong(each -> each.attempt().term())
+                .reduce(copy.term(), Math::max)),
         headId,
         head.getManifestName(),
         snapshotFloor,

@@ -14,11 +14,13 @@ import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
 import io.foldlake.server.recovery.RecoveryReport;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators from old copies continue without the nodes that hold later changes. */
 class AbandonedHistoryScenarioTest {
@@ -106,6 +108,50 @@ class AbandonedHistoryScenarioTest {
           assertThat(reports)
               .flatExtracting(RecoveryReport::notes)
               .anyMatch(note -> note.contains("another history"));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateNodeWithItsCurrentDiskUndoesNoLaterWrite(boolean areCoordinatorsOlder) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, SHARED);
+          SimulatedNode lateNode = scenario.cluster.getNodes().getLast();
+          // Without n0, the late node holds every object.
+          scenario.callCoordinator((coordinator, _) -> coordinator.setNodeDraining("n0", true));
+          scenario.sleepSeconds(30);
+          byte[] oldState = copyCoordinatorState(scenario);
+          if (areCoordinatorsOlder) {
+            createTable(scenario, "restored");
+          }
+          Map<SimulatedNode, SimulatedDisk> oldDisks = new LinkedHashMap<>();
+          scenario.cluster.getNodes().stream()
+              .limit(3)
+              .forEach(node -> oldDisks.put(node, node.getDisk().copyDisk()));
+          createTable(scenario, "lost");
+          scenario.cluster.revertCoordinators(oldState);
+          scenario.sleepSeconds(10);
+          for (int key = 100; key < 200; key++) {
+            commitKey(scenario, key);
+          }
+          scenario.sleepSeconds(12);
+          lateNode.crashNode(true, Duration.ofSeconds(20));
+          scenario.cluster.revertCoordinators(oldState);
+          oldDisks.forEach(SimulatedNode::replaceDisk);
+          scenario.sleepSeconds(10);
+          commitKey(scenario, 2);
+          scenario.sleepSeconds(12);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+
+          if (!areCoordinatorsOlder) {
+            RecoverySequenceScenarioTest.assertRefusal(
+                scenario, "have served tables without the changes");
+            recoverTables(scenario, true);
+          }
+          assertThat(scanTable(scenario, SHARED)).containsOnlyKeys(1L, 2L);
         });
   }
 
