@@ -54,6 +54,7 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   private static final long serialVersionUID = 1;
 
   private final SinkSettings settings;
+  private final boolean hasUid;
 
   /** Set during planning if another statement's writer commits the rows of this one. */
   private boolean discardsRows;
@@ -79,8 +80,9 @@ final class SinkOperator extends AbstractStreamOperator<Void>
   /** Whether the task can end with the next completed checkpoint. */
   private transient boolean isEnding;
 
-  SinkOperator(SinkSettings settings) {
+  SinkOperator(SinkSettings settings, boolean hasUid) {
     this.settings = settings;
+    this.hasUid = hasUid;
   }
 
   void setDiscardsRows(boolean discardsRows) {
@@ -133,6 +135,10 @@ final class SinkOperator extends AbstractStreamOperator<Void>
     SinkRecovery recovery =
         new SinkRecovery(table, client.getAllocator(), settings.isReplayAllowed());
     if (entries.isEmpty()) {
+      if (isCheckpointing && !hasUid) {
+        WriterStateCheck.checkNoUnclaimedState(
+            getContainingTask().getEnvironment(), getOperatorConfig().getOperatorName());
+      }
       if (settings.needsRestoredState()) {
         throw new UnrecoverableException(
             ("table=%s has rows, and Flink's ChangelogNormalize would drop the upsert stream's"

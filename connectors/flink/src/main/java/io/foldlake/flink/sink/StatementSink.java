@@ -60,7 +60,7 @@ final class StatementSink {
     this.input = input;
     this.settings = settings;
     this.canRetract = canRetract;
-    writerOperator = new SinkOperator(settings);
+    writerOperator = new SinkOperator(settings, !generateWriterUid().isEmpty());
     replaceableInput = new UnionTransformation<>(List.of(input.getTransformation()));
   }
 
