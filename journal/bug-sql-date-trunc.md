@@ -31,6 +31,9 @@ A call that is spelled with DuckDB's catalog, as `system.main.date_trunc`, bypas
 - The rule has no setting. Disabling `expression_rewriter` gives the right rows, but that optimizer also folds the constants that `FilterTranslator` needs.
 - `greatest(operand, operand)` does not stop the rule.
 
+Two cases remain, with expected-failure tests. Removing `system.main.` from a call would change the column names that are derived from its text, also in subqueries.
+Omitting the macros for `date_trunc(*COLUMNS(...))` would replace a refusal with wrong rows. Neither was implemented.
+
 ## Cost
 
 Where the rule is stopped, that comparison skips no files or rows. Other filters still do. Beside a macro, `date_trunc(*COLUMNS(...))`,

@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares queries that call {@code date_trunc} with plain DuckDB without its optimizer. */
 @Timeout(300)
@@ -160,6 +162,26 @@ class DateTruncMacrosTest {
                 new QueryParameter("VARCHAR", "minute"),
                 new QueryParameter("TIMESTAMP", "2026-01-02 00:30:00")))
         .containsExactly("1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A call with DuckDB's catalog bypasses the macro",
+      withExceptions = AssertionError.class)
+  void comparesCatalogQualifiedDateTrunc() {
+    compareQueries(
+        "UTC",
+        List.of(
+            SOURCE + "SELECT id FROM t WHERE system.main.date_trunc('hour', due) = '2026-01-02'"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The macro refuses unpacked columns",
+      withExceptions = AssertionError.class)
+  void unpacksColumnsIntoDateTrunc() {
+    compareQueries(
+        "UTC", List.of(SOURCE + "SELECT date_trunc(*COLUMNS('part|due')) AS start FROM t"));
   }
 
   private void compareQueries(String zone, List<String> queries) {
