@@ -69,9 +69,7 @@ final class ColumnSurvey {
     boolean isPlainInteger = isShort && NumberText.isPlainNumber(text, false);
     String number = isPlainInteger ? text : applyMarks(text, isShort);
     // A leading zero or plus marks a code, such as a postal code or a telephone number.
-    if (number == null
-        || text.startsWith("+")
-        || (text.length() > 1 && text.charAt(0) == '0' && Character.isDigit(text.charAt(1)))) {
+    if (number == null || text.startsWith("+") || hasLeadingZero(number)) {
       canBeInteger = false;
       canBeDouble = false;
       canBeDecimal = false;
@@ -87,6 +85,13 @@ final class ColumnSurvey {
       canBeDouble = canBeDouble && FloatText.isShortestText(number);
       addFraction(number);
     }
+  }
+
+  private static boolean hasLeadingZero(String number) {
+    int start = number.startsWith("-") ? 1 : 0;
+    return number.length() > start + 1
+        && number.charAt(start) == '0'
+        && Character.isDigit(number.charAt(start + 1));
   }
 
   /** Excludes the marks that do not fit, and returns a reading, with a fraction if one has it. */
