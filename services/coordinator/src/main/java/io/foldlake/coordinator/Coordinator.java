@@ -6,6 +6,7 @@ import io.foldlake.runtime.ClockSteps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,12 +148,13 @@ public interface Coordinator {
 
   /**
    * Raises the floor in a term of its own, which fences any snapshot in flight, and leaves the
-   * table to the next worker. It has no effect if another term begins first.
+   * table to the next worker. It has no effect if another term begins first. It reads the floor
+   * from {@code clock} in that term, after the last head update.
    */
-  default void raiseTimestampFloorInNewTerm(String tableId, String nodeId, long timestampFloor) {
+  default void raiseTimestampFloorInNewTerm(String tableId, String nodeId, LongSupplier clock) {
     raiseTerm(tableId, getTable(tableId).term(), nodeId)
         .ifPresent(state -> {
-          var _ = raiseTimestampFloor(tableId, state.term(), timestampFloor);
+          var _ = raiseTimestampFloor(tableId, state.term(), clock.getAsLong());
           suspendTable(tableId, state.term(), 0);
         });
   }

@@ -3,6 +3,7 @@ package io.foldlake.server;
 import io.foldlake.table.TableEngine;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.retention.PublicationTimes;
 import java.util.function.Supplier;
 
 /**
@@ -18,7 +19,8 @@ public record LocalTable(
     TableDefinition initialDefinition,
     SnapshotLog snapshotLog,
     TableEngine engine,
-    BucketStateCache bucketStates) {
+    BucketStateCache bucketStates,
+    PublicationTimes publicationTimes) {
   /** Returns the name that this node has last heard of. */
   public String tableName() {
     return nameLookup.get();

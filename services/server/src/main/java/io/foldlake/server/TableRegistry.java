@@ -12,6 +12,7 @@ import io.foldlake.table.files.SizeLimits;
 import io.foldlake.table.manifest.MetadataCache;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.retention.PublicationTimes;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -73,7 +74,8 @@ public final class TableRegistry {
                 definition,
                 log,
                 engine,
-                new BucketStateCache(log, metadata)));
+                new BucketStateCache(log, metadata),
+                new PublicationTimes()));
   }
 
   private static boolean isCurrent(LocalTable table, long term) {

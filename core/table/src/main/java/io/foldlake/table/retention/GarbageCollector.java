@@ -92,20 +92,23 @@ public final class GarbageCollector {
    * Keeps each snapshot for its retention after it stopped being the latest. No target is below its
    * floor.
    */
-  public FloorTargets computeFloorTargets(Retention retention, long nowMillis) {
+  public FloorTargets computeFloorTargets(
+      Retention retention, PublicationTimes times, long nowMillis) {
     TableOptions options = retention.head().getDefinition().options();
     long snapshotFloor =
         Math.max(
             retention.snapshotFloor(),
-            findLatestSnapshotAt(retention, nowMillis - options.snapshotRetentionMillis()));
+            findPublishedSnapshotId(
+                retention, times, nowMillis - options.snapshotRetentionMillis()));
     long changelogFloor =
         Math.min(
             snapshotFloor,
-            findLatestSnapshotAt(retention, nowMillis - options.changelogRetentionMillis()));
+            findPublishedSnapshotId(
+                retention, times, nowMillis - options.changelogRetentionMillis()));
     return new FloorTargets(
         snapshotFloor,
         changelogFloor,
-        findLatestSnapshotAt(retention, nowMillis - options.consumerMaxLagMillis()));
+        findPublishedSnapshotId(retention, times, nowMillis - options.consumerMaxLagMillis()));
   }
 
   /**
@@ -115,14 +118,15 @@ public final class GarbageCollector {
    *
    * @param isChangelogHeld whether a consumer is at the changelog floor
    */
-  public long computeExpiryMillis(Retention retention, boolean isChangelogHeld, long nowMillis) {
+  public long computeExpiryMillis(
+      Retention retention, PublicationTimes times, boolean isChangelogHeld, long nowMillis) {
     Snapshot head = retention.head();
     TableOptions options = head.getDefinition().options();
     long expiryMillis = Long.MAX_VALUE;
     if (retention.snapshotFloor() < head.getSnapshotId()) {
       expiryMillis =
           computeExpiryMillis(
-              head, retention.snapshotFloor(), options.snapshotRetentionMillis(), nowMillis);
+              head, times, retention.snapshotFloor(), options.snapshotRetentionMillis(), nowMillis);
     }
     if (retention.changelogFloor() < retention.snapshotFloor()) {
       long retentionMillis =
@@ -132,21 +136,37 @@ public final class GarbageCollector {
       expiryMillis =
           Math.min(
               expiryMillis,
-              computeExpiryMillis(head, retention.changelogFloor(), retentionMillis, nowMillis));
+              computeExpiryMillis(
+                  head, times, retention.changelogFloor(), retentionMillis, nowMillis));
     }
     return expiryMillis;
   }
 
   private long computeExpiryMillis(
-      Snapshot head, long floor, long retentionMillis, long nowMillis) {
-    return Math.max(nowMillis, snapshotLog.getTimestampMillis(head, floor + 1) + retentionMillis)
-        + retentionMillis / 8;
+      Snapshot head, PublicationTimes times, long floor, long retentionMillis, long nowMillis) {
+    long successorId = floor + 1;
+    long nextTimestampMillis =
+        successorId < head.getSnapshotId()
+            ? snapshotLog.getTimestampMillis(head, successorId + 1)
+            : nowMillis;
+    long publicationMillis =
+        Math.max(
+            snapshotLog.getTimestampMillis(head, successorId),
+            Math.min(times.getBoundMillis(successorId), nextTimestampMillis));
+    return Math.max(nowMillis, publicationMillis + retentionMillis) + retentionMillis / 8;
   }
 
-  private long findLatestSnapshotAt(Retention retention, long timestampMillis) {
-    return snapshotLog
-        .findSnapshotAt(retention.head(), retention.changelogFloor(), timestampMillis)
-        .orElse(retention.changelogFloor());
+  /**
+   * Returns the latest snapshot that was certainly published by {@code timeMillis}, or the
+   * changelog floor. A snapshot's timestamp proves that only for its parent.
+   */
+  private long findPublishedSnapshotId(
+      Retention retention, PublicationTimes times, long timeMillis) {
+    long floor = retention.changelogFloor();
+    long snapshotId = snapshotLog.findSnapshotAt(retention.head(), floor, timeMillis).orElse(floor);
+    return times.getBoundMillis(snapshotId) <= timeMillis
+        ? snapshotId
+        : Math.max(floor, snapshotId - 1);
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.foldlake.table.metadata.SnapshotDelta;
 import io.foldlake.table.retention.GarbageCollector.FloorTargets;
+import io.foldlake.table.retention.PublicationTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +152,9 @@ class RetentionTest {
             Map.of(
                 "snapshot_retention", "1s", "changelog_retention", "2s", "consumer_max_lag", "3s"));
     long startMillis = TableModel.CREATED_AT_MILLIS;
+    var times = new PublicationTimes();
     for (long offsetMillis : List.of(1000, 60_000)) {
+      times.recordPublication(model.head.getSnapshotId() + 1, startMillis + offsetMillis);
       model.head =
           model
               .log
@@ -179,7 +182,7 @@ class RetentionTest {
     expectedTargets.forEach((offsetMillis, expected) ->
         assertThat(
                 model.collector.computeFloorTargets(
-                    model.getRetention(), startMillis + offsetMillis))
+                    model.getRetention(), times, startMillis + offsetMillis))
             .isEqualTo(expected));
   }
 }

@@ -318,7 +318,7 @@ final class ClusterTable implements TableHandle {
       context
           .coordinator()
           .raiseTimestampFloorInNewTerm(
-              getTableId(), context.getLocalNodeId(), getClusterTimeMillis());
+              getTableId(), context.getLocalNodeId(), this::getClusterTimeMillis);
       context.tryCopyCatalog(getTableId());
     } else {
       runMaintenance(CommitterProtocol.MaintenanceTask.RAISE_TIMESTAMP_FLOOR);

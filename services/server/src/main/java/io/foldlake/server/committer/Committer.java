@@ -168,7 +168,9 @@ final class Committer {
             state,
             this::getMaxOrphanFloor,
             () -> getLargeCommitValue(LargeCommit::getBaseSnapshotId),
-            this::observeState);
+            this::observeState,
+            timestamps::raiseFloorUnlessPublishing);
+    maintenance.recordHead(state, head);
   }
 
   long getTerm() {
@@ -724,6 +726,7 @@ final class Committer {
     if (manifestName.equals(state.headManifest())) {
       isOrphanFloorHeld = false;
       areOwnersChosen = true;
+      maintenance.recordHead(state, snapshot);
       publishedHead = describeHead(snapshot);
       for (int index = 0; index < commits.size(); index++) {
         commits

@@ -43,7 +43,14 @@ final class IdleTableAuditor {
     if (maintenance == null || maintenance.getTerm() != state.term()) {
       maintenance =
           new TableMaintenance(
-              context, registry.getTable(state), settings, state, () -> 0, () -> 0, _ -> {});
+              context,
+              registry.getTable(state),
+              settings,
+              state,
+              () -> 0,
+              () -> 0,
+              _ -> {},
+              () -> {});
     }
     TableAudit result = maintenance.auditTable(true);
     if (result.ageNanos() == null) {

@@ -9,8 +9,10 @@ import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.api.TableAudit;
+import io.foldlake.table.metadata.Snapshot;
 import io.foldlake.table.metadata.TableOptions;
 import io.foldlake.table.retention.GarbageCollector;
+import io.foldlake.table.retention.PublicationTimes;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -53,6 +55,8 @@ final class TableMaintenance implements AutoCloseable {
   private final LongSupplier minimumRunningEpoch;
   private final LongSupplier minimumRunningSnapshotId;
   private final Consumer<TableState> stateListener;
+  private final PublicationTimes publicationTimes;
+  private final Runnable timestampFloorWriter;
   private final GarbageCollector collector;
   private final ObjectAudit audit;
   private final ReentrantLock lock = new ReentrantLock();
@@ -68,6 +72,9 @@ final class TableMaintenance implements AutoCloseable {
 
   private long nextExpiryMillis;
 
+  /** The head at the last expiry, or at the start of the term. */
+  private long previousHeadId;
+
   TableMaintenance(
       ServerContext context,
       LocalTable table,
@@ -75,13 +82,17 @@ final class TableMaintenance implements AutoCloseable {
       TableState state,
       LongSupplier minimumRunningEpoch,
       LongSupplier minimumRunningSnapshotId,
-      Consumer<TableState> stateListener) {
+      Consumer<TableState> stateListener,
+      Runnable timestampFloorWriter) {
     this.context = context;
     this.table = table;
     this.minimumRunningEpoch = minimumRunningEpoch;
     this.minimumRunningSnapshotId = minimumRunningSnapshotId;
     this.stateListener = stateListener;
+    publicationTimes = table.publicationTimes();
+    this.timestampFloorWriter = timestampFloorWriter;
     term = state.term();
+    previousHeadId = state.headSnapshotId();
     collector = new GarbageCollector(table.tableId(), table.snapshotLog(), context.store());
     audit =
         new ObjectAudit(
@@ -143,23 +154,26 @@ final class TableMaintenance implements AutoCloseable {
     try {
       if (!isOrphanCollectionDue()) {
         runExclusively(this::expireSnapshots);
-        return Math.min(retryMillis, computeNextPassMillis());
+        return Math.min(retryMillis, prepareNextPass());
       }
       expireAndCollect();
-      return computeNextPassMillis();
+      return prepareNextPass();
     } catch (FoldlakeException | RpcException e) {
       LOG.info("the maintenance of table={} will run again: {}", table.tableName(), e.getMessage());
       return retryMillis;
     }
   }
 
-  private long computeNextPassMillis() {
+  /** Returns the cluster time of the next pass, which another node may run. */
+  private long prepareNextPass() {
     TableState state = context.coordinator().getTable(table.tableId());
     GarbageCollector.Retention retention = loadRetention(state);
+    persistPublicationTime(state, retention.head());
     long nowMillis = context.membership().getClusterTimeMillis();
     long expiryMillis =
         collector.computeExpiryMillis(
             retention,
+            publicationTimes,
             state.consumers().values().stream()
                 .anyMatch(consumer -> consumer.snapshotId() == state.changelogFloor()),
             nowMillis);
@@ -218,7 +232,8 @@ final class TableMaintenance implements AutoCloseable {
       GarbageCollector.Retention retention, GarbageCollector.Sizes sizes) {
     long targetFloor =
         collector
-            .computeFloorTargets(retention, context.membership().getClusterTimeMillis())
+            .computeFloorTargets(
+                retention, publicationTimes, context.membership().getClusterTimeMillis())
             .changelogFloor();
     String holdingConsumer =
         targetFloor <= retention.changelogFloor()
@@ -262,14 +277,17 @@ final class TableMaintenance implements AutoCloseable {
   }
 
   private void expireSnapshots() {
-    GarbageCollector.Retention retention =
-        loadRetention(context.coordinator().getTable(table.tableId()));
+    TableState state = context.coordinator().getTable(table.tableId());
+    GarbageCollector.Retention retention = loadRetention(state);
+    Snapshot head = retention.head();
+    recordHead(state, head);
     long nowMillis = context.membership().getClusterTimeMillis();
     nextExpiryMillis =
         Math.min(
-            collector.computeExpiryMillis(retention, false, nowMillis),
+            collector.computeExpiryMillis(retention, publicationTimes, false, nowMillis),
             nowMillis + orphanInterval.toMillis());
-    GarbageCollector.FloorTargets targets = collector.computeFloorTargets(retention, nowMillis);
+    GarbageCollector.FloorTargets targets =
+        collector.computeFloorTargets(retention, publicationTimes, nowMillis);
     long maxFloor = Math.max(retention.snapshotFloor(), minimumRunningSnapshotId.getAsLong());
     long snapshotFloor = Math.min(targets.snapshotFloor(), maxFloor);
     long changelogFloor = Math.min(targets.changelogFloor(), maxFloor);
@@ -286,6 +304,32 @@ final class TableMaintenance implements AutoCloseable {
                       targets.minimumConsumerSnapshotId()));
     }
     deleteExpiredObjects(retention);
+    if (head.getSnapshotId() == previousHeadId) {
+      persistPublicationTime(state, head);
+    }
+    previousHeadId = head.getSnapshotId();
+  }
+
+  /** Records that {@code head}, the head of {@code state}, has been published. Does not block. */
+  void recordHead(TableState state, Snapshot head) {
+    long nowMillis = context.membership().getClusterTimeMillis();
+    publicationTimes.removeEntriesBefore(state.changelogFloor());
+    publicationTimes.recordPublication(
+        head.getSnapshotId(),
+        state.timestampFloor() > head.getTimestampMillis()
+            ? Math.min(state.timestampFloor(), nowMillis)
+            : nowMillis);
+  }
+
+  /**
+   * Raises the timestamp floor past {@code head}, so that a committer on another node does not
+   * start the retention of its parent again.
+   */
+  private void persistPublicationTime(TableState state, Snapshot head) {
+    if (state.changelogFloor() < head.getSnapshotId()
+        && state.timestampFloor() <= head.getTimestampMillis()) {
+      timestampFloorWriter.run();
+    }
   }
 
   private void deleteExpiredObjects(GarbageCollector.Retention retention) {

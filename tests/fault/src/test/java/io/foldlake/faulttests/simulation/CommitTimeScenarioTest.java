@@ -78,7 +78,7 @@ class CommitTimeScenarioTest {
           scenario.sleepSeconds(1);
           long floorMillis = scenario.queryTable(TableHandle::getClusterTimeMillis);
           scenario.callCoordinator((coordinator, tableId) ->
-              coordinator.raiseTimestampFloorInNewTerm(tableId, "gateway", floorMillis));
+              coordinator.raiseTimestampFloorInNewTerm(tableId, "gateway", () -> floorMillis));
           assertThat(findPosition(scenario, gateway, timeMillis)).isZero();
           update.release().complete(null);
           commit.join();
