@@ -9,7 +9,8 @@ the status was clean, and the next plain restart dropped the tables and rows wri
 | Only a check without enough nodes recorded the versions that it skipped. With one node missing, and the others old copies, both histories used the same versions | Every check that takes the state for current skips versions and records that, so the returning node stops the cluster |
 | Found while testing these: when the operator then gave up the returning changes, a table took the branch with the higher snapshot id, and lost the served commits | The served head stays unless the other descends from it |
 
-Such a `cluster recover --allow-missing-nodes` also printed no report. Each table's report now names the missing nodes.
+Such a `cluster recover --allow-missing-nodes` also printed no report. Each table's report now names the missing nodes, or says that changes are given up.
+The script with one late node now ends at the refusal. A copy that then runs the error's remedy finds all later writes.
 
 **Rejected.** An id of the history in each copy tells two histories apart without a clock, but after the loss of all coordinators nothing would say which is the later.
 A check that has restored changes records no skipped versions: the copy of one unacknowledged change on a missing node would then stop a cluster after a tolerated fault.

@@ -118,7 +118,7 @@ final class CatalogComparison {
       recoverTables(catalog);
     }
     if (acceptsLoss) {
-      reportMissingNodes(catalog);
+      reportAcceptedLoss(catalog);
     }
     if (isDryRun) {
       return List.copyOf(reports.values());
@@ -294,13 +294,21 @@ final class CatalogComparison {
     return !storedNames.isEmpty() && storedNames.getLast().kind() == CatalogCopy.Kind.UNVERSIONED;
   }
 
-  private void reportMissingNodes(Catalog catalog) {
+  private void reportAcceptedLoss(Catalog catalog) {
     List<String> missingIds =
         StorageQuorum.ofPlacement(check.placement(), Set.of())
             .findMissingNodes(survey.getListing());
-    if (missingIds.isEmpty()) {
-      return;
+    if (!missingIds.isEmpty()) {
+      addNoteToAllTables(catalog, StorageQuorum.describeMissingNodes(missingIds));
     }
+    if (hasDiverged()) {
+      addNoteToAllTables(
+          catalog,
+          "the changes that returning storage nodes held and that this state lacks are given up, with their tables, tags, consumers and tokens");
+    }
+  }
+
+  private void addNoteToAllTables(Catalog catalog, String note) {
     visitTables(
         catalog,
         table -> {
@@ -309,8 +317,7 @@ final class CatalogComparison {
             addReport(new TableRecovery(context, table, quorum, true, survey.getListing()), table);
           }
         });
-    reports.replaceAll(
-        (_, report) -> report.addNote(StorageQuorum.describeMissingNodes(missingIds)));
+    reports.replaceAll((_, report) -> report.addNote(note));
   }
 
   /** A damaged head fails its own table's report, and not the check. */

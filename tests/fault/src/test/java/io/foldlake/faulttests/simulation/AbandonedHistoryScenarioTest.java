@@ -58,7 +58,9 @@ class AbandonedHistoryScenarioTest {
             scenario.sleepSeconds(30);
             assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
                 .contains("have served tables without the changes");
-            recoverTables(scenario, true);
+            assertThat(recoverTables(scenario, true))
+                .flatExtracting(RecoveryReport::notes)
+                .anyMatch(note -> note.contains("are given up"));
           }
           createTable(scenario, "new");
           commitKey(scenario, 2);
