@@ -103,10 +103,13 @@ public final class PlacementPlanner {
 
   private boolean isLost(ClusterView view, String nodeId, long nanoTime) {
     Long sinceNanos = suspectedSinceNanos.get(nodeId);
-    NodeInfo node = view.nodes().get(nodeId);
-    return node == null
-        || !node.roles().contains(NodeRole.STORAGE)
+    return !isStorageNode(view, nodeId)
         || (sinceNanos != null && nanoTime - sinceNanos >= removalDelayNanos);
+  }
+
+  private static boolean isStorageNode(ClusterView view, String nodeId) {
+    NodeInfo node = view.nodes().get(nodeId);
+    return node != null && node.roles().contains(NodeRole.STORAGE);
   }
 
   private List<Member> selectMembers(ClusterView view, long nanoTime) {
@@ -132,12 +135,18 @@ public final class PlacementPlanner {
     List<Member> leavingMembers =
         currentMembers.stream()
             .filter(member -> !selected.containsKey(member.nodeId()))
-            .sorted(Comparator.comparing(member -> !view.isAlive(member.nodeId())))
+            .sorted(
+                Comparator.comparing((Member member) -> !isStorageNode(view, member.nodeId()))
+                    .thenComparing(member -> !view.isAlive(member.nodeId())))
             .toList();
     Set<String> domains = new HashSet<>();
     selected.values().forEach(member -> domains.add(member.failureDomain()));
     Set<String> retainedDomains = new HashSet<>();
     for (Member member : leavingMembers) {
+      // A node that was removed, or has no storage role, can store no copy in its failure domain.
+      if (!isStorageNode(view, member.nodeId())) {
+        continue;
+      }
       if (domains.size() < replicaCount && domains.add(member.failureDomain())) {
         retainedDomains.add(member.failureDomain());
       }

@@ -105,6 +105,38 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void dropsRemovedNodesOfANeededFailureDomain() {
+    startThreeFailureDomains();
+    suspectedNodeIds.add("c2");
+    nodes.remove("c1");
+    advanceTime(60_000);
+    assertThat(listMemberIds()).containsExactly("a1", "a2", "b1", "b2", "c2");
+    nodes.remove("c2");
+    advanceTime(7000);
+    reportRepaired("a1", "a2", "b1", "b2");
+    assertThat(map.listNodeIds()).containsExactlyInAnyOrder("a1", "a2", "b1", "b2");
+  }
+
+  @Test
+  void keepsOnlyDrainingStorageNodesOfANeededFailureDomain() {
+    startThreeFailureDomains();
+    nodes.put("c1", new NodeInfo("c1", "c1:1", null, List.of(NodeRole.WORKER), "c", false));
+    registerNode("c2", "c", true);
+    advanceTime(60_000);
+    assertThat(listMemberIds()).containsExactly("a1", "a2", "b1", "b2", "c2");
+  }
+
+  @Test
+  void prefersSuspectedNodeToRemovedNodeForTheReplicaCount() {
+    startCluster("a", "b", "c", "d");
+    suspectedNodeIds.add("d");
+    advanceTime(30_000);
+    nodes.remove("c");
+    advanceTime(7000);
+    assertThat(listMemberIds()).containsExactly("a", "b", "d");
+  }
+
+  @Test
   void keepsFormerGenerationUntilEveryHolderHasRepaired() {
     startCluster("a", "b", "c", "d");
     registerNode("d", "d", true);
@@ -125,6 +157,13 @@ class PlacementPlannerTest {
     }
     assertThat(map.version()).isEqualTo(11);
     assertThat(map.generations()).hasSize(2);
+  }
+
+  private void startThreeFailureDomains() {
+    for (String nodeId : List.of("a1", "a2", "b1", "b2", "c1", "c2")) {
+      registerNode(nodeId, nodeId.substring(0, 1), false);
+    }
+    advanceTime(1000);
   }
 
   private void startCluster(String... nodeIds) {
