@@ -55,7 +55,7 @@ final class Diagnosis {
       addProblem(
           Code.NO_QUORUM,
           message + " Every coordinator answers.",
-          "Read the coordinators' logs: a member that waits gives its reason every 10 s. Check the network between them.");
+          "Read the coordinators' logs: a member that waits gives its reason every 10 s. Check the network between them. If most have lost their directories, follow \"Operation\" in docs/coordinator.md.");
     } else {
       addProblem(
           Code.NO_QUORUM,

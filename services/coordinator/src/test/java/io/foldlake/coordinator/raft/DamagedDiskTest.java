@@ -164,6 +164,23 @@ class DamagedDiskTest {
   }
 
   @Test
+  void fourEmptyMembersOfFiveRecoverOnceEachIsOverridden() throws IOException {
+    try (RatisGroup group = RatisGroup.formGroup(root, 5)) {
+      group.commitSnapshots(5);
+      List<String> emptiedMembers = group.listMembersLeaderFirst().subList(1, 5);
+      group.stopAllMembers();
+      for (String address : emptiedMembers) {
+        group.removeDirectory(address);
+      }
+      group.addresses.forEach(group::startMember);
+      group.assertNoLeader();
+      emptiedMembers.forEach(address -> group.getLog(address).overrideRecovery());
+      group.awaitRecovery();
+      group.assertNoCommitLost();
+    }
+  }
+
+  @Test
   void overrideLetsTwoMembersContinueWithoutTheThird() {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       group.commitSnapshots(5);
