@@ -25,7 +25,13 @@ public final class LocalDisk implements Disk {
   /** The JDK copies a heap buffer through a cached direct buffer of the size of the transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** Throws if the root must not be changed. */
+  public interface WriteGuard {
+    void checkWrite() throws IOException;
+  }
+
   private final Path root;
+  private final WriteGuard guard;
   private final FileStore fileStore;
   private final long capacityBytes;
   private final WorkClassCounter writtenBytes;
@@ -39,6 +45,15 @@ public final class LocalDisk implements Disk {
    * Also adds what is written to files to {@code writtenBytes}, in the class of the writing task.
    */
   public LocalDisk(Path root, WorkClassCounter writtenBytes) {
+    this(root, writtenBytes, () -> {});
+  }
+
+  /**
+   * Also calls {@code guard} before each change that resolves a path. An open file needs no check,
+   * because a mount does not redirect its writes.
+   */
+  public LocalDisk(Path root, WorkClassCounter writtenBytes, WriteGuard guard) {
+    this.guard = guard;
     this.writtenBytes = writtenBytes;
     this.root = root.toAbsolutePath().normalize();
     try {
@@ -52,11 +67,13 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void createDirectories(String directory) throws IOException {
+    guard.checkWrite();
     createDirectoriesDurably(root.resolve(directory));
   }
 
   @Override
   public OutputFile createFile(String path) throws IOException {
+    guard.checkWrite();
     return new ChannelFile(
         FileChannel.open(
             root.resolve(path),
@@ -67,6 +84,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public OutputFile overwriteFile(String path, long sizeBytes) throws IOException {
+    guard.checkWrite();
     FileChannel channel =
         FileChannel.open(root.resolve(path), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
@@ -132,6 +150,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
+    guard.checkWrite();
     Files.move(root.resolve(sourcePath), root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE);
   }
 
@@ -147,6 +166,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean delete(String path) throws IOException {
+    guard.checkWrite();
     return Files.deleteIfExists(root.resolve(path));
   }
 

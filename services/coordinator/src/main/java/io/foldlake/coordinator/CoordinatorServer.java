@@ -2,6 +2,7 @@ package io.foldlake.coordinator;
 
 import io.foldlake.coordinator.raft.RatisLog;
 import io.foldlake.rpc.Transport;
+import io.foldlake.runtime.LocalDisk.WriteGuard;
 import io.foldlake.runtime.Scheduler;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private final Runnable overrideRecovery;
   private final BooleanSupplier hasRecovered;
   private final Consumer<Runnable> setLossListener;
+  private final WriteGuard writeGuard;
   private final Runnable closeLog;
 
   private CoordinatorServer(
@@ -21,7 +23,9 @@ public final class CoordinatorServer implements AutoCloseable {
       Runnable overrideRecovery,
       BooleanSupplier hasRecovered,
       Consumer<Runnable> setLossListener,
+      WriteGuard writeGuard,
       Runnable closeLog) {
+    this.writeGuard = writeGuard;
     this.setLossListener = setLossListener;
     this.hasRecovered = hasRecovered;
     this.overrideRecovery = overrideRecovery;
@@ -50,6 +54,7 @@ public final class CoordinatorServer implements AutoCloseable {
           log::overrideRecovery,
           log::hasRecovered,
           log::setLossListener,
+          log::checkClusterId,
           log::close);
     } catch (RuntimeException e) {
       log.close();
@@ -68,6 +73,7 @@ public final class CoordinatorServer implements AutoCloseable {
         () -> {},
         () -> true,
         _ -> {},
+        () -> {},
         group::deposeLeader);
   }
 
@@ -83,6 +89,11 @@ public final class CoordinatorServer implements AutoCloseable {
   /** Sets a listener for the loss of synced entries under the running member. */
   public void setLogLossListener(Runnable listener) {
     setLossListener.accept(listener);
+  }
+
+  /** Returns a guard that throws while the directory holds another cluster's member file. */
+  public WriteGuard getWriteGuard() {
+    return writeGuard;
   }
 
   /** Returns whether the member has caught up, has a working log, and so counts for the quorum. */

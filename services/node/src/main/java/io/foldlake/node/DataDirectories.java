@@ -50,12 +50,12 @@ final class DataDirectories implements AutoCloseable {
   }
 
   /**
-   * Ties open directories to the node. Throws INVALID_ARGUMENT, with no identity changed, if one
-   * belongs to another node, has another index, or is omitted.
+   * Ties open directories to the node, and returns their identities. Throws INVALID_ARGUMENT, with
+   * no identity changed, if one belongs to another node, has another index, or is omitted.
    */
-  static void claimDirectories(List<Path> directories, String nodeId) {
+  static Map<Path, DirectoryIdentity> claimDirectories(List<Path> directories, String nodeId) {
     try {
-      updateIdentities(directories, nodeId);
+      return updateIdentities(directories, nodeId);
     } catch (IOException e) {
       throw createOpenError(directories, e);
     }
@@ -114,7 +114,8 @@ final class DataDirectories implements AutoCloseable {
   }
 
   /** Writes in list order, so the first directory has a set id before any other has it. */
-  private static void updateIdentities(List<Path> directories, String nodeId) throws IOException {
+  private static Map<Path, DirectoryIdentity> updateIdentities(
+      List<Path> directories, String nodeId) throws IOException {
     Map<Path, DirectoryIdentity> identities = new LinkedHashMap<>();
     for (Path directory : directories) {
       DirectoryIdentity identity = DirectoryIdentity.readIdentity(directory, nodeId);
@@ -128,8 +129,10 @@ final class DataDirectories implements AutoCloseable {
       var identity = new DirectoryIdentity(nodeId, setId, index, directories.size());
       if (!identity.equals(identities.get(directories.get(index)))) {
         identity.writeIdentity(directories.get(index));
+        identities.put(directories.get(index), identity);
       }
     }
+    return identities;
   }
 
   private static void checkPosition(

@@ -3,7 +3,7 @@ package io.foldlake.node;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int directoryCount) {
   static final String FILE_NAME = "identity.properties";
+  private static final String SET_ID_PATTERN = "[0-9a-f-]{36}";
 
   /**
    * Returns null if {@code directory} has no identity. Throws INVALID_ARGUMENT if it has an invalid
@@ -30,10 +31,7 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
     if (Files.notExists(file) || Files.size(file) == 0) {
       return null;
     }
-    var fields = new Properties();
-    try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
-      fields.load(reader);
-    }
+    Properties fields = readFields(file);
     String version = fields.getProperty("version");
     boolean isInSet = "2".equals(version);
     if (!(isInSet || "1".equals(version)) || !nodeId.equals(fields.getProperty("id"))) {
@@ -46,9 +44,37 @@ record DirectoryIdentity(String nodeId, @Nullable String setId, int index, int d
     }
     return new DirectoryIdentity(
         nodeId,
-        getField(file, fields, "set", "[0-9a-f-]{36}"),
+        getField(file, fields, "set", SET_ID_PATTERN),
         Integer.parseInt(getField(file, fields, "index", "\\d{1,9}")),
         Integer.parseInt(getField(file, fields, "count", "\\d{1,9}")));
+  }
+
+  /**
+   * Throws if {@code directory} holds the identity of another set. A missing, unreadable or damaged
+   * file names no other set.
+   */
+  void checkSetId(Path directory) throws IOException {
+    Properties fields;
+    try {
+      fields = readFields(directory.resolve(FILE_NAME));
+    } catch (IOException | IllegalArgumentException _) {
+      return;
+    }
+    String storedSetId = fields.getProperty("set", "none");
+    if (!storedSetId.equals(setId)
+        && (storedSetId.matches(SET_ID_PATTERN) || "1".equals(fields.getProperty("version")))) {
+      throw new IOException(
+          "data-dir=%s has set=%s, but this process claimed it with set=%s"
+              .formatted(directory, storedSetId, setId));
+    }
+  }
+
+  private static Properties readFields(Path file) throws IOException {
+    var fields = new Properties();
+    try (InputStream stream = Files.newInputStream(file)) {
+      fields.load(stream);
+    }
+    return fields;
   }
 
   private static String getField(Path file, Properties fields, String name, String pattern) {

@@ -41,10 +41,12 @@ import io.foldlake.storage.StorageNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,8 @@ public final class Node implements AutoCloseable {
 
   private final ClusterMembership membership;
   private @Nullable GatewaySecurity security;
+  private Map<Path, DirectoryIdentity> identities = Map.of();
+  private LocalDisk.WriteGuard coordinatorGuard = () -> {};
   private Runnable versionCheck = () -> {};
   private Runnable heapGovernorStart = () -> {};
   private volatile boolean isAloneInProcess;
@@ -99,7 +103,7 @@ public final class Node implements AutoCloseable {
                 transport, config.nodeId(), config.coordinatorAddresses());
     // A refused node must not have upgraded its stored files.
     versionCheck.run();
-    DataDirectories.claimDirectories(config.listDataDirectories(), config.nodeId());
+    identities = DataDirectories.claimDirectories(config.listDataDirectories(), config.nodeId());
     var coordinator = new CoordinatorClient(transport, scheduler, config.coordinatorAddresses());
     BooleanSupplier hasRecovered = () -> true;
     if (hasRole(NodeRole.COORDINATOR)) {
@@ -112,6 +116,7 @@ public final class Node implements AutoCloseable {
                   config.nodeId(),
                   config.coordinatorAddresses(),
                   config.replicaCount()));
+      coordinatorGuard = server.getWriteGuard();
       hasRecovered = server::hasRecovered;
       server.setLogLossListener(coordinator::forgetOpenCatalog);
       if (config.hasCoordinatorOverride()) {
@@ -293,10 +298,25 @@ public final class Node implements AutoCloseable {
     return config.roles().contains(role);
   }
 
+  /** Throws if a data directory holds another set id or cluster id than the node has claimed. */
+  void checkDirectories() throws IOException {
+    for (Path directory : identities.keySet()) {
+      checkDirectory(directory);
+    }
+  }
+
+  private void checkDirectory(Path directory) throws IOException {
+    Objects.requireNonNull(identities.get(directory)).checkSetId(directory);
+    if (directory.equals(config.dataDirectory())) {
+      coordinatorGuard.checkWrite();
+    }
+  }
+
   private Disk openDisk(String directoryName, NodeStatistics statistics) {
     return new LocalDisk(
         config.dataDirectory().resolve(directoryName),
-        createDiskCounter(directoryName, statistics));
+        createDiskCounter(directoryName, statistics),
+        () -> checkDirectory(config.dataDirectory()));
   }
 
   private static WorkClassCounter createDiskCounter(
@@ -310,7 +330,9 @@ public final class Node implements AutoCloseable {
   private List<Disk> openRoots(String directoryName, NodeStatistics statistics) {
     WorkClassCounter writtenBytes = createDiskCounter(directoryName, statistics);
     return config.listDataDirectories().stream()
-        .<Disk>map(directory -> new LocalDisk(directory.resolve(directoryName), writtenBytes))
+        .<Disk>map(directory ->
+            new LocalDisk(
+                directory.resolve(directoryName), writtenBytes, () -> checkDirectory(directory)))
         .toList();
   }
 

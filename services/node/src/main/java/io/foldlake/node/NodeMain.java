@@ -5,10 +5,12 @@ import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.ThreadPriority;
 import io.foldlake.runtime.WorkClass;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeMain {
   private static final Duration REGISTRATION_LOG_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration DIRECTORY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private static final Map<String, String> LOGGING_DEFAULTS =
       Map.of(
@@ -33,7 +36,10 @@ public final class NodeMain {
 
   private NodeMain() {}
 
-  /** Exits with status 2 for invalid options, and 1 for any other failure to start. */
+  /**
+   * Exits with status 2 for invalid options, and 1 for any other failure to start or a replaced
+   * data directory.
+   */
   public static void main(String[] arguments) throws InterruptedException {
     if (List.of(arguments).contains("--help")) {
       System.out.print(NodeConfig.USAGE);
@@ -65,6 +71,10 @@ public final class NodeMain {
         config.basePort(),
         config.memoryLimitBytes() >> 20);
     try (var node = new Node(config)) {
+      Thread.ofPlatform()
+          .name("directory-check")
+          .daemon()
+          .start(() -> monitorDirectories(node, log));
       node.governMemory();
       while (!node.awaitRegistration(REGISTRATION_LOG_INTERVAL)) {
         log.warn(
@@ -83,6 +93,21 @@ public final class NodeMain {
         lowerJvmThreads("G1 Conc", WorkClass.COMMIT);
       }
       Thread.currentThread().join();
+    }
+  }
+
+  /** Ends the process once a data directory holds another identity. */
+  private static void monitorDirectories(Node node, Logger log) {
+    try {
+      while (true) {
+        node.checkDirectories();
+        LockSupport.parkNanos(DIRECTORY_CHECK_INTERVAL.toNanos());
+      }
+    } catch (IOException e) {
+      log.error(
+          "The node exits, because a data directory was mounted or replaced after its start: {}. Start the node again",
+          e.getMessage());
+      System.exit(1);
     }
   }
 

@@ -3,15 +3,20 @@ package io.foldlake.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.foldlake.runtime.LocalDisk;
+import io.foldlake.runtime.WorkClassCounter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataDirectoriesTest {
   @TempDir Path directory;
@@ -40,6 +45,58 @@ class DataDirectoriesTest {
     assertThatThrownBy(() -> DataDirectories.claimDirectories(List.of(dataDirectory), "other"))
         .hasMessageContaining("cannot open data-dir");
     assertThat(identity).isSymbolicLink();
+  }
+
+  private LocalDisk openGuardedDisk() throws IOException {
+    Path root = Files.createDirectory(directory.resolve("a"));
+    DirectoryIdentity identity =
+        DataDirectories.claimDirectories(List.of(root), "n0").values().iterator().next();
+    return new LocalDisk(root, new WorkClassCounter(), () -> identity.checkSetId(root));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "version=1\nid=n0\n",
+        "version=2\nid=n0\nset=0e6e9a0c-5f0b-4a53-9d0e-3f1f2b7c8d41\nindex=0\ncount=1\n"
+      })
+  void refusesChangesInADirectoryOfAnotherSet(String content) throws IOException {
+    LocalDisk disk = openGuardedDisk();
+    Path file = Files.writeString(directory.resolve("a/file"), "stored");
+    Files.writeString(getIdentityFile("a"), content);
+
+    List<ThrowingCallable> changes =
+        List.of(
+            () -> disk.createDirectories("new"),
+            () -> disk.createFile("file").close(),
+            () -> disk.overwriteFile("file", 0).close(),
+            () -> disk.rename("file", "new"),
+            () -> disk.delete("file"));
+    changes.forEach(
+        change -> assertThatThrownBy(change).hasMessageContaining("claimed it with set="));
+    assertThat(file).hasContent("stored");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "version=2\nid=n0\nset=0e6e", "set=\\uZ"})
+  void allowsChangesWithADamagedOrMissingIdentity(String content) throws IOException {
+    LocalDisk disk = openGuardedDisk();
+    disk.createDirectories("intact");
+    Files.writeString(getIdentityFile("a"), content);
+    disk.createDirectories("damaged");
+    Files.delete(getIdentityFile("a"));
+    disk.createDirectories("missing");
+    assertThat(disk.list("")).containsExactly("damaged", "intact", "missing");
+  }
+
+  @Test
+  @ExpectedToFail("An added directory needs free space in the existing ones")
+  void addsADirectoryWhileTheFirstHasNoFreeByte() throws IOException {
+    openDirectories("a", "n0").close();
+    // The write of the identity's temporary file fails with ENOSPC.
+    Files.createSymbolicLink(Path.of(getIdentityFile("a") + ".tmp"), Path.of("/dev/full"));
+    openDirectories("a b", "n0").close();
+    assertThat(getIdentityFile("b")).content().contains("count=2");
   }
 
   @Test

@@ -17,7 +17,9 @@ import io.foldlake.client.TableWriter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class ClusterLifecycleTest {
@@ -193,6 +197,28 @@ class ClusterLifecycleTest {
           .extracting(ClusterDescription.Node::id)
           .containsExactly("n0", "n2");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity.properties", "coordinator/member"})
+  void exitsOnceItsDirectoryHoldsAnotherIdentity(String fileName, @TempDir Path otherDirectory)
+      throws Exception {
+    Path otherFile;
+    try (var otherCluster = new ProcessCluster(otherDirectory)) {
+      otherCluster.startNodes(1);
+      otherFile = Path.of(otherCluster.getDataDirectory(), "n0", fileName);
+    }
+    cluster.startNodes(1);
+    long processId = cluster.getProcessId(0);
+    Path file = Path.of(cluster.getDataDirectory(), "n0", fileName);
+
+    Files.move(
+        Files.copy(otherFile, directory.resolve("copy")), file, StandardCopyOption.ATOMIC_MOVE);
+
+    // A zombie process has no command.
+    ProcessCluster.waitUntil(
+        () -> ProcessHandle.of(processId).flatMap(process -> process.info().command()).isEmpty());
+    assertThat(file).hasSameBinaryContentAs(otherFile);
   }
 
   private void startNodes(int nodeCount, int protocolVersion) {

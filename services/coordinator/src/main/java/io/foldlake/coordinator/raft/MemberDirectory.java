@@ -2,6 +2,7 @@ package io.foldlake.coordinator.raft;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.raft.RaftProtocol.DiskStatus;
+import io.foldlake.coordinator.state.RecordEnvelope;
 import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,6 +32,10 @@ final class MemberDirectory implements AutoCloseable {
   private final Path root;
   private final PathSyncer syncer;
   private final RaftTreeSyncer raftSyncer;
+
+  /** The cluster ids that this process has loaded, or has begun to store. */
+  private final Set<String> claimedClusterIds = ConcurrentHashMap.newKeySet();
+
   private volatile FileChannel lockChannel;
   private volatile MemberFile file;
 
@@ -40,6 +47,7 @@ final class MemberDirectory implements AutoCloseable {
     lockChannel = lockRoot();
     try {
       file = loadFile();
+      claimClusterId(file);
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
@@ -67,6 +75,7 @@ final class MemberDirectory implements AutoCloseable {
    * replaced. Throws while the disk refuses writes.
    */
   synchronized void prepareRestart() throws IOException {
+    checkClusterId();
     lockChannel.close();
     lockChannel = lockRoot();
     checkWritable();
@@ -79,6 +88,32 @@ final class MemberDirectory implements AutoCloseable {
         Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
       }
       syncRaftFiles();
+    }
+  }
+
+  /**
+   * Throws if the stored member file names another cluster, as after a mount over the directory. A
+   * missing, unreadable or corrupt file names none.
+   */
+  void checkClusterId() throws IOException {
+    MemberFile stored;
+    try {
+      stored = MemberFile.ENVELOPE.decodeRecord(Files.readAllBytes(root.resolve("member")));
+    } catch (IOException | FoldlakeException _) {
+      return;
+    } catch (RecordEnvelope.UnsupportedVersionException e) {
+      throw new IOException("directory=%s: %s".formatted(root, e.getMessage()), e);
+    }
+    if (stored.clusterId() != null && !claimedClusterIds.contains(stored.clusterId())) {
+      throw new IOException(
+          "directory=%s has clusterId=%s, but this process claimed it with clusterId=%s"
+              .formatted(root, stored.clusterId(), file.clusterId()));
+    }
+  }
+
+  private void claimClusterId(MemberFile claimed) {
+    if (claimed.clusterId() != null) {
+      claimedClusterIds.add(claimed.clusterId());
     }
   }
 
@@ -153,6 +188,8 @@ final class MemberDirectory implements AutoCloseable {
   }
 
   private void storeFile(MemberFile stored) throws IOException {
+    checkClusterId();
+    claimClusterId(stored);
     Files.createDirectories(getRaftDirectory());
     writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(stored));
   }
@@ -182,6 +219,7 @@ final class MemberDirectory implements AutoCloseable {
    * INCOMPLETE.
    */
   synchronized Path setLogAside() throws IOException {
+    checkClusterId();
     MemberFile incomplete = file.withStatus(DiskStatus.INCOMPLETE);
     writeAtomically(root.resolve("member"), MemberFile.ENVELOPE.encodeRecord(incomplete));
     file = incomplete;

@@ -184,6 +184,7 @@ final class MemberStorage implements AutoCloseable {
   /** Starts Ratis unless it runs. The gate is closed, so an empty log stays empty meanwhile. */
   synchronized void startServer() throws IOException {
     if (server == null && !isClosed) {
+      directory.checkClusterId();
       server = starter.startServer(directory.getFile().initialMembers());
       isLogEmpty = false;
     }

@@ -134,6 +134,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     storage.setLossListener(listener);
   }
 
+  /** Throws if the data directory holds the member file of another cluster. */
+  public void checkClusterId() throws IOException {
+    directory.checkClusterId();
+  }
+
   private void registerHandlers() {
     new RaftMessageHandlers(transport, directory, gate, storage::requireServer).registerHandlers();
     transport.registerAsync(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import io.foldlake.coordinator.raft.RaftProtocol.DiskStatus;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.LogEntry;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -124,6 +126,27 @@ class FailedLogTest {
       group.assertNoLeader();
       assertThat(members.subList(0, 2)).noneMatch(address -> group.getLog(address).hasReports());
     }
+  }
+
+  @Test
+  void keepsTheMemberFileOfAnotherCluster() throws IOException {
+    try (var directory = new MemberDirectory(root, _ -> {})) {
+      directory.updateFile(_ -> createMemberFile("claimed"));
+      Files.createFile(directory.getRaftDirectory().resolve("raft-meta"));
+      directory.checkClusterId();
+      byte[] expectedBytes = MemberFile.ENVELOPE.encodeRecord(createMemberFile("mounted"));
+      Path path = Files.write(root.resolve("member"), expectedBytes);
+
+      assertThatThrownBy(directory::prepareRestart).hasMessageContaining("clusterId=mounted");
+      assertThatThrownBy(directory::setLogAside).hasMessageContaining("clusterId=mounted");
+      assertThatThrownBy(() -> directory.updateFile(file -> file.withStatus(DiskStatus.INCOMPLETE)))
+          .hasMessageContaining("clusterId=mounted");
+      assertThat(path).hasBinaryContent(expectedBytes);
+    }
+  }
+
+  private static MemberFile createMemberFile(String clusterId) {
+    return new MemberFile(clusterId, DiskStatus.COMPLETE, List.of("a"), 0, new TreeMap<>());
   }
 
   @Test
