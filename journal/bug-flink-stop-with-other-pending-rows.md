@@ -11,7 +11,7 @@ Now only an aligned checkpoint moves the consumer to the stop snapshot. An async
 at the stop and no pending row, the enumerator suspends the job's unaligned checkpoints until one confirms the stop. The plan, the operator ids and the state are unchanged.
 
 It costs one more call to the job manager for each subtask and checkpoint, and two more private fields of Flink. Under backpressure the aligned checkpoint takes as long as the savepoint
-would, and it counts as a failed checkpoint if it times out. A job without a stop snapshot, a consumer or an asynchronous operator keeps its unaligned checkpoints.
+would. Its expiry [failed the job at first](bug-flink-stop-fails-job-under-backpressure.md). A job without a stop snapshot, a consumer or an asynchronous operator keeps its unaligned checkpoints.
 
 Rejected after reading Flink's source, without being built:
 

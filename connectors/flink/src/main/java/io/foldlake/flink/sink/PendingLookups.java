@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
@@ -113,7 +114,7 @@ final class PendingLookups {
             CheckpointOptions options,
             CheckpointStreamFactory factory)
             throws Exception {
-          reportAlignment(getRuntimeContext(), checkpointId, options);
+          reportAlignment(this, checkpointId, options);
           return super.snapshotState(checkpointId, timestamp, options, factory);
         }
       };
@@ -146,7 +147,7 @@ final class PendingLookups {
                 CheckpointOptions options,
                 CheckpointStreamFactory factory)
                 throws Exception {
-              reportAlignment(getRuntimeContext(), checkpointId, options);
+              reportAlignment(this, checkpointId, options);
               return super.snapshotState(checkpointId, timestamp, options, factory);
             }
           };
@@ -162,13 +163,17 @@ final class PendingLookups {
       }
     }
 
-    /** A barrier with an alignment timeout counts too: it can have become unaligned upstream. */
+    /**
+     * A barrier overtakes rows only in a channel, so not before an operator that is chained to its
+     * sources. One with an alignment timeout counts too: it can have become unaligned upstream.
+     */
     private void reportAlignment(
-        StreamingRuntimeContext context, long checkpointId, CheckpointOptions options)
+        AbstractStreamOperator<?> operator, long checkpointId, CheckpointOptions options)
         throws Exception {
-      if (options.needsChannelState()) {
+      if (options.needsChannelState()
+          && operator.getContainingTask().getEnvironment().getAllInputGates().length > 0) {
         for (String tableId : tableIds) {
-          PendingRows.reportUnalignedCheckpoint(context, tableId, checkpointId);
+          PendingRows.reportUnalignedCheckpoint(operator.getRuntimeContext(), tableId, checkpointId);
         }
       }
     }

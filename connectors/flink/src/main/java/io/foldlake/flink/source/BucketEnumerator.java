@@ -278,6 +278,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   @Override
   public EnumeratorState snapshotState(long checkpointId) {
     isCheckpointed = true;
+    alignment.prepareCheckpoint(checkpointId);
     return new EnumeratorState(
         initialState.tableId(),
         initialState.pinName(),
@@ -286,6 +287,12 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
         initialState.filterHash(),
         List.copyOf(unassignedSplits),
         source.fieldIds());
+  }
+
+  /** The sinks then commit at an unaligned checkpoint, whose completion starts the next attempt. */
+  @Override
+  public void notifyCheckpointAborted(long checkpointId) {
+    alignment.resumeUnalignedCheckpoints();
   }
 
   /** A pin that a checkpoint may need stays until its lease ends. */
