@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.catalog.GenericInMemoryCatalog;
 import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.connector.source.LookupTableSource;
@@ -19,6 +20,7 @@ import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.Factory;
 import org.apache.flink.table.functions.AsyncLookupFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -83,6 +85,29 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
     if (isUnaligned) {
       enableUnalignedCheckpoints();
     }
+    configureLookup();
+    runJob(formatInsert("/*+ OPTIONS('scan.stop-snapshot-id' = '1') */"));
+    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 7L));
+  }
+
+  @Test
+  void restoresWithoutRowThatWaitedAtEarlierCheckpoint() throws Exception {
+    configureLookup();
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);
+    JobClient job = tables.executeSql(formatInsert("")).getJobClient().orElseThrow();
+    FlinkTestCluster.waitUntil(job, () -> !cluster.scanRows(sinkName).isEmpty());
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+
+    // A replay of the first row would overwrite this value.
+    cluster.commitRows(sinkName, List.of(1, 99L));
+    cluster.commitRows(sourceName, List.of(2, 20));
+    runJob(formatInsert("/*+ OPTIONS('scan.stop-snapshot-id' = '2') */"));
+    assertThat(cluster.scanRows(sinkName))
+        .containsExactlyInAnyOrder(List.of(1, 99L), List.of(2, 7L));
+  }
+
+  private void configureLookup() {
     tables.registerCatalog(
         "delayed",
         new GenericInMemoryCatalog("delayed") {
@@ -96,11 +121,12 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
             + " WITH ('connector' = 'delayed-lookup')");
     tables.getConfig().set("table.exec.async-lookup.key-ordered-enabled", "true");
     tables.getConfig().set("table.exec.async-lookup.output-mode", "ALLOW_UNORDERED");
-    runJob(
-        ("INSERT INTO %s SELECT a.id, b.rate FROM (SELECT id, PROCTIME() AS arrival FROM consumed"
-                + " /*+ OPTIONS('scan.stop-snapshot-id' = '1') */) AS a LEFT JOIN"
-                + " delayed.`default`.rates FOR SYSTEM_TIME AS OF a.arrival AS b ON a.id = b.id")
-            .formatted(sinkName));
-    assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 7L));
+  }
+
+  private String formatInsert(String hint) {
+    return ("INSERT INTO %s SELECT a.id, b.rate FROM (SELECT id, PROCTIME() AS arrival FROM consumed"
+            + " %s) AS a LEFT JOIN"
+            + " delayed.`default`.rates FOR SYSTEM_TIME AS OF a.arrival AS b ON a.id = b.id")
+        .formatted(sinkName, hint);
   }
 }

@@ -7,9 +7,12 @@ import io.foldlake.flink.source.PendingRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.state.State;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperatorFactory;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperatorFactory;
@@ -30,7 +33,8 @@ import org.apache.flink.table.runtime.operators.TableKeyedAsyncWaitOperatorFacto
 
 /**
  * Makes asynchronous operators report to {@link PendingRows}. Flink stores their pending rows in a
- * savepoint, so a source's consumer would show a stop snapshot whose rows are not in the sink.
+ * savepoint, so a source's consumer would show a stop snapshot whose rows are not in the sink. It
+ * also removes completed rows from the state of every key-ordered lookup.
  */
 final class PendingLookups {
   private PendingLookups() {}
@@ -46,13 +50,16 @@ final class PendingLookups {
                 .filter(PlanNode::isUnboundedSource)
                 .map(PendingLookups::findStoppingTableId)
                 .toList();
-        if (!tableIds.isEmpty() && tableIds.stream().allMatch(Optional::isPresent)) {
+        List<String> reportedTableIds =
+            tableIds.stream().allMatch(Optional::isPresent)
+                ? tableIds.stream().flatMap(Optional::stream).distinct().toList()
+                : List.of();
+        if (!reportedTableIds.isEmpty()
+            || operator.getOperatorFactory() instanceof TableKeyedAsyncWaitOperatorFactory) {
           SerializedFields.setValue(
               operator,
               "operatorFactory",
-              new ReportingFactory<>(
-                  operator.getOperatorFactory(),
-                  tableIds.stream().flatMap(Optional::stream).distinct().toList()));
+              new ReportingFactory<>(operator.getOperatorFactory(), reportedTableIds));
         }
       }
     }
@@ -148,12 +155,30 @@ final class PendingLookups {
                 CheckpointStreamFactory factory)
                 throws Exception {
               reportAlignment(this, checkpointId, options);
+              clearStoredRows(this);
               return super.snapshotState(checkpointId, timestamp, options, factory);
             }
           };
       operator.setup(
           parameters.getContainingTask(), parameters.getStreamConfig(), parameters.getOutput());
       return operator;
+    }
+
+    /**
+     * Flink's snapshot overwrites the state of the keys that have pending rows, and clears no other
+     * key. A restore would replay the rows that were pending at any earlier checkpoint.
+     */
+    private static void clearStoredRows(TableKeyedAsyncWaitOperator<?, ?, ?> operator) {
+      String stateName = getValue(TableKeyedAsyncWaitOperator.class, operator, "STATE_NAME");
+      State rows = getValue(TableKeyedAsyncWaitOperator.class, operator, "recoveredStreamElements");
+      try (Stream<Object> keys =
+          operator.getKeyedStateBackend().getKeys(stateName, VoidNamespace.INSTANCE)) {
+        // The state must not change during the iteration of the stream.
+        for (Object key : keys.toList()) {
+          operator.setCurrentKey(key);
+          rows.clear();
+        }
+      }
     }
 
     private void reportCheckpoint(StreamingRuntimeContext context, long checkpointId)
@@ -173,7 +198,8 @@ final class PendingLookups {
       if (options.needsChannelState()
           && operator.getContainingTask().getEnvironment().getAllInputGates().length > 0) {
         for (String tableId : tableIds) {
-          PendingRows.reportUnalignedCheckpoint(operator.getRuntimeContext(), tableId, checkpointId);
+          PendingRows.reportUnalignedCheckpoint(
+              operator.getRuntimeContext(), tableId, checkpointId);
         }
       }
     }
