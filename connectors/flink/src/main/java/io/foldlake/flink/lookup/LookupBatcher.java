@@ -39,6 +39,9 @@ final class LookupBatcher {
   private final List<String> columns;
   private final Thread thread = new Thread(this::serveRequests, "foldlake-lookup");
 
+  /** The thread runs Flink's callbacks of the futures, which can clear its interrupt status. */
+  private volatile boolean isClosed;
+
   LookupBatcher(
       TableReference reference,
       List<String> primaryKey,
@@ -75,7 +78,7 @@ final class LookupBatcher {
     try (client;
         keys;
         session) {
-      while (!Thread.currentThread().isInterrupted()) {
+      while (!isClosed) {
         List<Request> batch = new ArrayList<>(List.of(requests.take()));
         requests.drainTo(batch, MAX_BATCH_KEY_COUNT - 1);
         try {
@@ -104,6 +107,7 @@ final class LookupBatcher {
   }
 
   void closeBatcher() {
+    isClosed = true;
     thread.interrupt();
     Uninterruptibles.joinUninterruptibly(thread);
   }

@@ -1,0 +1,67 @@
+package io.foldlake.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.foldlake.flink.ConnectionSettings;
+import io.foldlake.flink.TableReference;
+import io.foldlake.flink.lookup.KeyLookupFunction;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.functions.FunctionContext;
+import org.apache.flink.table.types.logical.IntType;
+import org.apache.flink.table.types.logical.RowType;
+import org.junit.jupiter.api.Test;
+
+/** Closes a lookup function while its thread runs a callback, as a task's cancellation can. */
+class FlinkLookupCloseTest extends StoppedJobFixture {
+  FlinkLookupCloseTest(FlinkTestCluster cluster) {
+    super(cluster);
+  }
+
+  @Test
+  void closesLookupWhoseCallbackClearsInterrupt() throws Exception {
+    KeyLookupFunction function =
+        new KeyLookupFunction(
+            new TableReference(
+                new ConnectionSettings(cluster.getEndpoints(), null, null, true),
+                sourceName,
+                cluster.client.openTable(sourceName).getTableId(),
+                /* schemaSnapshotId= */ 1),
+            List.of("id"),
+            new RowType(List.of(new RowType.RowField("id", new IntType(false)))),
+            new int[][] {{0}},
+            /* snapshotId= */ null);
+    function.open(new FunctionContext(null));
+    Thread lookupThread = blockLookupThread(function);
+    try {
+      Thread closingThread = Thread.ofPlatform().daemon().start(function::close);
+      assertThat(closingThread.join(Duration.ofSeconds(90))).as("close has returned").isTrue();
+    } finally {
+      lookupThread.interrupt();
+    }
+  }
+
+  /** Returns the lookup thread once it is in a callback that consumes the next interrupt. */
+  private static Thread blockLookupThread(KeyLookupFunction function) throws Exception {
+    Thread testThread = Thread.currentThread();
+    while (true) {
+      CompletableFuture<Thread> callbackThread = new CompletableFuture<>();
+      var _ =
+          function
+              .asyncLookup(GenericRowData.of(1))
+              .whenComplete((_, _) -> {
+                callbackThread.complete(Thread.currentThread());
+                while (!Thread.currentThread().equals(testThread) && !Thread.interrupted()) {
+                  LockSupport.park();
+                }
+              });
+      // The caller runs the callback of a lookup that is already complete.
+      if (!callbackThread.get().equals(testThread)) {
+        return callbackThread.get();
+      }
+    }
+  }
+}
