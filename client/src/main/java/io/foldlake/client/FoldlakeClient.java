@@ -1,6 +1,8 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -221,14 +223,26 @@ public final class FoldlakeClient implements AutoCloseable {
         .asBoolean();
   }
 
-  /** Adds the tables that lost coordinators left in the stored files; see docs/backup.md. */
+  /**
+   * Adds the tables that lost coordinators left in the stored files; see docs/backup.md. Throws
+   * COMMIT_UNKNOWN after a lost reply, since a retry reports only the remaining tables.
+   */
   public List<TableRecoveryResult> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
-    return Json.convertList(
-        runAction(
-                "recover_tables",
-                Json.encodeObject("dry_run", isDryRun, "allow_missing_nodes", allowsMissingNodes))
-            .required("tables"),
-        TableRecoveryResult.class);
+    byte[] body = Json.encodeObject("dry_run", isDryRun, "allow_missing_nodes", allowsMissingNodes);
+    byte[] request = Gateway.encodeAction("recover_tables", body);
+    try (DeferredInterrupt interrupt = new DeferredInterrupt()) {
+      byte[] reply = UnaryCall.executeCall(pool, FlightMethod.DO_ACTION, request, interrupt);
+      JsonNode tables = Gateway.parseActionResult(reply).required("tables");
+      if (interrupt.isOutcomeUnknown() && !isDryRun) {
+        throw new FoldlakeException(
+            ErrorCode.COMMIT_UNKNOWN,
+            "the recovery has finished, but the report of an earlier attempt was lost, which can"
+                + " have named lost commits or tables; compare the tables with the dry run. The"
+                + " last attempt reported tables="
+                + tables);
+      }
+      return Json.convertList(tables, TableRecoveryResult.class);
+    }
   }
 
   /**

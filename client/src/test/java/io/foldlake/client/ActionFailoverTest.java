@@ -54,6 +54,16 @@ class ActionFailoverTest extends ScriptedClusterTest {
   }
 
   @Test
+  void reportsUnknownOutcomeOfRecoveryThatLostItsReply() {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    cluster.isActionLost = type -> type.equals("recover_tables") && isFirst.getAndSet(false);
+    assertThat(client.recoverTables(true, true)).isEmpty();
+    isFirst.set(true);
+    assertErrorCode(ErrorCode.COMMIT_UNKNOWN, () -> client.recoverTables(false, true));
+    assertThat(client.recoverTables(false, true)).isEmpty();
+  }
+
+  @Test
   void dropsATableWhoseManifestIsUnavailable() {
     List<String> types = new CopyOnWriteArrayList<>();
     cluster.findActionError =

@@ -247,6 +247,7 @@ final class ScriptedCluster implements AutoCloseable {
                       Map.of("sequence", 0, "snapshot_id", 0));
                 }
                 case "set_consumer" -> Json.encodeObject("applied", true, "version", 1);
+                case "recover_tables" -> Json.encodeObject("tables", List.of());
                 case "list_tables" ->
                     Json.encodeObject("tables", List.of(Map.of("table", "t", "table_id", "1")));
                 default ->
