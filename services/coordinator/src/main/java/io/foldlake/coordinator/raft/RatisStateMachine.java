@@ -6,6 +6,8 @@ import io.foldlake.coordinator.state.LogEntry;
 import io.foldlake.coordinator.state.Outcome;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +158,7 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
+    deleteTemporaryFiles(file.getParentFile().toPath());
     repairEmptyFiles(file.getParentFile().toPath());
     directory.writeAtomically(file.toPath(), state.encodeSnapshot());
     latestSnapshot =
@@ -165,6 +168,19 @@ final class RatisStateMachine extends BaseStateMachine {
     // Ratis now purges the log, and at a start prefers an older snapshot to one without a digest.
     directory.syncRaftFiles();
     return applied.getIndex();
+  }
+
+  /** A failed or interrupted snapshot leaves a file whose name no later snapshot reuses. */
+  private static void deleteTemporaryFiles(Path snapshotDirectory) {
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(snapshotDirectory, "snapshot.*.tmp")) {
+      for (Path path : paths) {
+        Files.deleteIfExists(path);
+      }
+    } catch (IOException | DirectoryIteratorException e) {
+      LOG.warn(
+          "Cannot delete the temporary files in directory={}: {}", snapshotDirectory, e.toString());
+    }
   }
 
   /** Does not walk the log's directory, whose files are renamed meanwhile. */

@@ -246,6 +246,29 @@ class FailedLogTest {
   }
 
   @Test
+  void deletesTheTemporaryFileOfAFailedSnapshot() {
+    try (RatisGroup group = RatisGroup.formGroup(root, 1)) {
+      String member = group.awaitLeader();
+      CompletableFuture<Path> failedFile = new CompletableFuture<>();
+      group.setSyncer(
+          member,
+          path -> {
+            if (path.getFileName().toString().matches("snapshot\\..*\\.tmp")) {
+              failedFile.complete(path);
+              if (failedFile.join().equals(path)) {
+                throw new IOException("injected sync failure");
+              }
+            }
+          });
+      group.commitSnapshots(RatisGroup.SNAPSHOT_ENTRY_COUNT + 20);
+      waitUntil("a snapshot has failed", failedFile::isDone);
+      group.commitSnapshots(1);
+      waitUntil("a snapshot exists", () -> !group.findFiles(member, DIGEST).isEmpty());
+      assertThat(failedFile.join()).doesNotExist();
+    }
+  }
+
+  @Test
   void keepsALogThatCannotBeRead() throws IOException {
     try (RatisGroup group = RatisGroup.formGroup(root, 3)) {
       group.commitSnapshots(3);
