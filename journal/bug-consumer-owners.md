@@ -21,5 +21,9 @@ the same step as the change. `admin` on the table overrides the owner, and can a
 bound breaks a released promise: a pin "can be renewed", and a Flink job relies on it for as long as its scan takes. A bound on one pin would not help either,
 because a second name can pin the same snapshot. An operator ends the pins by revoking the token.
 
+**Open.** An administrator who moves a consumer without an owner becomes its owner, and the job is refused until it is assigned. Keeping it without an owner was rejected, without being built:
+a job with `admin` sends the same request, so its consumer would stay open to every reader, which can make it skip changes without an error.
+Expected to fail: `TableRecordTest.acceptsJobAfterAdministratorMovedConsumerWithoutOwner`.
+
 **Tests.** `AccessControlTest.letsOnlyItsTokenNameOrAnAdministratorChangeAConsumerOrPin`; expected to fail:
 `UnboundedRetentionScenarioTest.limitsARenewedPinByConsumerMaxLag`.

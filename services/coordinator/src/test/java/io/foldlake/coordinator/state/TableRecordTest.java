@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of pins, and the versions of deleted consumers, tags and pins. */
 class TableRecordTest {
@@ -75,6 +76,17 @@ class TableRecordTest {
     applyCommand(creation);
     applyCommand(new Command.DeleteConsumer(TABLE_ID, "job", null));
     assertThat(applyCommand(creation).isApplied()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the first update of a consumer without an owner assigns its token name")
+  void acceptsJobAfterAdministratorMovedConsumerWithoutOwner() {
+    applyCommand(new Command.SetConsumer(TABLE_ID, "job", 0, 0L));
+    var administrator = new Requester("", true, null, null);
+    applyCommand(new Command.SetConsumer(TABLE_ID, "job", 0, null, false, administrator));
+    var job = new Requester("job", false, null, null);
+    Outcome outcome = applyCommand(new Command.SetConsumer(TABLE_ID, "job", 0, null, false, job));
+    assertThat(outcome.errorCode()).isNull();
   }
 
   @Test
