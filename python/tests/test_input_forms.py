@@ -258,6 +258,19 @@ def test_matches_the_fields_of_a_named_tuple_with_the_key_columns():
     assert convert_keys([key], key_schema).to_pylist() == [{"order": 2, "line": 1}]
 
 
+@pytest.mark.parametrize("name", ["origin", "destination"])
+def test_matches_index_levels_with_a_repeated_name_by_position(name):
+    keys = pd.MultiIndex.from_product([pd.Series([1], name=name), pd.Series([2], name=name)])
+    key_schema = pa.schema({"origin": pa.int64(), "destination": pa.int64()})
+    assert convert_keys(keys, key_schema).to_pylist() == [{"origin": 1, "destination": 2}]
+
+
+def test_takes_a_record_without_the_key_column_as_a_sequence_of_keys():
+    frame = pd.DataFrame({"parent": [1], "child": [2]})
+    for keys in (frame.to_records(index=False)[0], next(frame.itertuples(index=False)), frame.iloc[0]):
+        assert convert_keys(keys, pa.schema({"id": pa.int64()})).to_pydict() == {"id": [1, 2]}
+
+
 NAMED_KEY_FORMS = {
     "multi_index": pd.MultiIndex.from_frame,
     "record_array": lambda frame: frame.to_records(index=False),

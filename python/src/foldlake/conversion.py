@@ -102,7 +102,7 @@ def _find_key_rows(keys: Rows, names: Sequence[str], field_names: Sequence[Any] 
         if len(names) == 1 and (is_temporal or is_arrow):
             return {names[0]: keys}
     if hasattr(keys, "tolist"):
-        return _find_key_rows(keys.tolist(), names, _get_field_names(keys))
+        return _find_key_rows(keys.tolist(), names, _get_field_names(keys) if is_array(keys) else ())
     if not isinstance(keys, Sequence | Set) or any(isinstance(key, Mapping) for key in keys):
         return keys
     return [_name_key_values(key if isinstance(key, tuple) else (key,), names, field_names) for key in keys]
@@ -125,7 +125,11 @@ def _name_key_values(
     if field_names := getattr(key, "_fields", field_names):
         if set(field_names) == set(names):
             names = field_names
-        elif any(field in names and field != name for field, name in zip(field_names, names, strict=True)):
+        elif any(
+            # A repeated name, as in the product of a column with itself, identifies no column.
+            field in names and field != name and field_names.count(field) == 1
+            for field, name in zip(field_names, names, strict=True)
+        ):
             raise InvalidArgumentError(f"fields={list(field_names)} do not match primary_key={names}")
     return dict(zip(names, key, strict=True))
 
