@@ -184,6 +184,23 @@ class DateTruncMacrosTest {
         "UTC", List.of(SOURCE + "SELECT date_trunc(*COLUMNS('part|due')) AS start FROM t"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UTC", "Europe/Berlin"})
+  void evaluatesLongChainsOfCalls(String zone) {
+    var aliases = new StringBuilder("due AS a0");
+    String nestedCall = "due";
+    for (int index = 0; index < 30; index++) {
+      aliases.append(
+          ", date_trunc('hour', a%d + INTERVAL 90 MINUTE) AS a%d".formatted(index, index + 1));
+      nestedCall = "date_trunc('hour', %s + INTERVAL 90 MINUTE)".formatted(nestedCall);
+    }
+    compareQueries(
+        zone,
+        List.of(
+            SOURCE + "SELECT " + aliases + " FROM t",
+            SOURCE + "SELECT " + nestedCall + " AS last FROM t"));
+  }
+
   private void compareQueries(String zone, List<String> queries) {
     assertSoftly(assertions -> {
       for (String query : queries) {
