@@ -15,7 +15,7 @@ The earliest line decides, as the documentation says, and the column count only 
 because a row such as `,` is blank under one delimiter only.
 
 The cost: a title such as `Sorted by date, id` above a header with semicolons is now the header for the key `id`, as it already was in a file
-with commas. The import is then refused, unless the rows below also have that many commas.
+with commas. The import is then refused, unless the rows below also have that many commas. [A later fix](bug-csv-title-as-header.md) replaced this rule.
 
 ## Test
 

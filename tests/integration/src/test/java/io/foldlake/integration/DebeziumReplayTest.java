@@ -173,6 +173,7 @@ class DebeziumReplayTest extends RunningClusterTest {
             null,
             null,
             null,
+            null,
             Map.of(),
             null,
             new DebeziumOptions(List.of(), null));

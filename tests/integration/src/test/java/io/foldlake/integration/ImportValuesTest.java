@@ -72,7 +72,7 @@ class ImportValuesTest extends RunningClusterTest {
     FileFormat format = debezium == null ? FileFormat.CSV : FileFormat.JSONL;
     var options =
         new ImportOptions(
-            file, format, UTF_8, List.of("id"), null, null, null, Map.of(), null, debezium);
+            file, format, UTF_8, List.of("id"), null, null, null, null, Map.of(), null, debezium);
     return new FileImport(client, table, options, (_, _) -> {}).runImport();
   }
 
@@ -411,6 +411,18 @@ class ImportValuesTest extends RunningClusterTest {
       }
     }
     assertThat(readColumn("concurrent", "id")).containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void selectsOneOfTwoHeadersByTheDelimiterOption() throws IOException {
+    String file =
+        Files.writeString(
+                directory.resolve("headers.csv"), "id, city\nid;city;weight, kg\nD1;Cork;1,5\n")
+            .toString();
+    assertThat(cluster.tryCommand("import", "depots", file, "--primary-key=id").errorOutput())
+        .contains("lines=[1, 2]", "--delimiter", "No row was committed");
+    cluster.runCommand("import", "depots", file, "--primary-key=id", "--delimiter=semicolon");
+    assertThat(readColumn("depots", "id")).containsExactly("D1");
   }
 
   @Test

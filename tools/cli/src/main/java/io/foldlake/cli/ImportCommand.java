@@ -100,6 +100,12 @@ final class ImportCommand extends ClientCommand {
   ImportOptions.@Nullable LeadingApostrophe leadingApostrophe;
 
   @Option(
+      names = "--delimiter",
+      paramLabel = "NAME",
+      description = "comma, semicolon, tab or pipe, for CSV. Default: by the header.")
+  ImportOptions.@Nullable Delimiter delimiter;
+
+  @Option(
       names = "--source-table",
       split = ",",
       paramLabel = "TABLE",
@@ -183,6 +189,7 @@ final class ImportCommand extends ClientCommand {
             dateOrder,
             decimalMark,
             leadingApostrophe,
+            delimiter,
             tableOptions,
             bucketCount,
             isDebezium

@@ -4,11 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.transfer.CsvExportFormat.EscapedFields;
+import io.foldlake.transfer.ImportOptions.Delimiter;
 import io.foldlake.transfer.ImportOptions.LeadingApostrophe;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * around unquoted values are layout in every row.
  */
 final class CsvSource implements TextSource {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_ROW_COUNT = 20;
 
   private final TextFile file;
@@ -29,6 +34,7 @@ final class CsvSource implements TextSource {
   private int[] fieldIndexes = {};
   private int[] keyFieldIndexes = {};
   private long headerLineNumber;
+  private String headerLine = "";
   private int fieldCount;
   private boolean isPadded;
   private EscapedFields escapedFields = EscapedFields.NONE;
@@ -41,34 +47,113 @@ final class CsvSource implements TextSource {
   }
 
   static CsvSource openSource(ImportOptions options, List<String> keyNames) throws IOException {
-    CsvSource best = null;
-    for (char delimiter : DELIMITERS) {
-      CsvSource source = new CsvSource(options, delimiter);
-      boolean isBetter =
-          source.readHeader(keyNames) && (best == null || source.hasBetterHeader(best));
-      CsvSource discarded = isBetter ? best : source;
-      best = isBetter ? source : best;
-      if (discarded != null) {
-        discarded.close();
+    List<CsvSource> sources = new ArrayList<>();
+    try {
+      SortedMap<Long, CsvSource> sourcesByHeaderLine = new TreeMap<>();
+      for (Delimiter delimiter :
+          options.delimiter() == null
+              ? List.of(Delimiter.values())
+              : List.of(options.delimiter())) {
+        CsvSource source = new CsvSource(options, delimiter.character);
+        sources.add(source);
+        if (source.readHeader(keyNames)) {
+          sourcesByHeaderLine.merge(
+              source.headerLineNumber,
+              source,
+              (first, second) ->
+                  second.columnNames.size() > first.columnNames.size() ? second : first);
+        }
+      }
+      if (sourcesByHeaderLine.isEmpty()) {
+        throw FoldlakeException.invalidArgument(
+            "none of the first %d rows of file=%s is a header with the key columns=%s",
+            MAX_HEADER_ROW_COUNT, options.file(), keyNames);
+      }
+      CsvSource best = sourcesByHeaderLine.sequencedValues().getFirst();
+      if (sourcesByHeaderLine.size() > 1) {
+        List<CsvHeaderCandidate> candidates = new ArrayList<>();
+        for (CsvSource source : sourcesByHeaderLine.values()) {
+          candidates.add(source.validateRows(sourcesByHeaderLine.keySet()));
+        }
+        best = new CsvSource(options, CsvHeaderCandidate.selectDelimiter(candidates));
+        sources.add(best);
+        if (!best.readHeader(keyNames)) {
+          throw FoldlakeException.invalidArgument(
+              "file=%s changed during the import", options.file());
+        }
+      }
+      if (best.escapedFields == EscapedFields.UNQUOTED
+          && !CsvExportFormat.hasSuffix(options.file(), "\n")) {
+        best.escapedFields = EscapedFields.ALL;
+      }
+      sources.remove(best);
+      return best;
+    } finally {
+      for (CsvSource source : sources) {
+        source.close();
       }
     }
-    if (best == null) {
-      throw FoldlakeException.invalidArgument(
-          "none of the first %d rows of file=%s is a header with the key columns=%s",
-          MAX_HEADER_ROW_COUNT, options.file(), keyNames);
-    }
-    if (best.escapedFields == EscapedFields.UNQUOTED
-        && !CsvExportFormat.hasSuffix(options.file(), "\n")) {
-      best.escapedFields = EscapedFields.ALL;
-    }
-    return best;
   }
 
-  /** A later row is data, whatever it contains. In one row, the column count decides. */
-  private boolean hasBetterHeader(CsvSource other) {
-    return headerLineNumber == other.headerLineNumber
-        ? columnNames.size() > other.columnNames.size()
-        : headerLineNumber < other.headerLineNumber;
+  /** Consumes the rows through the last of {@code headerLineNumbers}, then up to an invalid one. */
+  private CsvHeaderCandidate validateRows(Set<Long> headerLineNumbers) throws IOException {
+    long lastHeaderLineNumber = Collections.max(headerLineNumbers);
+    long validRowCount = 0;
+    boolean isValid = true;
+    Set<Long> validHeaderLineNumbers = new HashSet<>();
+    try {
+      for (long lineNumber = headerLineNumber; isValid || lineNumber < lastHeaderLineNumber; ) {
+        CsvSplitter.Text text =
+            splitter.readRows(
+                lineNumber < lastHeaderLineNumber ? 1 : MAX_BATCH_ROW_COUNT, isPadded);
+        if (text == null) {
+          break;
+        }
+        lineNumber = text.lineNumber();
+        List<TextRecord> records;
+        try {
+          records = CsvRowParser.parseRows(text, delimiter, isPadded, (field, _, _) -> field);
+        } catch (CsvRowParser.MalformedRowException _) {
+          isValid = false;
+          continue;
+        }
+        for (TextRecord record : records) {
+          if (isBlankRow(record)) {
+            continue;
+          }
+          if (!hasHeaderFields(record)) {
+            isValid = false;
+            break;
+          }
+          validRowCount++;
+          if (headerLineNumbers.contains(record.getLineNumber())) {
+            validHeaderLineNumbers.add(record.getLineNumber());
+          }
+        }
+      }
+    } catch (CsvRowParser.MalformedRowException _) {
+      // The splitter found no end of a row.
+      isValid = false;
+    }
+    return new CsvHeaderCandidate(
+        delimiter,
+        headerLineNumber,
+        headerLine,
+        fieldCount,
+        isPadded,
+        isValid,
+        validRowCount,
+        validHeaderLineNumbers);
+  }
+
+  /** Returns whether {@link #selectNamedFields} accepts {@code record}. */
+  private boolean hasHeaderFields(TextRecord record) {
+    try {
+      selectNamedFields(record);
+      return true;
+    } catch (FoldlakeException _) {
+      return false;
+    }
   }
 
   private boolean readHeader(List<String> keyNames) throws IOException {
@@ -138,6 +223,7 @@ final class CsvSource implements TextSource {
           CsvRowParser.parseRows(
               text, delimiter, line.contains(delimiter + " "), (field, _, _) -> field)) {
         if (!record.getText().isBlank()) {
+          headerLine = line;
           long paddedCount = countPaddedDelimiters(line);
           List<@Nullable String> names = new ArrayList<>();
           IntStream.range(0, record.getValueCount())

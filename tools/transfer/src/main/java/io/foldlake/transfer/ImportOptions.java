@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dateOrder how to read {@code 01/02/2027}; null to take it from other values of the column
  * @param decimalMark how to read {@code 1,234}; null to take it from other values of the column
  * @param leadingApostrophe how to read {@code '=1} in CSV; null to take it from an export's header
+ * @param delimiter of CSV; null to take it from the header
  * @param tableOptions of the table to create; else a subset of the table's
  * @param bucketCount of the table to create; else the table's. Null for the default, or for any
  * @param debezium set if the lines of a JSON Lines file or pipe are change events
@@ -26,6 +27,7 @@ public record ImportOptions(
     @Nullable DateOrder dateOrder,
     @Nullable DecimalMark decimalMark,
     @Nullable LeadingApostrophe leadingApostrophe,
+    @Nullable Delimiter delimiter,
     Map<String, String> tableOptions,
     @Nullable Integer bucketCount,
     @Nullable DebeziumOptions debezium) {
@@ -41,6 +43,20 @@ public record ImportOptions(
   public enum DecimalMark {
     DOT,
     COMMA
+  }
+
+  /** The character between the fields of a CSV row. */
+  public enum Delimiter {
+    COMMA(','),
+    SEMICOLON(';'),
+    TAB('\t'),
+    PIPE('|');
+
+    final char character;
+
+    Delimiter(char character) {
+      this.character = character;
+    }
   }
 
   /** Whether an apostrophe before the start of a formula is part of the value or an escape. */

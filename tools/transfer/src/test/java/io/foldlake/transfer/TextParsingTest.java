@@ -35,6 +35,7 @@ class TextParsingTest {
         null,
         null,
         null,
+        null,
         Map.of(),
         null,
         null);
@@ -163,8 +164,34 @@ class TextParsingTest {
   void takesTheFirstHeaderUnderAnyDelimiter() throws IOException {
     assertThat(readCsvColumn("id,checks\n1,visa\n2,visa;id;ticket\n"))
         .containsExactly("visa", "visa;id;ticket");
-    assertThat(readCsvColumn("Title\n,\n,\n,\nid\tchecks\n1\tvisa,id,ticket\n"))
-        .containsExactly("visa,id,ticket");
+    assertThat(readCsvColumn("Title\n,\n,\n,\nid\tchecks\n1\tvisa\n2\tvisa,id,ticket\n"))
+        .containsExactly("visa", "visa,id,ticket");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, city and weight;;\nid;city;weight, kg\n1;Cork;1,5\n",
+        "Sorted by city, id\t\t\r\nid\tcity\tweight, kg\r\n1\tCork\t1.5\r\n",
+        "Sorted by city, id\nid\tcity\tweight, kg\n1\tCork\t1.5\n",
+        "Freight | id | January\nid,city\n1,Cork\n"
+      })
+  void skipsATitleThatNamesTheKeyUnderAnotherDelimiter(String content) throws IOException {
+    assertThat(readCsvColumn(content)).containsExactly("Cork");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, city and weight\nid;city;weight, kg\n1;Cork;1,5\n",
+        "id,checks\n1,visa;id;ticket\n2,visa;photo;ticket\n",
+        "Title\n,\n,\n,\nid\tchecks\n1\tvisa,id,ticket\n",
+        "id, city and weight\nJanuary 7, 2027\nid;city;weight, kg\n",
+        "id,checks\n1\n2,visa;id;ticket\n",
+        "id,checks\n1,\"a\"b\n2,visa;id;ticket\n"
+      })
+  void refusesAFileWithTwoPossibleHeaders(String content) {
+    assertThatThrownBy(() -> readCsvColumn(content)).hasMessageContaining("--delimiter");
   }
 
   @Test
