@@ -52,7 +52,9 @@ public final class ClusterInspector {
   private final TableService tables;
   private final ActivityCollector collector;
   private final List<String> coordinatorAddresses;
-  private final boolean usesFileService;
+
+  /** Sends one request to the external object store. Null for the file service. */
+  private final @Nullable Runnable storeProbe;
 
   /** Allows one read of the cluster at a time, and guards the fields below. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -67,13 +69,13 @@ public final class ClusterInspector {
       TableService tables,
       ActivityCollector collector,
       List<String> coordinatorAddresses,
-      boolean usesFileService) {
+      @Nullable Runnable storeProbe) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.tables = tables;
     this.collector = collector;
     this.coordinatorAddresses = coordinatorAddresses;
-    this.usesFileService = usesFileService;
+    this.storeProbe = storeProbe;
     survey = new TableAuditSurvey(scheduler, tables::auditTable);
   }
 
@@ -134,7 +136,11 @@ public final class ClusterInspector {
       return readReportWithoutLeader(activity);
     }
     survey.observeLossVersions(listLossVersions(status));
-    List<ClusterReport.Table> tableReports = readTables(states, refreshesAudits);
+    String storeError = states.isEmpty() ? null : findStoreError();
+    List<ClusterReport.Table> tableReports =
+        storeError == null
+            ? readTables(states, refreshesAudits)
+            : describeUnreadableTables(states, storeError);
     return new ClusterReport(
         membership.getClusterTimeMillis(),
         getWallClockOffsetMillis(),
@@ -142,7 +148,7 @@ public final class ClusterInspector {
         status.leaderNodeId(),
         List.of(),
         status.catalogProblem(),
-        hasLostCluster(),
+        storeError == null && hasLostCluster(),
         getReplicaCount(status.view()),
         status.isRebalancing(),
         status.countUnderReplicatedObjects(),
@@ -226,7 +232,7 @@ public final class ClusterInspector {
   }
 
   private int getReplicaCount(ClusterView view) {
-    return usesFileService ? view.placement().replicaCount() : 0;
+    return storeProbe == null ? view.placement().replicaCount() : 0;
   }
 
   private static List<ClusterReport.Node> describeNodes(
@@ -246,6 +252,33 @@ public final class ClusterInspector {
                 storage.get(node.nodeId()),
                 versions.get(node.nodeId()),
                 node.roles().contains(NodeRole.COORDINATOR) ? members.get(node.address()) : null))
+        .toList();
+  }
+
+  /** Tables are read through caches, so only a request of its own shows that the store answers. */
+  private @Nullable String findStoreError() {
+    Runnable probe = storeProbe;
+    if (probe == null) {
+      return null;
+    }
+    CompletableFuture<Void> request = CompletableFuture.runAsync(probe, scheduler::execute);
+    if (!scheduler.await(request, TABLE_READ_TIMEOUT)) {
+      return "the object store did not answer within timeout=%ds"
+          .formatted(TABLE_READ_TIMEOUT.toSeconds());
+    }
+    try {
+      Futures.join(request);
+      return null;
+    } catch (FoldlakeException e) {
+      return e.getMessage();
+    }
+  }
+
+  private List<ClusterReport.Table> describeUnreadableTables(
+      List<TableState> states, String error) {
+    return states.stream()
+        .map(state -> describeTable(state, null, error).withAudit(survey.getFinding(state).audit()))
+        .sorted(Comparator.comparing(ClusterReport.Table::name))
         .toList();
   }
 

@@ -13,7 +13,10 @@ public final class NodeHandler extends ReadOnlyHandler {
   private final BooleanSupplier hasRecovered;
   private final Supplier<NodeSample> localSample;
 
-  /** {@code hasRecovered} is false while this node's coordinator has not caught up. */
+  /**
+   * {@code hasRecovered} is false while this node's coordinator has not caught up, or its external
+   * store is unconfirmed.
+   */
   public NodeHandler(
       ClusterMembership membership,
       BooleanSupplier hasRecovered,

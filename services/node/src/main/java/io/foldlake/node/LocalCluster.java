@@ -149,6 +149,7 @@ public final class LocalCluster implements AutoCloseable {
   private boolean isReady(Node node) {
     ClusterView view = node.getView();
     return node.awaitRegistration(Duration.ZERO)
+        && node.isStoreConfirmed()
         && runningNodes.keySet().stream()
             .map(configs::get)
             .allMatch(config ->

@@ -32,6 +32,7 @@ import io.foldlake.server.recovery.FencedObjectStore;
 import io.foldlake.server.recovery.NewClusterGuard;
 import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.server.recovery.RevocationImporter;
+import io.foldlake.server.recovery.StoreIdentityCheck;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
@@ -71,6 +72,7 @@ public final class Node implements AutoCloseable {
   private @Nullable GatewaySecurity security;
   private Map<Path, DirectoryIdentity> identities = Map.of();
   private LocalDisk.WriteGuard coordinatorGuard = () -> {};
+  private volatile @Nullable StoreIdentityCheck storeCheck;
   private Runnable versionCheck = () -> {};
   private Runnable heapGovernorStart = () -> {};
   private volatile boolean isAloneInProcess;
@@ -158,10 +160,16 @@ public final class Node implements AutoCloseable {
                 security,
                 hasRole(NodeRole.GATEWAY) ? ICEBERG_PATHS : List.of()));
     statistics.addCounters(http::getCounters);
+    BooleanSupplier hasCoordinatorRecovered = hasRecovered;
     NodeMonitoring monitoring =
         addComponent(
             new NodeMonitoring(
-                scheduler, transport, startedMembership, hasRecovered, statistics, http));
+                scheduler,
+                transport,
+                startedMembership,
+                () -> hasCoordinatorRecovered.getAsBoolean() && isStoreConfirmed(),
+                statistics,
+                http));
     StorageNode storageNode = null;
     if (hasRole(NodeRole.STORAGE)) {
       List<Disk> roots = openRoots("storage", statistics);
@@ -180,14 +188,20 @@ public final class Node implements AutoCloseable {
       }
     }
     if (config.getMemoryPlan().hasTableRole()) {
-      ObjectStore store =
-          config.objectStore() == null
-              ? new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode)
-              : addComponent(
-                  new FencedObjectStore(
-                      openRemoteStore(config.objectStore(), scheduler, statistics),
-                      coordinator,
-                      scheduler));
+      ObjectStore store;
+      if (config.objectStore() == null) {
+        store = new ReplicatedObjectStore(scheduler, transport, startedMembership, storageNode);
+      } else {
+        var check =
+            StoreIdentityCheck.startCheck(
+                scheduler,
+                transport,
+                startedMembership,
+                coordinator,
+                openRemoteStore(config.objectStore(), scheduler, statistics));
+        storeCheck = check;
+        store = addComponent(new FencedObjectStore(check, coordinator, scheduler));
+      }
       var context = new ServerContext(scheduler, transport, startedMembership, coordinator, store);
       coordinator.setCatalogWriter(addComponent(new CatalogCopier(context))::storeCopy);
       addComponent(new CatalogChecker(context));
@@ -249,7 +263,7 @@ public final class Node implements AutoCloseable {
               new HeapGovernor(heap, context.scheduler(), tableServer::resizeCaches));
         };
     if (hasRole(NodeRole.GATEWAY)) {
-      monitoring.startConsole(tableServer, config);
+      monitoring.startConsole(tableServer, context.store(), config);
       var bindAddress = new InetSocketAddress(config.host(), config.basePort());
       FlightGateway gateway =
           addComponent(
@@ -346,6 +360,28 @@ public final class Node implements AutoCloseable {
       versionCheck.run();
     }
     return isRegistered;
+  }
+
+  /** Returns false while the node needs an external store that is not known to be the cluster's. */
+  boolean isStoreConfirmed() {
+    StoreIdentityCheck check = storeCheck;
+    return check == null
+        ? config.objectStore() == null || !config.getMemoryPlan().hasTableRole()
+        : check.isConfirmed();
+  }
+
+  /**
+   * Returns whether the node's external store, if any, is confirmed within {@code timeout}, and
+   * otherwise logs the reason. Throws INVALID_ARGUMENT if it is not the cluster's.
+   */
+  public boolean awaitStoreConfirmation(Duration timeout) {
+    StoreIdentityCheck check = storeCheck;
+    if (check == null || check.awaitConfirmation(timeout)) {
+      return true;
+    }
+    LOG.warn(
+        "Cannot confirm object-store={} yet: {}", config.objectStore(), check.getPendingReason());
+    return false;
   }
 
   public ClusterView getView() {

@@ -81,6 +81,9 @@ public final class NodeMain {
             "Waiting for the coordinators at transport addresses={}",
             config.coordinatorAddresses());
       }
+      while (!node.awaitStoreConfirmation(REGISTRATION_LOG_INTERVAL)) {
+        // Each call logs the reason.
+      }
       log.info(
           "Node id={} joined the cluster; every object is stored on replicas={} failure domains",
           config.nodeId(),

@@ -10,11 +10,15 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import io.foldlake.server.TableServer;
+import io.foldlake.storage.ObjectStore;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Connects the monitoring module to the HTTP port and the counters of a node. */
 final class NodeMonitoring implements AutoCloseable {
+  /** Has no objects, so its listing is one request. */
+  private static final String EMPTY_NAMESPACE = "status";
+
   private final Scheduler scheduler;
   private final ClusterMembership membership;
   private final NodeStatistics statistics;
@@ -38,7 +42,7 @@ final class NodeMonitoring implements AutoCloseable {
   }
 
   /** Adds the views of the whole cluster, which a gateway serves. */
-  void startConsole(TableServer tableServer, NodeConfig config) {
+  void startConsole(TableServer tableServer, ObjectStore store, NodeConfig config) {
     var inspector =
         new ClusterInspector(
             scheduler,
@@ -46,7 +50,7 @@ final class NodeMonitoring implements AutoCloseable {
             tableServer.getTableService(),
             collector,
             config.coordinatorAddresses(),
-            config.objectStore() == null);
+            config.objectStore() == null ? null : () -> store.list(EMPTY_NAMESPACE));
     statistics.setGatewaySources(
         tableServer::getLatencies, () -> inspector.diagnoseCluster(NodeMonitoring::isTableVisible));
     http.addLazyHandler(

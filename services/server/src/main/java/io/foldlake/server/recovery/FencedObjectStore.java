@@ -14,7 +14,8 @@ import java.util.Set;
 
 /**
  * A store without nodes, which two running clusters can share. It acknowledges and deletes nothing
- * once another cluster has begun to recover this one.
+ * once another cluster has begun to recover this one. Every call waits for the {@link
+ * StoreIdentityCheck}.
  *
  * <p>A recovery stores its {@link RecoveryMarker} before it lists the objects. A manifest or
  * catalog copy that is followed by a listing without the marker is therefore recovered. Likewise,
@@ -24,15 +25,20 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
   /** Bounds the time for which a cluster that writes nothing answers reads after its recovery. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
-  private final ObjectStore store;
+  private final StoreIdentityCheck identityCheck;
   private final Coordinator coordinator;
   private final PeriodicTask task;
 
-  public FencedObjectStore(ObjectStore store, Coordinator coordinator, Scheduler scheduler) {
-    this.store = store;
+  public FencedObjectStore(
+      StoreIdentityCheck identityCheck, Coordinator coordinator, Scheduler scheduler) {
+    this.identityCheck = identityCheck;
     this.coordinator = coordinator;
     task = new PeriodicTask(scheduler, "look for a recovery", POLL_INTERVAL, this::pollMarkers);
     task.start();
+  }
+
+  private ObjectStore getStore() {
+    return identityCheck.getConfirmedStore();
   }
 
   private void pollMarkers() {
@@ -43,7 +49,7 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
 
   private void checkNotSuperseded() {
     String clusterId = coordinator.getClusterId();
-    List<RecoveryMarker> markers = RecoveryMarker.listMarkers(store);
+    List<RecoveryMarker> markers = RecoveryMarker.listMarkers(getStore());
     try {
       RecoveryMarker.checkNotSuperseded(markers, clusterId);
     } catch (FoldlakeException e) {
@@ -54,7 +60,7 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public void put(String name, List<ByteBuffer> content) {
-    store.put(name, content);
+    getStore().put(name, content);
     if (name.startsWith(CatalogCopy.NAMESPACE + "/")
         || ObjectRef.parseName(name)
             .filter(object -> object.kind() == ObjectRef.Kind.MANIFEST)
@@ -67,33 +73,33 @@ public final class FencedObjectStore implements ObjectStore, AutoCloseable {
   public void delete(Collection<String> names) {
     if (!names.isEmpty()) {
       checkNotSuperseded();
-      store.delete(names);
+      getStore().delete(names);
     }
   }
 
   @Override
   public ByteBuffer readRange(String name, long offset, int length) {
-    return store.readRange(name, offset, length);
+    return getStore().readRange(name, offset, length);
   }
 
   @Override
   public ByteBuffer readObject(String name) {
-    return store.readObject(name);
+    return getStore().readObject(name);
   }
 
   @Override
   public boolean isLost(String name) {
-    return store.isLost(name);
+    return getStore().isLost(name);
   }
 
   @Override
   public Verification findLostObjects(List<String> names, Set<String> skippedNodeIds) {
-    return store.findLostObjects(names, skippedNodeIds);
+    return getStore().findLostObjects(names, skippedNodeIds);
   }
 
   @Override
   public List<String> list(String namespace) {
-    return store.list(namespace);
+    return getStore().list(namespace);
   }
 
   @Override

@@ -1,0 +1,174 @@
+package io.foldlake.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.foldlake.client.ClusterDiagnosis;
+import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
+import io.foldlake.node.LocalCluster;
+import io.foldlake.node.Node;
+import io.foldlake.node.NodeConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Nodes whose S3 endpoint is another server, or fails. {@code bin/test s3} starts the server. */
+@Isolated("sets a system property of the AWS SDK")
+@Timeout(300)
+@EnabledIfEnvironmentVariable(named = "FOLDLAKE_OBJECT_STORE", matches = ".+")
+class S3EndpointTest {
+  private static final String ENDPOINT_PROPERTY = "aws.endpointUrlS3";
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+
+  @TempDir Path directory;
+  private volatile boolean isProxyFailing;
+
+  @AfterEach
+  void restoreEndpoint() {
+    System.clearProperty(ENDPOINT_PROPERTY);
+  }
+
+  @Test
+  void refusesAnotherServerThanThatOfARunningNode() throws IOException {
+    try (var cluster = startCluster(2)) {
+      cluster.stopNode(1);
+
+      assertRefusalWithEmptyServer(cluster.getConfig(1), "node=n0 does not list an object");
+
+      cluster.startNode(1);
+      cluster.waitUntilReady();
+    }
+  }
+
+  @Test
+  void refusesAServerWithoutTheClusterWhenNoOtherNodeRuns() throws IOException {
+    try (var cluster = startCluster(1);
+        var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst())) {
+      Map<Long, Long> expectedRows = createTableWithRows(client);
+      cluster.stopNode(0);
+
+      assertRefusalWithEmptyServer(cluster.getConfig(0), "no marker and no catalog copy");
+
+      cluster.startNode(0);
+      cluster.waitUntilReady();
+      assertThat(CounterTable.scanRows(client.openTable("counters"), ScanRequest.ALL_ROWS))
+          .isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
+  void reportsUnreadableTablesDuringAnOutage() throws Exception {
+    try (var proxy = new ServerSocket(0, 50, LOOPBACK)) {
+      Thread.startVirtualThread(() -> forwardConnections(proxy));
+      overrideEndpoint(proxy.getLocalPort());
+      try (var cluster = startCluster(1);
+          var client = FoldlakeClient.connectTo(cluster.getEndpoints().getFirst())) {
+        createTableWithRows(client);
+        ProcessCluster.waitUntil(() -> listProblemCodes(client).isEmpty());
+
+        isProxyFailing = true;
+        assertThat(listProblemCodes(client)).contains("table_unreadable");
+
+        isProxyFailing = false;
+        ProcessCluster.waitUntil(() -> listProblemCodes(client).isEmpty());
+      }
+    }
+  }
+
+  private LocalCluster startCluster(int nodeCount) {
+    return LocalCluster.startCluster(
+        directory,
+        nodeCount,
+        "--object-store=%s-%s"
+            .formatted(System.getenv("FOLDLAKE_OBJECT_STORE"), UUID.randomUUID()));
+  }
+
+  private static Map<Long, Long> createTableWithRows(FoldlakeClient client) {
+    Map<Long, Long> rows = new HashMap<>();
+    Table table = CounterTable.createTable(client, "counters", Map.of());
+    CounterTable.commitChanges(client, table, new Random(1), 2, rows);
+    return rows;
+  }
+
+  private static List<String> listProblemCodes(FoldlakeClient client) {
+    return client.diagnoseCluster().problems().stream()
+        .map(ClusterDiagnosis.Problem::code)
+        .toList();
+  }
+
+  private static void overrideEndpoint(int port) {
+    System.setProperty(ENDPOINT_PROPERTY, "http://127.0.0.1:" + port);
+  }
+
+  /** Starts the node with a mock server that accepts every request and lists no object. */
+  private void assertRefusalWithEmptyServer(NodeConfig config, String expectedReason)
+      throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            byte[] body = "<Result/>".getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    server.start();
+    overrideEndpoint(server.getAddress().getPort());
+    try (var node = new Node(config)) {
+      assertThatThrownBy(() -> node.awaitStoreConfirmation(Duration.ofSeconds(60)))
+          .hasMessageContainingAll("INVALID_ARGUMENT", "is not the cluster's", expectedReason);
+    } finally {
+      restoreEndpoint();
+      server.stop(0);
+    }
+  }
+
+  private void forwardConnections(ServerSocket proxy) {
+    URI endpoint = URI.create(System.getenv("AWS_ENDPOINT_URL_S3"));
+    try {
+      while (true) {
+        Socket client = proxy.accept();
+        var server = new Socket(LOOPBACK, endpoint.getPort());
+        Thread.startVirtualThread(() -> forwardBytes(client, server));
+        Thread.startVirtualThread(() -> forwardBytes(server, client));
+      }
+    } catch (IOException _) {
+      // The test has closed the proxy.
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket destination) {
+    try (source;
+        destination) {
+      byte[] buffer = new byte[8192];
+      int byteCount;
+      while ((byteCount = source.getInputStream().read(buffer)) >= 0 && !isProxyFailing) {
+        destination.getOutputStream().write(buffer, 0, byteCount);
+      }
+    } catch (IOException _) {
+      // The other direction has closed the sockets.
+    }
+  }
+}
