@@ -37,11 +37,26 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
     }
   }
 
-  private static final class DelayedLookupSource
+  /** Returns the key as the rate. The lookup of an even key never completes while it is blocked. */
+  public static final class BlockingLookupFunction extends AsyncLookupFunction {
+    private static final long serialVersionUID = 1;
+
+    private boolean blocksEvenKeys = true;
+
+    @Override
+    public CompletableFuture<Collection<RowData>> asyncLookup(RowData key) {
+      int id = key.getInt(0);
+      return blocksEvenKeys && id % 2 == 0
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(List.of(GenericRowData.of(id, id)));
+    }
+  }
+
+  private record DelayedLookupSource(AsyncLookupFunction function)
       implements LookupTableSource, DynamicTableSourceFactory {
     @Override
     public LookupRuntimeProvider getLookupRuntimeProvider(LookupContext context) {
-      return AsyncLookupFunctionProvider.of(new DelayedLookupFunction());
+      return AsyncLookupFunctionProvider.of(function);
     }
 
     @Override
@@ -85,14 +100,14 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
     if (isUnaligned) {
       enableUnalignedCheckpoints();
     }
-    configureLookup();
+    configureLookup(new DelayedLookupFunction());
     runJob(formatInsert("/*+ OPTIONS('scan.stop-snapshot-id' = '1') */"));
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 7L));
   }
 
   @Test
   void restoresWithoutRowThatWaitedAtEarlierCheckpoint() throws Exception {
-    configureLookup();
+    configureLookup(new DelayedLookupFunction());
     tables.executeSql(
         "CREATE TEMPORARY TABLE consumed WITH ('scan.consumer' = 'job') LIKE " + sourceName);
     JobClient job = tables.executeSql(formatInsert("")).getJobClient().orElseThrow();
@@ -107,13 +122,45 @@ public class FlinkKeyOrderedLookupTest extends StoppedJobFixture {
         .containsExactlyInAnyOrder(List.of(1, 99L), List.of(2, 7L));
   }
 
-  private void configureLookup() {
+  @Test
+  void restoresChangesOfKeyInOrderBehindPendingWatermark() throws Exception {
+    BlockingLookupFunction function = new BlockingLookupFunction();
+    configureLookup(function);
+    tables.getConfig().set("parallelism.default", "1");
+    tables.getConfig().set("pipeline.auto-watermark-interval", "10 ms");
+    tables.getConfig().set("table.exec.async-lookup.timeout", "1 h");
+    tables.executeSql(
+        "CREATE TEMPORARY TABLE timed (arrival AS PROCTIME(), event_time AS"
+            + " TO_TIMESTAMP_LTZ(weight, 3), WATERMARK FOR event_time AS event_time)"
+            + " WITH ('scan.consumer' = 'job', 'scan.stop-snapshot-id' = '4') LIKE "
+            + sourceName);
+    String insert =
+        ("INSERT INTO %s SELECT a.id, b.rate FROM timed AS a LEFT JOIN delayed.`default`.rates"
+                + " FOR SYSTEM_TIME AS OF a.arrival AS b ON a.weight = b.id")
+            .formatted(sinkName);
+    JobClient job = tables.executeSql(insert).getJobClient().orElseThrow();
+    // Row (1, 10) blocks a watermark, behind which row (2, 21) is finished and (2, 30) is active.
+    cluster.awaitConsumer(job, sourceName, "job");
+    for (int weight : List.of(21, 30)) {
+      cluster.commitRows(sourceName, List.of(2, weight));
+      cluster.awaitConsumer(job, sourceName, "job");
+    }
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+
+    function.blocksEvenKeys = false;
+    cluster.commitRows(sourceName, List.of(3, 41));
+    runJob(insert);
+    assertThat(cluster.scanRows(sinkName))
+        .containsExactlyInAnyOrder(List.of(1, 10L), List.of(2, 30L), List.of(3, 41L));
+  }
+
+  private void configureLookup(AsyncLookupFunction function) {
     tables.registerCatalog(
         "delayed",
         new GenericInMemoryCatalog("delayed") {
           @Override
           public Optional<Factory> getFactory() {
-            return Optional.of(new DelayedLookupSource());
+            return Optional.of(new DelayedLookupSource(function));
           }
         });
     tables.executeSql(

@@ -161,6 +161,10 @@ final class PendingLookups {
           };
       operator.setup(
           parameters.getContainingTask(), parameters.getStreamConfig(), parameters.getOutput());
+      SerializedFields.setValue(
+          operator.getAsyncExecutionController(),
+          "recordsBuffer",
+          new OrderedRecordsBuffer<I, O>());
       return operator;
     }
 
