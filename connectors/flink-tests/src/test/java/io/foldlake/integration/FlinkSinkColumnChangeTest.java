@@ -114,6 +114,42 @@ class FlinkSinkColumnChangeTest extends StoppedJobFixture {
         .containsExactlyInAnyOrder(Arrays.asList(1, 11, null), Arrays.asList(3, 11, null));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INT | SELECT * FROM %s | RENAME id TO shipment_id",
+        "BIGINT | SELECT * FROM %s | RENAME id TO shipment_id",
+        "BIGINT | SELECT * FROM %s | RENAME weight TO mass",
+        "INT | SELECT ABS(id), weight FROM %s ON CONFLICT DO DEDUPLICATE | RENAME id TO shipment_id",
+        "INT | (id, weight) SELECT id, weight + 0 FROM %s WHERE MOD(id, 2) = 1 | ADD price INT"
+      })
+  void keepsStatementIdsAfterChangedColumnNames(String type, String query, String change)
+      throws Exception {
+    createTarget("weight " + type, "last_write");
+    cluster.commitRows(sourceName, List.of(3, 10));
+    runStatements(query);
+    cluster.commitRows(otherName, List.of(3, 30));
+    deleteRows(otherName);
+    alterTarget(change);
+    runStatements(query);
+    assertThat(cluster.scanRows(targetName))
+        .map(row -> row.get(0) + "=" + row.get(1))
+        .containsExactlyInAnyOrder("1=10", "3=10");
+  }
+
+  /** Flink's materializer stores rows with all columns of the sink. */
+  @Test
+  void refusesAddedColumnWithConflictClause() throws Exception {
+    createTarget("weight INT", "last_write");
+    String query = "(id, weight) SELECT ABS(id), weight FROM %s ON CONFLICT DO DEDUPLICATE";
+    runStatements(query);
+    deleteRows(otherName);
+    alterTarget("ADD price INT");
+    assertThatThrownBy(() -> runStatements(query))
+        .hasStackTraceContaining("StateMigrationException");
+  }
+
   @Test
   void restoresDeclarationWithAddedColumnBeforeOthers() throws Exception {
     createTarget("weight INT", "last_write");

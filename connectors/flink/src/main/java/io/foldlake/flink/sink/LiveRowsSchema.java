@@ -41,6 +41,7 @@ final class LiveRowsSchema {
   private final String tableName;
   private final List<String> columnNames;
   private final String sortedStatementIds;
+  private final String sortedLegacyIds;
 
   /** Each column is named by its field id, which a rename keeps. The statement's id is last. */
   private final RowType rowType;
@@ -51,7 +52,8 @@ final class LiveRowsSchema {
       OperatorStateStore store,
       RowType storedType,
       SinkSettings settings,
-      List<Integer> statementIds)
+      List<Integer> statementIds,
+      List<Integer> legacyIds)
       throws Exception {
     state =
         store.getBroadcastState(
@@ -59,6 +61,7 @@ final class LiveRowsSchema {
     tableName = settings.table().name();
     columnNames = storedType.getFieldNames();
     sortedStatementIds = statementIds.stream().sorted().toList().toString();
+    sortedLegacyIds = legacyIds.stream().sorted().toList().toString();
     List<RowType.RowField> fields = new ArrayList<>();
     for (RowType.RowField column : storedType.getFields()) {
       int fieldId =
@@ -119,7 +122,7 @@ final class LiveRowsSchema {
     }
     // The columns can change the id of every statement, and one could then replace another's row.
     if (!Set.copyOf(restoredType.getFieldNames()).equals(Set.copyOf(rowType.getFieldNames()))
-        && !state.get(STATEMENT_IDS).equals(sortedStatementIds)) {
+        && !List.of(sortedStatementIds, sortedLegacyIds).contains(state.get(STATEMENT_IDS))) {
       throw createRestoreError(
           "the plans of the statements have changed too; restore the previous statements with NULL"
               + " in each added column and edit them at the next savepoint, or rebuild the table"

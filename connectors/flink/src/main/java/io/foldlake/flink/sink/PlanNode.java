@@ -48,8 +48,12 @@ final class PlanNode {
           "WatermarkTimestampAssigner",
           "StreamRecordTimestampInserter");
 
-  /** The expressions of a {@code Calc}, and whether it is known to have no condition. */
-  private record Projection(List<String> expressions, boolean isUnconditional) {}
+  /** The expressions of a {@code Calc}, and the text of its description after them. */
+  private record Projection(List<String> expressions, String remainder) {
+    boolean isUnconditional() {
+      return remainder.equals(")");
+    }
+  }
 
   private final Transformation<?> transformation;
   private final String description;
@@ -95,6 +99,28 @@ final class PlanNode {
         String column = expressions.get(index) + " AS " + getColumnNames().get(index);
         result = result.replace(column + ", ", "").replace(", " + column + "]", "]");
       }
+    }
+    return GENERATED_NAME_INDEX.matcher(result).replaceAll("1");
+  }
+
+  /**
+   * Returns the stable description without the names of the sink's columns, which Flink gives to
+   * the sink's constraints, its materializer and a projection that casts to its types.
+   *
+   * @param includesNulls whether to keep selected nulls, which stand for omitted sink columns
+   */
+  String getNameIndependentDescription(boolean includesNulls) {
+    if (hasKind("ConstraintEnforcer", "SinkMaterializer")) {
+      return getKind();
+    }
+    String result = getStableDescription();
+    if (isCalc()) {
+      Projection projection = parseProjection();
+      List<String> expressions =
+          projection.expressions().stream()
+              .filter(expression -> includesNulls || !expression.startsWith("null:"))
+              .toList();
+      result = getKind() + expressions + projection.remainder();
     }
     return GENERATED_NAME_INDEX.matcher(result).replaceAll("1");
   }
@@ -270,6 +296,6 @@ final class PlanNode {
         break;
       }
     }
-    return new Projection(expressions, remainder.equals(")"));
+    return new Projection(expressions, remainder);
   }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.state.BroadcastState;
@@ -22,7 +23,9 @@ final class StatementHistory {
   private final List<Set<Integer>> idsOfPlans = new ArrayList<>();
 
   /** Reads the history from {@code store}, and adds the plan of {@code currentIds} to it. */
-  StatementHistory(OperatorStateStore store, List<Integer> currentIds) throws Exception {
+  StatementHistory(
+      OperatorStateStore store, List<Integer> currentIds, UnaryOperator<Integer> upgradeId)
+      throws Exception {
     this.currentIds = currentIds;
     BroadcastState<String, Integer> state =
         store.getBroadcastState(new MapStateDescriptor<>("statement-ids", Types.STRING, Types.INT));
@@ -38,6 +41,7 @@ final class StatementHistory {
       idsOfPlans.add(
           Stream.of(plan.getKey().split(",", -1))
               .map(Integer::valueOf)
+              .map(upgradeId)
               .collect(Collectors.toSet()));
     }
   }

@@ -70,6 +70,11 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   private final RowDataSerializer valueSerializer;
   private final List<Integer> statementIds;
 
+  /**
+   * The id of each statement in the state of 5e43f8cd, which depends on the sink's column names.
+   */
+  private final List<Integer> legacyIds;
+
   /** Reads the version of a stored row. Null if the table has no version column. */
   private final RowData.@Nullable FieldGetter versionGetter;
 
@@ -83,10 +88,15 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   private transient LiveRowsSchema schema;
 
   private StatementMergeOperator(
-      RowType indexedType, RowType storedType, SinkSettings settings, List<Integer> statementIds) {
+      RowType indexedType,
+      RowType storedType,
+      SinkSettings settings,
+      List<Integer> statementIds,
+      List<Integer> legacyIds) {
     this.storedType = storedType;
     this.settings = settings;
     this.statementIds = statementIds;
+    this.legacyIds = legacyIds;
     valueSerializer = new RowDataSerializer(storedType);
     serializer = new RowDataSerializer(indexedType);
     columnIndexes = IntStream.range(0, storedType.getFieldCount()).toArray();
@@ -112,7 +122,14 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
     List<LogicalType> fieldTypes = new ArrayList<>(storedType.getChildren());
     fieldTypes.add(new IntType());
     RowType indexedType = RowType.of(fieldTypes.toArray(LogicalType[]::new));
-    List<Integer> statementIds = computeStatementIds(statements);
+    List<Integer> statementIds =
+        computeStatementIds(
+            statements,
+            node -> node.getNameIndependentDescription(false),
+            node -> node.getNameIndependentDescription(true));
+    List<Integer> legacyIds =
+        computeStatementIds(
+            statements, PlanNode::getSinkIndependentDescription, PlanNode::getStableDescription);
     List<Transformation<RowData>> inputs = new ArrayList<>();
     for (Statement statement : statements) {
       int index = inputs.size();
@@ -142,7 +159,8 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
             .transform(
                 "StatementMerge",
                 InternalTypeInfo.of(settings.rowType()),
-                new StatementMergeOperator(indexedType, storedType, settings, statementIds));
+                new StatementMergeOperator(
+                    indexedType, storedType, settings, statementIds, legacyIds));
     provider.generateUid("foldlake-statement-merge").ifPresent(merged::uid);
     return merged;
   }
@@ -185,18 +203,19 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
    * Returns a distinct hash of each statement's operators. Ids are negative, since the state of
    * 9376b3e5 has the statement's index in the same field.
    */
-  private static List<Integer> computeStatementIds(List<Statement> statements) {
+  private static List<Integer> computeStatementIds(
+      List<Statement> statements,
+      Function<PlanNode, String> describeWithoutNulls,
+      Function<PlanNode, String> describeWithNulls) {
     List<PlanNode> plans = statements.stream().map(Statement::rows).map(PlanNode::new).toList();
     List<Integer> hashes =
-        plans.stream()
-            .map(plan -> hashPlan(plan, PlanNode::getSinkIndependentDescription))
-            .toList();
+        plans.stream().map(plan -> hashPlan(plan, describeWithoutNulls)).toList();
     List<Integer> ids = new ArrayList<>();
     for (int index = 0; index < plans.size(); index++) {
       int hash = hashes.get(index);
       if (Collections.frequency(hashes, hash) > 1) {
         // These statements can differ in the sink columns that they omit.
-        hash = hashPlan(plans.get(index), PlanNode::getStableDescription);
+        hash = hashPlan(plans.get(index), describeWithNulls);
       }
       int id = hash | Integer.MIN_VALUE;
       while (ids.contains(id)) {
@@ -222,9 +241,12 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
 
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
-    history = new StatementHistory(context.getOperatorStateStore(), statementIds);
+    history =
+        new StatementHistory(
+            context.getOperatorStateStore(), statementIds, this::upgradeStatementId);
     schema =
-        new LiveRowsSchema(context.getOperatorStateStore(), storedType, settings, statementIds);
+        new LiveRowsSchema(
+            context.getOperatorStateStore(), storedType, settings, statementIds, legacyIds);
   }
 
   @Override
@@ -324,7 +346,12 @@ final class StatementMergeOperator extends AbstractStreamOperator<RowData>
   }
 
   private int getStatementId(RowData row) {
-    return row.getInt(columnIndexes.length);
+    return upgradeStatementId(row.getInt(columnIndexes.length));
+  }
+
+  private int upgradeStatementId(int storedId) {
+    int index = statementIds.contains(storedId) ? -1 : legacyIds.indexOf(storedId);
+    return index < 0 ? storedId : statementIds.get(index);
   }
 
   private void emitRow(RowData row) {
