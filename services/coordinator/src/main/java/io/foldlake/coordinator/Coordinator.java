@@ -74,6 +74,9 @@ public interface Coordinator {
   /** Stops all requests for tables, and all deletions, until a catalog check has passed. */
   void markCatalogOutdated();
 
+  /** Records that the versions in {@code gap} belong to another history, and continues after it. */
+  void skipVersions(Catalog.VersionGap gap);
+
   /**
    * Returns the latest tokens that are known while a catalog check fails. They can include revoked
    * ones, so they admit only the requests that an operator needs to end the check.

@@ -140,6 +140,13 @@ public final class CoordinatorClient implements Coordinator {
   }
 
   @Override
+  public void skipVersions(Catalog.VersionGap gap) {
+    submitCommand(
+        new Command.FinishRestore(
+            gap.afterVersion(), null, null, Command.CheckCoverage.PARTIAL, gap.beforeVersion()));
+  }
+
+  @Override
   public void markCatalogOutdated() {
     if (!isCatalogCheckPending) {
       submitCommand(new Command.MarkOutdated(null));

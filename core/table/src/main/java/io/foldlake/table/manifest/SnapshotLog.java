@@ -152,6 +152,15 @@ public final class SnapshotLog {
     return Manifest.readFrom(store.readObject(parseManifestName(manifestName))).ancestors();
   }
 
+  /** Reads which manifest an earlier {@code snapshotId}, from 1 on, has in a manifest's history. */
+  public ObjectRef readAncestor(String manifestName, long snapshotId) {
+    Manifest manifest = Manifest.readFrom(store.readObject(parseManifestName(manifestName)));
+    ObjectRef parent = manifest.parent();
+    return parent != null && manifest.summary().snapshotId() == snapshotId + 1
+        ? parent
+        : getEntry(loadSnapshot(manifestName), snapshotId).manifest();
+  }
+
   static ObjectRef parseManifestName(String manifestName) {
     return ObjectRef.parseName(manifestName)
         .orElseThrow(() -> new IllegalArgumentException("invalid manifestName=" + manifestName));

@@ -103,13 +103,23 @@ public final class CatalogCopier implements AutoCloseable {
    */
   private WrittenCopy replaceCopies() {
     String clusterId = context.coordinator().getClusterId();
-    Catalog catalog = context.coordinator().getCatalog(null);
     List<CatalogCopy.Name> includedNames =
         CatalogCopy.parseNames(context.store().list(CatalogCopy.NAMESPACE)).stream()
-            .filter(name ->
-                name.clusterId().equals(clusterId) && name.getVersion() <= catalog.version())
+            .filter(name -> name.clusterId().equals(clusterId))
             .toList();
-    if (includedNames.stream().anyMatch(name -> catalog.hasSkippedVersion(name.getVersion()))) {
+    Catalog catalog = context.coordinator().getCatalog(null);
+    long maxVersion = includedNames.isEmpty() ? 0 : includedNames.getLast().getVersion();
+    // The catalog was read after the listing, so a later copy is of another history.
+    boolean hasLaterCopy = maxVersion > catalog.version();
+    if (hasLaterCopy) {
+      context
+          .coordinator()
+          .skipVersions(
+              new Catalog.VersionGap(
+                  catalog.version(), LostCounters.skipLostValues(context.scheduler(), maxVersion)));
+    }
+    if (hasLaterCopy
+        || includedNames.stream().anyMatch(name -> catalog.hasSkippedVersion(name.getVersion()))) {
       context.coordinator().markCatalogOutdated();
       throw new FoldlakeException(
           ErrorCode.TEMPORARILY_REFUSED, "a catalog copy has changes that the coordinators lack");

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -323,7 +324,7 @@ final class TableRecovery {
     notes.add(
         "the commits of another history, up to its snapshot_id=%d, are left out"
             .formatted(latest.headSnapshotId()));
-    return copy;
+    return copy.startTerm(latest.term(), copy.headSnapshotId(), servedName);
   }
 
   /** Throws DATA_UNAVAILABLE rather than return an outdated head, unless that loss is accepted. */
@@ -408,12 +409,34 @@ final class TableRecovery {
   /** Returns the manifests that can have been published after the copy, the latest first. */
   private List<Candidate> listCandidates(Function<String, @Nullable WriteAttempt> readAttempt) {
     return readCandidates(
-        selectLaterManifests(copy, objects.list(copy.tableId())),
-        readAttempt,
-        candidate ->
-            candidate.attempt().snapshotId() > copy.headSnapshotId()
-                && candidate.attempt().term() >= copy.term()
-                && !precedesTimestampFloor(candidate.manifestName(), candidate.attempt()));
+            selectLaterManifests(copy, objects.list(copy.tableId())),
+            readAttempt,
+            candidate ->
+                candidate.attempt().snapshotId() > copy.headSnapshotId()
+                    && candidate.attempt().term() >= copy.term()
+                    && !precedesTimestampFloor(candidate.manifestName(), candidate.attempt()))
+        .stream()
+        .dropWhile(this::isOfAnotherHistory)
+        .toList();
+  }
+
+  /** Returns whether a candidate is known not to descend from the copy's published head. */
+  private boolean isOfAnotherHistory(Candidate candidate) {
+    String headName = copy.headManifest();
+    var ancestorName = new AtomicReference<String>();
+    try {
+      return headName != null
+          && objects.hasAllObjects(() ->
+              ancestorName.set(
+                  log.readAncestor(candidate.manifestName(), copy.headSnapshotId())
+                      .getName(copy.tableId())))
+          && !headName.equals(ancestorName.get());
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.DATA_UNAVAILABLE) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<Candidate> readCandidates(

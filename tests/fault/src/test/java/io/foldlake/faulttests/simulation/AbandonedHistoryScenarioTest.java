@@ -109,7 +109,7 @@ class AbandonedHistoryScenarioTest {
           assertThat(scenario.scanRows(null)).containsOnlyKeys(1L);
           assertThat(reports)
               .flatExtracting(RecoveryReport::notes)
-              .anyMatch(note -> note.contains("another history"));
+              .anyMatch(note -> note.contains("are given up"));
         });
   }
 
