@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators from old copies continue without the nodes that hold later changes. */
 class AbandonedHistoryScenarioTest {
@@ -35,9 +36,7 @@ class AbandonedHistoryScenarioTest {
           createTable(scenario, SHARED);
           scenario.sleepSeconds(12);
           byte[] oldState = copyCoordinatorState(scenario);
-          List<SimulatedNode> nodes = scenario.cluster.getNodes();
-          List<SimulatedDisk> oldDisks =
-              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          Map<SimulatedNode, SimulatedDisk> oldDisks = copyFirstDisks(scenario, 2);
           createTable(scenario, "lost");
           if (acceptsFirstLoss) {
             stopLastNodes(scenario);
@@ -51,8 +50,7 @@ class AbandonedHistoryScenarioTest {
 
           stopLastNodes(scenario);
           scenario.cluster.revertCoordinators(oldState);
-          nodes.get(0).replaceDisk(oldDisks.get(0));
-          nodes.get(1).replaceDisk(oldDisks.get(1));
+          oldDisks.forEach(SimulatedNode::replaceDisk);
           awaitLastNodes(scenario, acceptsSecondLoss);
           if (!acceptsSecondLoss) {
             scenario.sleepSeconds(30);
@@ -83,9 +81,7 @@ class AbandonedHistoryScenarioTest {
           createTable(scenario, SHARED);
           scenario.sleepSeconds(12);
           byte[] oldState = copyCoordinatorState(scenario);
-          List<SimulatedNode> nodes = scenario.cluster.getNodes();
-          List<SimulatedDisk> oldDisks =
-              nodes.stream().map(node -> node.getDisk().copyDisk()).toList();
+          Map<SimulatedNode, SimulatedDisk> oldDisks = copyFirstDisks(scenario, 2);
           // The restore raises the terms of the history that is then abandoned.
           createTable(scenario, "lost");
           scenario.cluster.revertCoordinators(oldState);
@@ -97,8 +93,7 @@ class AbandonedHistoryScenarioTest {
           scenario.sleepSeconds(12);
           stopLastNodes(scenario);
           scenario.cluster.revertCoordinators(oldState);
-          nodes.get(0).replaceDisk(oldDisks.get(0));
-          nodes.get(1).replaceDisk(oldDisks.get(1));
+          oldDisks.forEach(SimulatedNode::replaceDisk);
           scenario.sleepSeconds(40);
           commitKey(scenario, 2);
           scenario.sleepSeconds(40);
@@ -128,10 +123,7 @@ class AbandonedHistoryScenarioTest {
           if (areCoordinatorsOlder) {
             createTable(scenario, "restored");
           }
-          Map<SimulatedNode, SimulatedDisk> oldDisks = new LinkedHashMap<>();
-          scenario.cluster.getNodes().stream()
-              .limit(3)
-              .forEach(node -> oldDisks.put(node, node.getDisk().copyDisk()));
+          Map<SimulatedNode, SimulatedDisk> oldDisks = copyFirstDisks(scenario, 3);
           createTable(scenario, "lost");
           scenario.cluster.revertCoordinators(oldState);
           scenario.sleepSeconds(10);
@@ -157,6 +149,102 @@ class AbandonedHistoryScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void ignoresManifestsThatDoNotDescendFromTheHead(int abandonedCommitCount) {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, SHARED);
+          SimulatedNode lateNode = scenario.cluster.getNodes().getLast();
+          scenario.callCoordinator((coordinator, _) -> coordinator.setNodeDraining("n0", true));
+          scenario.sleepSeconds(30);
+          byte[] oldState = copyCoordinatorState(scenario);
+          Map<SimulatedNode, SimulatedDisk> oldDisks = copyFirstDisks(scenario, 3);
+          for (int restartIndex = 0; restartIndex < 3; restartIndex++) {
+            scenario.cluster.cutPower();
+            scenario.sleepSeconds(8);
+          }
+          for (int index = 0; index < abandonedCommitCount; index++) {
+            commitKey(scenario, 100 + index);
+          }
+          scenario.sleepSeconds(1);
+          lateNode.hashDurableObjects("catalog").keySet().forEach(lateNode::removeCopy);
+          lateNode.crashNode(true, Duration.ofSeconds(20));
+          scenario.cluster.revertCoordinators(oldState);
+          oldDisks.forEach(SimulatedNode::replaceDisk);
+          scenario.sleepSeconds(10);
+          commitKey(scenario, 2);
+          scenario.sleepSeconds(25);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+
+          assertThat(scanTable(scenario, SHARED)).containsOnlyKeys(1L, 2L);
+        });
+  }
+
+  @Test
+  void stopsAtALaterCopyAfterARestartWithAWrongClock() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          createTable(scenario, SHARED);
+          scenario.cluster.getNodes().forEach(node -> node.shiftClock(Duration.ofDays(1)));
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(12);
+          scenario.cluster.getNodes().forEach(node -> node.shiftClock(Duration.ZERO));
+          scenario.sleepSeconds(12);
+          byte[] oldState = copyCoordinatorState(scenario);
+          Map<SimulatedNode, SimulatedDisk> oldDisks = copyFirstDisks(scenario, 2);
+          for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+            scenario.cluster.cutPower();
+            scenario.sleepSeconds(12);
+          }
+          stopLastNodes(scenario);
+          scenario.cluster.revertCoordinators(oldState);
+          oldDisks.forEach(SimulatedNode::replaceDisk);
+          scenario.sleepSeconds(40);
+          commitKey(scenario, 2);
+          scenario.sleepSeconds(40);
+
+          RecoverySequenceScenarioTest.assertRefusal(
+              scenario, "have served tables without the changes");
+          recoverTables(scenario, true);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+          assertThat(scanTable(scenario, SHARED)).containsOnlyKeys(1L, 2L);
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy of an unacknowledged change equals the last copy of an acknowledged one",
+      withExceptions = AssertionError.class)
+  void continuesWhenANodeReturnsWithAnUnacknowledgedCopy() {
+    runScenario(
+        Map.of(),
+        scenario -> {
+          List<SimulatedNode> nodes = scenario.cluster.getNodes();
+          scenario.callCoordinator((coordinator, _) -> coordinator.setNodeDraining("n0", true));
+          scenario.sleepSeconds(30);
+          String tableId = scenario.readState().tableId();
+          byte[] oldState = copyCoordinatorState(scenario);
+          // The disks as they are if the put of the tag's copy has reached only the last node.
+          Map<SimulatedNode, SimulatedDisk> disksWithoutCopy = copyFirstDisks(scenario, 3);
+          scenario.callCoordinator((coordinator, _) -> coordinator.createTag(tableId, "tag", 0));
+          scenario.sleepSeconds(1);
+          nodes.getLast().crashNode(true, Duration.ofSeconds(20));
+          scenario.cluster.revertCoordinators(oldState);
+          disksWithoutCopy.forEach(SimulatedNode::replaceDisk);
+          scenario.sleepSeconds(25);
+          scenario.cluster.cutPower();
+          scenario.sleepSeconds(10);
+
+          assertThat(readCoordinator(scenario, Coordinator::getClusterStatus).catalogProblem())
+              .isNull();
+        });
+  }
+
   @Test
   void acceptedLossNamesTheMissingNodes() {
     runScenario(
@@ -177,6 +265,15 @@ class AbandonedHistoryScenarioTest {
               .anyMatch(note -> note.contains("[n2, n3]"));
           scenario.sleepSeconds(55);
         });
+  }
+
+  private static Map<SimulatedNode, SimulatedDisk> copyFirstDisks(
+      Scenario scenario, int nodeCount) {
+    Map<SimulatedNode, SimulatedDisk> disks = new LinkedHashMap<>();
+    scenario.cluster.getNodes().stream()
+        .limit(nodeCount)
+        .forEach(node -> disks.put(node, node.getDisk().copyDisk()));
+    return disks;
   }
 
   private static void stopLastNodes(Scenario scenario) {
