@@ -39,8 +39,12 @@ def resume_gateway():
 
 def publish_abandoned_commit(writer):
     resume_gateway()
-    # The gateway need not publish the abandoned attempt. A repetition has the same effect.
-    table.open_writer(writer.writer_id, writer.next_sequence).upsert_rows(ROWS)
+    deadline = time.monotonic() + 10
+    while table.describe_writer(writer.writer_id).sequence < writer.next_sequence:
+        time.sleep(0.05)
+        if time.monotonic() > deadline:
+            # The gateway need not publish the abandoned attempt. A repetition has the same effect.
+            table.open_writer(writer.writer_id, writer.next_sequence).upsert_rows(ROWS)
 """
 
 
