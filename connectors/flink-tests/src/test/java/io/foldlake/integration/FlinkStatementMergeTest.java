@@ -255,10 +255,6 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     assertThat(cluster.scanRows(targetName)).containsExactly(List.of(1, 5, expectedPrice));
   }
 
-  /**
-   * Flink loads the sinks of a JSON plan in the iteration order of a 16-bucket hash map of node
-   * ids. The ids come from a counter of the JVM, which each compilation advances.
-   */
   private CompiledPlan compileThreeStatements(boolean isReorderedOnLoad) throws Exception {
     tables.executeSql(
         "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
@@ -268,10 +264,19 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     String insert = "INSERT INTO " + targetName + " SELECT * FROM ";
     var inserts =
         List.of(insert + "deleted", insert + "kept", insert + "kept WHERE MOD(id, 2) = 0");
+    return compileStatements(inserts, isReorderedOnLoad);
+  }
+
+  /**
+   * Flink loads the sinks of a JSON plan in the iteration order of a 16-bucket hash map of node
+   * ids. The ids come from a counter of the JVM, which each compilation advances.
+   */
+  private CompiledPlan compileStatements(List<String> inserts, boolean isReorderedOnLoad)
+      throws Exception {
     for (int attempt = 0; attempt < 16; attempt++) {
       CompiledPlan plan = createStatementSet(inserts).compilePlan();
       List<JsonNode> sinkIds = listSinkIds(new ObjectMapper().readTree(plan.asJsonString()));
-      if (isReorderedOnLoad == (sinkIds.get(0).asInt() % 16 > sinkIds.get(2).asInt() % 16)) {
+      if (isReorderedOnLoad == (sinkIds.get(0).asInt() % 16 > sinkIds.getLast().asInt() % 16)) {
         return plan;
       }
     }
@@ -295,6 +300,28 @@ class FlinkStatementMergeTest extends StoppedJobFixture {
     stopAtLatestSnapshots(tables.executePlan(PlanReference.fromJsonString(plan.asJsonString())));
     assertThat(cluster.scanRows(targetName))
         .containsExactlyInAnyOrder(List.of(1, 10), List.of(3, 10), List.of(4, 10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresFinishedUnionBranchFromPlanJson(boolean isReorderedOnLoad) throws Exception {
+    tables.executeSql(
+        "CREATE TABLE " + targetName + " (id INT PRIMARY KEY NOT ENFORCED, weight INT)");
+    tables.getConfig().set("table.optimizer.reuse-sink-enabled", "false");
+    tables.getConfig().set("table.exec.sink.require-on-conflict", "false");
+    tables.getConfig().set("table.exec.sink.upsert-materialize", "NONE");
+    String insert = "INSERT INTO " + targetName + " SELECT * FROM ";
+    CompiledPlan plan =
+        compileStatements(
+            List.of(insert + "kept UNION ALL SELECT * FROM (VALUES (9, 90))", insert + "deleted"),
+            isReorderedOnLoad);
+    TableResult result = plan.execute();
+    cluster.awaitFinishedSubtask(result.getJobClient().orElseThrow(), "StatementIndex");
+    stopAtLatestSnapshots(result);
+    cluster.client.openTable(otherName).restoreTable(0);
+    stopAtLatestSnapshots(tables.executePlan(PlanReference.fromJsonString(plan.asJsonString())));
+    assertThat(cluster.scanRows(targetName))
+        .containsExactlyInAnyOrder(List.of(1, 10), List.of(9, 90));
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import io.foldlake.client.TableWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.apache.arrow.vector.VectorSchemaRoot;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.execution.ExecutionState;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -134,6 +136,17 @@ public final class FlinkTestCluster implements AutoCloseable {
                 .findConsumer(consumer)
                 .filter(found -> found.snapshotId() >= snapshotId)
                 .isPresent());
+  }
+
+  /** Waits until a subtask has finished whose task name contains {@code operatorName}. */
+  void awaitFinishedSubtask(JobClient job, String operatorName) throws InterruptedException {
+    waitUntil(
+        job,
+        () ->
+            flink.getExecutionGraph(job.getJobID()).join().getAllVertices().values().stream()
+                .filter(vertex -> vertex.getName().contains(operatorName))
+                .flatMap(vertex -> Arrays.stream(vertex.getTaskVertices()))
+                .anyMatch(subtask -> subtask.getExecutionState() == ExecutionState.FINISHED));
   }
 
   /** Upserts rows that have every column, and returns the snapshot id. */

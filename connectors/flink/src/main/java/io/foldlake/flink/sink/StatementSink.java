@@ -110,6 +110,7 @@ final class StatementSink {
             StatementSink::generateWriterUid,
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder())));
     checkSameCluster(sinks.stream().map(sink -> sink.settings.table().connection()).toList());
+    resetCopyCounts(sinks);
     List<StatementMergeOperator.Statement> statements = new ArrayList<>();
     for (StatementSink sink : sinks) {
       for (Transformation<RowData> rows : sink.splitUnion(sink.input.getTransformation())) {
@@ -137,6 +138,21 @@ final class StatementSink {
     activeSink.writerOperator.setDiscardsRows(false);
     activeSink.replaceInput(merged.getTransformation());
     sinks.forEach(sink -> sink.disableWriter(merged));
+  }
+
+  /**
+   * Sets each {@code copyCount} to the value that the earlier merges leave if Flink adds the sinks
+   * in the order of {@code sortedSinks}. Existing savepoints have uids that count from these
+   * values.
+   */
+  private static void resetCopyCounts(List<StatementSink> sortedSinks) {
+    sortedSinks.forEach(sink -> sink.copyCount = 0);
+    for (int sinkCount = 1; sinkCount < sortedSinks.size(); sinkCount++) {
+      List<StatementSink> mergedSinks = sortedSinks.subList(0, sinkCount);
+      if (mergedSinks.stream().anyMatch(sink -> sink.canRetract)) {
+        mergedSinks.forEach(sink -> sink.splitUnion(sink.input.getTransformation()));
+      }
+    }
   }
 
   /** Returns an empty string if the plan has no uids. */
