@@ -3,7 +3,9 @@ package io.foldlake.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.client.TableChange;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.table.api.TableException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -52,6 +54,57 @@ class FlinkKnownIssueTest extends StoppedJobFixture {
     cluster.commitRows(sourceName, List.of(1, 11));
     runJob(insert);
     assertThat(cluster.scanRows(sinkName)).containsExactly(List.of(1, 11L));
+  }
+
+  /** Stops a copy of one bucket at a parallelism of 2, and restores it with an added column. */
+  private void restoreChangedPlan(boolean rescalesToBucketCount) throws Exception {
+    String name = sourceName + "_one_bucket";
+    tables.executeSql(
+        "CREATE TABLE %s (id INT PRIMARY KEY NOT ENFORCED, weight BIGINT)".formatted(name)
+            + " WITH ('bucket_count' = '1')");
+    cluster.commitRows(name, List.of(1, 10));
+    String insert =
+        "INSERT INTO %s (id, weight) SELECT * FROM %s /*+ OPTIONS('scan.consumer' = 'job') */"
+            .formatted(sinkName, name);
+    JobClient job = startJob(insert, 2);
+    cluster.awaitFinishedSubtask(job, name);
+    stopAtLatestSnapshot(job, name);
+    if (rescalesToBucketCount) {
+      // The consumer must advance to show that the restored job is running.
+      cluster.commitRows(name, List.of(2, 19));
+      stopAtLatestSnapshot(startJob(insert, 1), name);
+    }
+    tables.executeSql("ALTER TABLE " + sinkName + " ADD note STRING");
+    cluster.commitRows(name, List.of(2, 20));
+    tables.getConfig().set("execution.state-recovery.ignore-unclaimed-state", "true");
+    JobClient restoredJob = startJob(insert, 2);
+    cluster.awaitFinishedSubtask(restoredJob, name);
+    stopAtLatestSnapshot(restoredJob, name);
+    assertThat(cluster.scanRows(sinkName))
+        .containsExactlyInAnyOrder(Arrays.asList(1, 10L, null), Arrays.asList(2, 20L, null));
+  }
+
+  private JobClient startJob(String insert, int parallelism) {
+    tables.getConfig().set("parallelism.default", String.valueOf(parallelism));
+    return tables.executeSql(insert).getJobClient().orElseThrow();
+  }
+
+  private void stopAtLatestSnapshot(JobClient job, String tableName) throws Exception {
+    cluster.awaitConsumer(job, tableName, "job");
+    tables.getConfig().set("execution.state-recovery.path", cluster.stopWithSavepoint(job));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Flink refuses a chain of a partly finished source and an operator with a new id",
+      withExceptions = TableException.class)
+  void restoresChangedPlanWithFinishedReader() throws Exception {
+    restoreChangedPlan(/* rescalesToBucketCount= */ false);
+  }
+
+  @Test
+  void restoresChangedPlanAfterRescalingToBucketCount() throws Exception {
+    restoreChangedPlan(/* rescalesToBucketCount= */ true);
   }
 
   @Test
