@@ -59,7 +59,7 @@ Progress means 32 KiB, since otherwise a byte a second holds memory for ever. A 
 
 A plain limit turns a flood into an outage: the flood holds the slots. So a connection is pending until its first authenticated request, and a new one displaces the oldest pending one of
 the host that has the most. The JDK's HTTP server gives a connection a thread from its first byte and has no hook to close one; interrupting that thread closes its channel. `HttpRequestExecutor`
-does so only before authentication and inside a socket write, because an interrupt anywhere else could close a shared file. [bug-unread-headers.md](bug-unread-headers.md) extends that to response headers.
+does so only before authentication and inside a socket write, because an interrupt anywhere else could close a shared file. [bugs/unread-headers.md](bugs/unread-headers.md) extends that to response headers.
 
 ## A test that tested nothing
 

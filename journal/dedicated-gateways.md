@@ -13,7 +13,7 @@ predates schema changes, merge rules and some fixes that [the journal](overload.
 
 **Load.** 3 billion rows took about 1,210 s, or 2.5 million rows/s, with `--preload-by-bucket`, six drivers and all 56 nodes as workers.
 The table has 67 bytes a row. Commits across all buckets loaded 1.45 million rows/s, in a run that was stopped at 510 million rows.
-The first traffic afterwards nearly stopped for four minutes, while [row files](../docs/memory.md#row-files) were built.
+The first traffic afterwards nearly stopped for four minutes, while [row files](../docs/operating/memory.md#row-files) were built.
 
 **Traffic.** Eight four-core drivers ran the following on that table, after shorter runs had warmed the nodes up.
 

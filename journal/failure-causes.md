@@ -29,5 +29,5 @@ The early rounds of a large commit hold back no ordinary commit, so they wait 5 
 
 ## Still open
 
-- Each attempt that needs an [unreadable file](bug-unreadable-file-fails-group.md) costs two prepares.
+- Each attempt that needs an [unreadable file](bugs/unreadable-file-fails-group.md) costs two prepares.
 - A worker that still has the file in its cache succeeds, so the owner is excluded although the file is the cause.

@@ -35,7 +35,7 @@ under a version column and 2.13 s under aggregation (one run each, shared machin
 
 ## Measurements
 
-The figures of each rule are in docs/merge-rules.md. Last write gave 287, 317 and 341 thousand changes per CPU-second
+The figures of each rule are in docs/using/merge-rules.md. Last write gave 287, 317 and 341 thousand changes per CPU-second
 before the change, and 288, 303 and 340 after it, alternately. I expected the extra copy of every row to cost about 10%;
 it is below the noise of these 12-second runs.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Every snapshot waits for the slowest owner. At d315750 one pool ran commits, scans, merges and repair, and one connection between two nodes carried all of their
-bulk data. [docs/scheduling.md](../docs/scheduling.md) describes what replaced that. All figures are from single runs.
+bulk data. [docs/internals/scheduling.md](../docs/internals/scheduling.md) describes what replaced that. All figures are from single runs.
 
 ## Options
 

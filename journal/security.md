@@ -45,7 +45,7 @@ until the handshake event was handled. Python's `requests` lets `REQUESTS_CA_BUN
 
 ## Cost
 
-The method and the figures with BoringSSL are in [docs/security.md](../docs/security.md#cost-of-tls). No quiet machine was free, and the rounds differ by 26% among
+The method and the figures with BoringSSL are in [docs/operating/security.md](../docs/operating/security.md#cost-of-tls). No quiet machine was free, and the rounds differ by 26% among
 themselves, more than the providers do. So the nodes were also sampled for 15 s in the second round (async-profiler, `ctimer`, 5 ms), counting the stacks that end in TLS code.
 
 | Provider for Flight and the transport | Changes per CPU second | Share of samples in TLS |

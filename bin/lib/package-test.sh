@@ -43,7 +43,7 @@ check_examples() (
   bin/foldlake cluster start --data-dir data
   bin/foldlake table drop parcels
   "$PYTHON" -m pip install -q --no-deps --no-build-isolation --no-index --target "$work_directory/site-packages" ./python
-  extract_code_block docs/python.md "foldlake.connect()" | PYTHONPATH=$work_directory/site-packages "$PYTHON" - | grep delivered
+  extract_code_block docs/using/python.md "foldlake.connect()" | PYTHONPATH=$work_directory/site-packages "$PYTHON" - | grep delivered
   printf '%s\n' shipment_id,customer_id,charge,status,carrier,eta,updated_at \
     1,7,2.50,EXCEPTION,post,2027-01-01T00:00:00,2027-01-02T00:00:00 >shipments.csv
   bin/foldlake import shipments shipments.csv --primary-key shipment_id

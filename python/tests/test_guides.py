@@ -18,7 +18,7 @@ def read_examples(page, language):
     return "".join(examples)
 
 
-@pytest.mark.parametrize("page", ["python.md", "streaming.md"])
+@pytest.mark.parametrize("page", ["using/python.md", "using/streaming.md"])
 def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
     monkeypatch.setenv("FOLDLAKE_ENDPOINT", cluster.get_node(0)["endpoint"])
     source = read_examples(page, "python")
@@ -29,7 +29,13 @@ def test_runs_a_python_guide(cluster, monkeypatch, capsys, page):
 
 
 @pytest.mark.parametrize(
-    "page", ["import-export.md", "merge-rules.md", "schema-changes.md", "tags-and-restore.md"]
+    "page",
+    [
+        "using/import-export.md",
+        "using/merge-rules.md",
+        "using/schema-changes.md",
+        "using/tags-and-restore.md",
+    ],
 )
 def test_runs_a_command_line_guide(cluster, tmp_path, page):
     source = read_examples(page, "sh")

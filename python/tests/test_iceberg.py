@@ -383,7 +383,7 @@ def test_refuses_timestamps_that_overflow_microseconds(cluster, client, unit):
 
 def test_runs_the_guide(cluster, monkeypatch, capsys):
     monkeypatch.setenv("FOLDLAKE_ENDPOINT", cluster.get_node(0)["endpoint"])
-    source = read_examples("iceberg.md", "python")
+    source = read_examples("using/iceberg.md", "python")
 
     exec(source.replace("http://127.0.0.1:7403", get_http_url(cluster, 0)), {})
 

@@ -1,4 +1,4 @@
-"""A secured node, through the examples of docs/security.md and through stock clients."""
+"""A secured node, through the examples of docs/operating/security.md and through stock clients."""
 
 import os
 import re
@@ -53,10 +53,10 @@ def test_runs_the_guide(admin, environment, tmp_path):
         "SSL_CERT_FILE": environment["FOLDLAKE_CA_FILE"],
         "AWS_EC2_METADATA_DISABLED": "true",
     }
-    creation = re.search(r"^foldlake token create .*", read_examples("security.md", "sh"), re.M)[0]
+    creation = re.search(r"^foldlake token create .*", read_examples("operating/security.md", "sh"), re.M)[0]
     subprocess.run(["bash", "-ec", creation], cwd=tmp_path, env=variables, check=True)
     source = (
-        read_examples("security.md", "python")
+        read_examples("operating/security.md", "python")
         .replace("grpc+tls://server-a.example.com:7400", environment["FOLDLAKE_ENDPOINT"])
         .replace("server-a.example.com:7403", get_http_address(environment))
         .replace("ca.crt", environment["FOLDLAKE_CA_FILE"])

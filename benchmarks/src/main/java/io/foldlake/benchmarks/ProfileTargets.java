@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The figures that each profile is meant to reach, as docs/benchmarks.md lists them. */
+/** The figures that each profile is meant to reach, as docs/internals/benchmarks.md lists them. */
 final class ProfileTargets {
   /**
    * The {@code dunmore} profile at this rate, for {@link #HEADROOM_SECONDS}, has its own targets.

@@ -224,8 +224,8 @@ public final class FoldlakeClient implements AutoCloseable {
   }
 
   /**
-   * Adds the tables that lost coordinators left in the stored files; see docs/backup.md. Throws
-   * COMMIT_UNKNOWN after a lost reply, since a retry reports only the remaining tables.
+   * Adds the tables that lost coordinators left in the stored files; see docs/operating/backup.md.
+   * Throws COMMIT_UNKNOWN after a lost reply, since a retry reports only the remaining tables.
    */
   public List<TableRecoveryResult> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
     byte[] body = Json.encodeObject("dry_run", isDryRun, "allow_missing_nodes", allowsMissingNodes);

@@ -79,7 +79,7 @@ class FlinkWriterStateTest extends StoppedJobFixture {
         .as("the error of a restore that left rows=%s", cluster.scanRows(targetName))
         .hasStackTraceContaining(EXPECTED_ERROR);
 
-    // The remedy of docs/flink.md.
+    // The remedy of docs/using/flink.md.
     tables.executeSql("ALTER TABLE " + targetName + " DROP note");
     runJob(insert);
     tables.executeSql("ALTER TABLE " + targetName + " ADD note STRING");

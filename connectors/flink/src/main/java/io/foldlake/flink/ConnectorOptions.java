@@ -5,7 +5,7 @@ import static org.apache.flink.configuration.ConfigOptions.key;
 import java.util.Set;
 import org.apache.flink.configuration.ConfigOption;
 
-/** The options of the catalog and of its tables. docs/flink.md describes them. */
+/** The options of the catalog and of its tables. docs/using/flink.md describes them. */
 public final class ConnectorOptions {
   public static final String IDENTIFIER = "foldlake";
 
@@ -52,7 +52,7 @@ public final class ConnectorOptions {
   /**
    * The sink requests before-images unless this is false, which it accepts only for plans that are
    * exact without them. True also lets Flink keep an upsert stream in state, and so drop its
-   * deletes of keys that the job has not seen. See journal/bug-flink-sink-differs-from-batch.md.
+   * deletes of keys that the job has not seen. See journal/bugs/flink-sink-differs-from-batch.md.
    */
   public static final ConfigOption<Boolean> SINK_BEFORE_IMAGES =
       key("sink.before-images").booleanType().noDefaultValue();

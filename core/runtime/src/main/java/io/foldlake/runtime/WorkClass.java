@@ -2,7 +2,7 @@ package io.foldlake.runtime;
 
 import java.util.Locale;
 
-/** The class of a task or a call, in descending priority. See docs/scheduling.md. */
+/** The class of a task or a call, in descending priority. See docs/internals/scheduling.md. */
 public enum WorkClass {
   /** Failure detection, which no load may delay. */
   CONTROL,

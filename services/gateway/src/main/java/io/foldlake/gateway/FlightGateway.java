@@ -40,7 +40,7 @@ import java.util.logging.Logger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The Arrow Flight server of one node, which serves the calls of docs/protocol.md. */
+/** The Arrow Flight server of one node, which serves the calls of docs/using/protocol.md. */
 public final class FlightGateway implements AutoCloseable {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int EVENT_LOOP_COUNT = Math.clamp(CORE_COUNT / 2, 1, 8);

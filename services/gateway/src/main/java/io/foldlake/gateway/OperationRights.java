@@ -7,8 +7,8 @@ import io.foldlake.security.Right;
 import java.util.Map;
 
 /**
- * What each Flight operation requires of its caller; the table in docs/security.md. An operation
- * that is not listed is refused to everyone but an administrator of the cluster.
+ * What each Flight operation requires of its caller; the table in docs/operating/security.md. An
+ * operation that is not listed is refused to everyone but an administrator of the cluster.
  */
 final class OperationRights {
   private interface Requirement {

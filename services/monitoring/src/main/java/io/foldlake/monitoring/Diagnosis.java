@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The rules that turn a report into problems. docs/operations.md lists them. */
+/** The rules that turn a report into problems. docs/operating/operations.md lists them. */
 final class Diagnosis {
   private static final long LAGGING_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final long BACKPRESSURE_WINDOW_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -55,7 +55,7 @@ final class Diagnosis {
       addProblem(
           Code.NO_QUORUM,
           message + " Every coordinator answers.",
-          "Read the coordinators' logs: a member that waits gives its reason every 10 s. Check the network between them. If most have lost their directories, follow \"Operation\" in docs/coordinator.md.");
+          "Read the coordinators' logs: a member that waits gives its reason every 10 s. Check the network between them. If most have lost their directories, follow \"Operation\" in docs/internals/coordinator.md.");
     } else {
       addProblem(
           Code.NO_QUORUM,
@@ -63,7 +63,7 @@ final class Diagnosis {
               + " Coordinators that do not answer: "
               + joinNames(report.unreachableCoordinators())
               + ".",
-          "Start them, or repair the network to them. If they are lost permanently, follow \"Operation\" in docs/coordinator.md.");
+          "Start them, or repair the network to them. If they are lost permanently, follow \"Operation\" in docs/internals/coordinator.md.");
     }
   }
 

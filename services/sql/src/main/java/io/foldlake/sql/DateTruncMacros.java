@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /**
  * Hides {@code date_trunc} from DuckDB's DateTruncSimplificationRule, which cannot be disabled
  * alone, where that rule replaces a comparison with a wrong range of the column. See
- * journal/bug-sql-date-trunc.md.
+ * journal/bugs/sql-date-trunc.md.
  */
 final class DateTruncMacros {
   /** A match that is no call only costs time. */

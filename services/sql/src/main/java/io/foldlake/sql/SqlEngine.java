@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the SQL of docs/sql.md on one node. The first query starts a {@link SqlProcess}.
+ * Runs the SQL of docs/using/sql.md on one node. The first query starts a {@link SqlProcess}.
  * Thread-safe.
  */
 public final class SqlEngine implements AutoCloseable {

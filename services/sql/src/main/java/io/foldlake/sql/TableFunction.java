@@ -8,7 +8,9 @@ import io.foldlake.format.ColumnType;
 import java.util.List;
 import java.util.Locale;
 
-/** The table functions of docs/sql.md. All but {@code tables} first take the name of a table. */
+/**
+ * The table functions of docs/using/sql.md. All but {@code tables} first take the name of a table.
+ */
 enum TableFunction {
   READ_TABLE,
   AT_SNAPSHOT,

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Checks docs/protocol.md with a stock Flight client, writing through one gateway and reading
+ * Checks docs/using/protocol.md with a stock Flight client, writing through one gateway and reading
  * through another.
  */
 @Timeout(120)

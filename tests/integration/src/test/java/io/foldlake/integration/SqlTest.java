@@ -88,7 +88,7 @@ class SqlTest extends RunningClusterTest {
     commitRows(table, List.of(1, "DELIVERED", "4.50"), List.of(3, "CREATED", "2.25"));
     List<java.util.regex.MatchResult> examples =
         EXAMPLE
-            .matcher(Files.readString(ProcessCluster.PROJECT_ROOT.resolve("docs/sql.md")))
+            .matcher(Files.readString(ProcessCluster.PROJECT_ROOT.resolve("docs/using/sql.md")))
             .results()
             .toList();
     assertThat(examples).hasSizeGreaterThan(4);

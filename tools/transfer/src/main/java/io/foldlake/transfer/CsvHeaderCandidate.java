@@ -6,7 +6,7 @@ import java.util.Set;
 
 /**
  * The first row that names the key under one delimiter. Of two such rows, either the earlier is a
- * title or the later is data. See journal/bug-csv-title-as-header.md.
+ * title or the later is data. See journal/bugs/csv-title-as-header.md.
  *
  * @param hasSpaces whether a space follows each delimiter, as in prose
  * @param isValid whether every row below has the fields of this header

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The options that define how a written row combines with the stored row of its key, as
- * docs/merge-rules.md specifies. An invalid combination is refused with INVALID_ARGUMENT.
+ * docs/using/merge-rules.md specifies. An invalid combination is refused with INVALID_ARGUMENT.
  *
  * @param aggregates the function of each column that names one
  */

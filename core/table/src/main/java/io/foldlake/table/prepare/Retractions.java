@@ -6,7 +6,9 @@ import io.foldlake.format.TableSchema;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Decides what remains of a row that a commit retracts; docs/merge-rules.md has the rules. */
+/**
+ * Decides what remains of a row that a commit retracts; docs/using/merge-rules.md has the rules.
+ */
 final class Retractions {
 
   private final TableSchema schema;

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * Decides from one round of reports whether a member that has started may take part in Raft. The
  * member cannot tell an old disk from a crash, so it assumes that it has forgotten votes and
- * entries. docs/coordinator.md states the rule.
+ * entries. docs/internals/coordinator.md states the rule.
  */
 final class RecoveryRule {
   sealed interface Decision {}
@@ -103,7 +103,7 @@ final class RecoveryRule {
               Stream.concat(Stream.of(address), unreliableMembers.stream()).toList())) {
         return new Wait(
             silentMembers.isEmpty() && latest.lastEntry().equals(LogPosition.EMPTY)
-                ? "no member holds a log, so an override has no effect; follow \"After all coordinators are lost\" in docs/backup.md"
+                ? "no member holds a log, so an override has no effect; follow \"After all coordinators are lost\" in docs/operating/backup.md"
                 : "acknowledged entries may exist only on addresses=%s, which are unreachable or incomplete"
                     .formatted(unreliableMembers));
       }

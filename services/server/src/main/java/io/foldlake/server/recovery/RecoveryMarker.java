@@ -47,7 +47,7 @@ record RecoveryMarker(String formerId, String successorId, boolean isComplete) {
             ErrorCode.TEMPORARILY_REFUSED,
             ("cluster recover has moved the tables of this cluster_id=%s to cluster_id=%s, so these"
                     + " coordinators never serve them again; start that cluster's coordinators, or"
-                    + " if they are lost, follow \"After all coordinators are lost\" in docs/backup.md")
+                    + " if they are lost, follow \"After all coordinators are lost\" in docs/operating/backup.md")
                 .formatted(clusterId, marker.successorId));
       }
     }

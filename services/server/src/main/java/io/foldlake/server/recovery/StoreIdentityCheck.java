@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Withholds a node's external store until it is known to be the cluster's. Equal URLs do not prove
  * that, since two servers can have buckets of one name. The result is final for the process. {@code
- * docs/s3.md} lists the rules. Thread-safe.
+ * docs/operating/s3.md} lists the rules. Thread-safe.
  */
 public final class StoreIdentityCheck {
   record ProbeRequest(String objectName) {}

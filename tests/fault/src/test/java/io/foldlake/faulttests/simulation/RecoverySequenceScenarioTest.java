@@ -116,7 +116,7 @@ class RecoverySequenceScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-recovery-restores-dropped-table.md")
+  @ExpectedToFail("journal/bugs/recovery-restores-dropped-table.md")
   void staleCatalogOfAClusterThatWasRecoveredWithoutAMarkerChangesNothing() {
     runScenario(
         Map.of(),

@@ -4,7 +4,7 @@ import io.foldlake.runtime.WorkClass;
 
 /**
  * The processor, network link and disk bandwidth of one machine. The costs are those of a two-core
- * virtual machine; see docs/testing.md. No completion may block.
+ * virtual machine; see docs/internals/testing.md. No completion may block.
  */
 final class SimulatedHardware {
   private static final long MAX_STEP_NANOS = 50_000;

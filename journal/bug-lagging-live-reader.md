@@ -1,7 +1,0 @@
-# K22: a live reader fell far behind while commits were normal
-
-**Found by** earlier benchmarks: once by 42 s in a long run on many machines, and by 20 s in a client that was busy with lookups.
-
-**Not reproduced.** The causes are unknown: the first needs that cluster, and neither has a known trigger. Four Python readers on the overloaded node of
-[K23](bug-metadata-thrashing.md) got every commit within 1.4 s of its acknowledgement, in four probes of 30 to 45 s. Those of a Python client with 24 lookup threads stayed within 0.9 s. The Java client was not tried.
-Reading `ChangeSource`, `StreamPump` and `ChangelogCache` showed no lost wake-up. Without a trigger, no deterministic test can show it on one machine.

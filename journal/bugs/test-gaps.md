@@ -1,0 +1,11 @@
+# Gaps in the tests (K20, K36, K37)
+
+A review of the project's history found these.
+
+| Gap | State |
+|---|---|
+| The simulation's goodput check sends only one-row commits (K20) | Restored in eleven of twelve seeds ([K20](goodput-of-mixed-commits.md)) |
+| The long fault runs and the 100,000 seeds predate segments (K36) | Not repeated. Of 4,100 new seeds on two late commits of these fixes, none lost data or answered wrongly. Six ended early at the goodput check ([K20](goodput-of-mixed-commits.md)). An independent test on d310476 checked 411,000 commits under 80 faults on one machine, without a violation |
+| Cases outside the project's tests (K37) | The descriptor limit (`FailedDiskTest`) and Flink savepoints of d315750 (`FlinkSavepointUpgradeTest`) now have tests, as do fencing, SQL and Iceberg under a kill and a pause (`test_node_faults.py`). Two real releases together have none |
+
+An independent test also reported that 687b8d9 and d310476 cannot run together. The former is no release, and docs/operating/backup.md requires a full stop for every earlier commit.
