@@ -27,6 +27,7 @@
     <module>services/security</module>
     <module>core/table</module>
     <module>services/server</module>
+    <module>services/recovery</module>
     <module>services/sql</module>
     <module>services/iceberg</module>
     <module>services/monitoring</module>

@@ -7,7 +7,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.StorageStatus;
 import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.rpc.NodeVersion;
-import io.foldlake.server.recovery.RecoveryReport;
+import io.foldlake.server.api.RecoveryReport;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;

@@ -10,6 +10,14 @@ import io.foldlake.coordinator.VersionCheck;
 import io.foldlake.gateway.FlightGateway;
 import io.foldlake.gateway.GatewaySecurity;
 import io.foldlake.iceberg.IcebergHandler;
+import io.foldlake.recovery.CatalogChecker;
+import io.foldlake.recovery.CatalogCopier;
+import io.foldlake.recovery.FencedObjectStore;
+import io.foldlake.recovery.NewClusterGuard;
+import io.foldlake.recovery.PlacementHistory;
+import io.foldlake.recovery.RecoveryService;
+import io.foldlake.recovery.RevocationImporter;
+import io.foldlake.recovery.StoreIdentityCheck;
 import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
@@ -26,13 +34,6 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerSettings;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
-import io.foldlake.server.recovery.CatalogChecker;
-import io.foldlake.server.recovery.CatalogCopier;
-import io.foldlake.server.recovery.FencedObjectStore;
-import io.foldlake.server.recovery.NewClusterGuard;
-import io.foldlake.server.recovery.PlacementHistory;
-import io.foldlake.server.recovery.RevocationImporter;
-import io.foldlake.server.recovery.StoreIdentityCheck;
 import io.foldlake.sql.ProcessMemory;
 import io.foldlake.sql.SqlLimits;
 import io.foldlake.storage.ObjectStore;
@@ -249,6 +250,7 @@ public final class Node implements AutoCloseable {
         addComponent(
             new TableServer(
                 context,
+                new RecoveryService(context),
                 openDisk("spill", statistics),
                 new TimeoutDisk(
                     SpannedDisk.spanRoots(openRoots("rows", statistics)),

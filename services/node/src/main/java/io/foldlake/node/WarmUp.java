@@ -12,6 +12,7 @@ import io.foldlake.format.ColumnType;
 import io.foldlake.format.RowBatchBuilder;
 import io.foldlake.format.TableSchema;
 import io.foldlake.gateway.GatewayWarmUp;
+import io.foldlake.recovery.RecoveryService;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.LocalDisk;
@@ -131,7 +132,12 @@ final class WarmUp {
     long commitCount = 0;
     for (int term = 0; term < TERM_COUNT; term++) {
       try (var server =
-          new TableServer(context, disk, disk, ServerSettings.createDefault(HEAP_BYTES, 1))) {
+          new TableServer(
+              context,
+              new RecoveryService(context),
+              disk,
+              disk,
+              ServerSettings.createDefault(HEAP_BYTES, 1))) {
         TableHandle table = server.getTableService().openTable(NAME, null);
         if (hasGateway && term > 0) {
           lookUpRows(server, context.scheduler());

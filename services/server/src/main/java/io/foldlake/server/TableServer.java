@@ -3,6 +3,7 @@ package io.foldlake.server;
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.runtime.Disk;
 import io.foldlake.server.access.ClusterTableService;
+import io.foldlake.server.api.ClusterRecovery;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.committer.CommitterService;
 import io.foldlake.server.owner.OwnerService;
@@ -35,11 +36,16 @@ public final class TableServer implements AutoCloseable {
    * temporary files, which are deleted first.
    */
   public TableServer(
-      ServerContext context, Disk spillDisk, Disk rowFileDisk, ServerSettings settings) {
+      ServerContext context,
+      ClusterRecovery recovery,
+      Disk spillDisk,
+      Disk rowFileDisk,
+      ServerSettings settings) {
     registry = new TableRegistry(context, rowFileDisk, settings);
     stagingArea = new StagingArea(context, spillDisk, settings);
     tableService =
-        new ClusterTableService(context, registry, stagingArea, counters, settings.idleTimeout());
+        new ClusterTableService(
+            context, recovery, registry, stagingArea, counters, settings.idleTimeout());
     scans = new ScanService(context, registry, settings, counters);
     boolean isWorker = context.membership().getLocalNode().roles().contains(NodeRole.WORKER);
     owner = isWorker ? new OwnerService(context, registry, settings, counters) : null;

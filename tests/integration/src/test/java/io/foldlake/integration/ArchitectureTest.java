@@ -44,6 +44,9 @@ class ArchitectureTest {
                   "coordinator",
                   "table")),
           entry(
+              "recovery",
+              Set.of("runtime", "rpc", "cluster", "storage", "coordinator", "table", "server")),
+          entry(
               "gateway",
               Set.of(
                   "security",
@@ -85,6 +88,7 @@ class ArchitectureTest {
                   "coordinator",
                   "table",
                   "server",
+                  "recovery",
                   "sql",
                   "gateway")),
           entry("client", Set.of()),
@@ -152,7 +156,8 @@ class ArchitectureTest {
             "io.foldlake.format..",
             "io.foldlake.table..",
             "io.foldlake.storage..",
-            "io.foldlake.server..")
+            "io.foldlake.server..",
+            "io.foldlake.recovery..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "io.netty..", "io.grpc..")

@@ -8,15 +8,13 @@ import io.foldlake.server.LocalTable;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.ServerCounters;
 import io.foldlake.server.TableRegistry;
+import io.foldlake.server.api.ClusterRecovery;
+import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.server.api.TableAudit;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
 import io.foldlake.server.committer.CommitterChoice;
 import io.foldlake.server.protocol.CommitterProtocol;
-import io.foldlake.server.recovery.CatalogRecovery;
-import io.foldlake.server.recovery.LostClusterProbe;
-import io.foldlake.server.recovery.NewClusterGuard;
-import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.server.staging.StagingArea;
 import io.foldlake.table.metadata.TableDefinition;
 import java.time.Duration;
@@ -34,13 +32,13 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   private final TableRegistry registry;
   private final StagingArea stagingArea;
   private final ServerCounters counters;
-  private final LostClusterProbe lostClusterProbe;
-  private final NewClusterGuard newClusterGuard;
+  private final ClusterRecovery recovery;
   private final Map<String, ClusterTable> tables = new ConcurrentHashMap<>();
   private final OpenChannels openChannels;
 
   public ClusterTableService(
       ServerContext context,
+      ClusterRecovery recovery,
       TableRegistry registry,
       StagingArea stagingArea,
       ServerCounters counters,
@@ -49,8 +47,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
     this.registry = registry;
     this.stagingArea = stagingArea;
     this.counters = counters;
-    newClusterGuard = new NewClusterGuard(context);
-    lostClusterProbe = new LostClusterProbe(context);
+    this.recovery = recovery;
     openChannels = new OpenChannels(idleTimeout);
     context.membership().addViewListener(openChannels::observeView);
   }
@@ -58,7 +55,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
   @Override
   public TableHandle createTable(
       String tableName, @Nullable String tableId, TableDefinition definition, boolean isRestored) {
-    boolean isNameLost = newClusterGuard.prepareTableCreation(tableName, tableId);
+    boolean isNameLost = recovery.prepareTableCreation(tableName, tableId);
     return openTable(
         context
             .coordinator()
@@ -68,7 +65,7 @@ public final class ClusterTableService implements TableService, AutoCloseable {
 
   @Override
   public TableState renameTable(String tableId, String newName, long expectedRenameCount) {
-    newClusterGuard.prepareRename(newName);
+    recovery.prepareRename(newName);
     return context.coordinator().renameTable(tableId, newName, expectedRenameCount);
   }
 
@@ -114,12 +111,12 @@ public final class ClusterTableService implements TableService, AutoCloseable {
 
   @Override
   public boolean hasLostCluster() {
-    return lostClusterProbe.hasLostCluster();
+    return recovery.hasLostCluster();
   }
 
   @Override
   public List<RecoveryReport> recoverTables(boolean isDryRun, boolean allowsMissingNodes) {
-    return new CatalogRecovery(context).recoverTables(isDryRun, allowsMissingNodes);
+    return recovery.recoverTables(isDryRun, allowsMissingNodes);
   }
 
   @Override

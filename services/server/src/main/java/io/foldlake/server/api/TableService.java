@@ -2,7 +2,6 @@ package io.foldlake.server.api;
 
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
-import io.foldlake.server.recovery.RecoveryReport;
 import io.foldlake.table.metadata.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Futures;
-import io.foldlake.server.recovery.RecoveryReport;
+import io.foldlake.server.api.RecoveryReport;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.server.recovery.RecoveryReport;
+import io.foldlake.server.api.RecoveryReport;
 import java.time.Duration;
 import java.util.SplittableRandom;
 

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.foldlake.server.recovery.RecoveryReport;
+import io.foldlake.server.api.RecoveryReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

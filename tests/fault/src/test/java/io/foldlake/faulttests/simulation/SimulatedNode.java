@@ -6,6 +6,10 @@ import io.foldlake.coordinator.ClusterMembership;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.coordinator.CoordinatorClient;
 import io.foldlake.coordinator.CoordinatorService;
+import io.foldlake.recovery.CatalogChecker;
+import io.foldlake.recovery.CatalogCopier;
+import io.foldlake.recovery.PlacementHistory;
+import io.foldlake.recovery.RecoveryService;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
@@ -14,9 +18,6 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.TableServer;
 import io.foldlake.server.access.ChangelogProjector;
 import io.foldlake.server.api.TableService;
-import io.foldlake.server.recovery.CatalogChecker;
-import io.foldlake.server.recovery.CatalogCopier;
-import io.foldlake.server.recovery.PlacementHistory;
 import io.foldlake.storage.CopyRemover;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ReplicatedObjectStore;
@@ -229,14 +230,17 @@ final class SimulatedNode {
     context = new ServerContext(started, transport, membership, coordinator, store);
     coordinator.setCatalogWriter(new CatalogCopier(context)::storeCopy);
     var _ = new CatalogChecker(context);
+    var interceptedContext =
+        new ServerContext(
+            started,
+            transport,
+            membership,
+            interceptCalls(Coordinator.class, coordinator),
+            interceptCalls(ObjectStore.class, store));
     server =
         new TableServer(
-            new ServerContext(
-                started,
-                transport,
-                membership,
-                interceptCalls(Coordinator.class, coordinator),
-                interceptCalls(ObjectStore.class, store)),
+            interceptedContext,
+            new RecoveryService(interceptedContext),
             spillDisk.mountDisk(started),
             new SimulatedDisk(cluster.getLoop()).mountDisk(started),
             cluster.getSettings());

@@ -1,9 +1,9 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.PlacementMap;
+import io.foldlake.recovery.PlacementHistory.Entry;
 import io.foldlake.rpc.Empty;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.recovery.PlacementHistory.Entry;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.storage.ServedClusters;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import static java.util.stream.Collectors.toMap;
 
@@ -11,10 +11,10 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.coordinator.SharedRead;
 import io.foldlake.coordinator.TableState;
+import io.foldlake.recovery.CatalogCopy.Kind;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.recovery.CatalogCopy.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
+import io.foldlake.recovery.LostClusters.LostCluster;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.time.Duration;
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeRole;

@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.NodeRole;
 import io.foldlake.cluster.PlacementMap;
@@ -12,6 +12,7 @@ import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Command.CheckCoverage;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
 import java.util.ArrayList;

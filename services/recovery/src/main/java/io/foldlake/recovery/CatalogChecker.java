@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.cluster.NodeInfo;
@@ -8,6 +8,7 @@ import io.foldlake.coordinator.CatalogCheck;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.server.PeriodicTask;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.api.RecoveryReport;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

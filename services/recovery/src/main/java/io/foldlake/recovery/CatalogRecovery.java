@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.NodeInfo;
 import io.foldlake.cluster.NodeRole;
@@ -12,9 +12,10 @@ import io.foldlake.coordinator.ClusterStatus;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.DroppedNames;
+import io.foldlake.recovery.LostClusters.LostCluster;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.recovery.LostClusters.LostCluster;
+import io.foldlake.server.api.RecoveryReport;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

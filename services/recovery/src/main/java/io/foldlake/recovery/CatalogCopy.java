@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +12,7 @@ import io.foldlake.coordinator.TokenState;
 import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.coordinator.state.RecordEnvelope;
 import io.foldlake.runtime.ClockSteps;
+import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.storage.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

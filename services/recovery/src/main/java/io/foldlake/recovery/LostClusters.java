@@ -1,8 +1,9 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Catalog;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.api.RecoveryReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

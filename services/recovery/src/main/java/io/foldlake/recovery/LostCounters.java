@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.coordinator.TableState;
 import io.foldlake.runtime.Scheduler;

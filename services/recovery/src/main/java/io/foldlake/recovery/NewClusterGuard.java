@@ -1,13 +1,13 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.ClusterView;
 import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.state.DroppedNames;
+import io.foldlake.recovery.LostClusters.LostCluster;
 import io.foldlake.runtime.Backoff;
 import io.foldlake.server.ServerContext;
-import io.foldlake.server.recovery.LostClusters.LostCluster;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

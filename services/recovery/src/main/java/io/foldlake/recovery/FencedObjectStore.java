@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;

@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -7,6 +7,7 @@ import io.foldlake.coordinator.TableState.ConsumerPosition;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.storage.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.manifest.SnapshotLog;

@@ -1,10 +1,11 @@
-package io.foldlake.server.recovery;
+package io.foldlake.recovery;
 
 import io.foldlake.cluster.PlacementMap;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.ServerContext;
+import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.storage.ObjectStore;
 import java.util.List;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package io.foldlake.server.recovery;
+package io.foldlake.server.api;
 
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
@@ -21,7 +21,7 @@ public record RecoveryReport(
     long snapshotFloor,
     long changelogFloor,
     List<String> notes) {
-  RecoveryReport addNote(String note) {
+  public RecoveryReport addNote(String note) {
     return new RecoveryReport(
         tableName,
         error,
@@ -33,7 +33,8 @@ public record RecoveryReport(
         Stream.concat(notes.stream(), Stream.of(note)).toList());
   }
 
-  static RecoveryReport createFailure(String tableName, FoldlakeException cause, long timeMillis) {
+  public static RecoveryReport createFailure(
+      String tableName, FoldlakeException cause, long timeMillis) {
     return new RecoveryReport(tableName, cause.getMessage(), timeMillis, 0, 0, 0, 0, List.of());
   }
 }
