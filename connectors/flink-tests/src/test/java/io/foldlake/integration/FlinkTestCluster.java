@@ -77,7 +77,7 @@ public final class FlinkTestCluster implements AutoCloseable {
     flink.start();
   }
 
-  String getEndpoints() {
+  public String getEndpoints() {
     return nodes.getEndpoint(0) + "," + nodes.getEndpoint(1);
   }
 
@@ -149,8 +149,13 @@ public final class FlinkTestCluster implements AutoCloseable {
                 .anyMatch(subtask -> subtask.getExecutionState() == ExecutionState.FINISHED));
   }
 
+  /** Waits until {@code snapshotId} has expired. */
+  public static void awaitExpiry(Table table, long snapshotId) throws InterruptedException {
+    ProcessCluster.waitUntil(() -> table.describeTable().earliestSnapshotId() > snapshotId);
+  }
+
   /** Upserts rows that have every column, and returns the snapshot id. */
-  long commitRows(String tableName, List<?>... rows) {
+  public long commitRows(String tableName, List<?>... rows) {
     Table table = client.openTable(tableName);
     try (TableWriter writer = table.openWriter();
         VectorSchemaRoot batch =

@@ -51,7 +51,13 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   private final Map<Integer, BucketSplit> checkpointedSplits = new HashMap<>();
   private final Set<Integer> inFlightBuckets = new HashSet<>();
   private final CheckpointAlignment alignment;
-  private volatile boolean isScanning;
+
+  /** Cleared before the consumer is set, so a savepoint after that records a finished scan. */
+  private boolean isScanning;
+
+  /** Cleared once the consumer keeps the changelog and the pin is released. */
+  private volatile boolean isPinned;
+
   private volatile boolean isCheckpointed;
 
   /** The oldest checkpointed position, which the worker thread stores in the consumer. */
@@ -74,6 +80,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       checkState(source, initialState);
       unassignedSplits = new ArrayList<>(initialState.unassignedSplits());
       isScanning = initialState.isScanning();
+      isPinned = isScanning;
       isCheckpointed = restoredState != null;
       renewPin();
     } catch (RuntimeException e) {
@@ -156,7 +163,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   }
 
   private void renewPin() {
-    if (!isScanning) {
+    if (!isPinned) {
       return;
     }
     try {
@@ -246,6 +253,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
         || checkpointedSplits.values().stream().anyMatch(BucketSplit::isScanning)) {
       return;
     }
+    isScanning = false;
     long snapshotId =
         checkpointedSplits.values().stream().mapToLong(BucketSplit::snapshotId).min().orElseThrow();
     if (!inFlightBuckets.isEmpty()
@@ -268,9 +276,9 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       table.setConsumer(consumer, snapshotId);
       storedSnapshotId = snapshotId;
     }
-    if (isScanning) {
+    if (isPinned) {
       table.unpinSnapshot(initialState.pinName());
-      isScanning = false;
+      isPinned = false;
     }
     return true;
   }
@@ -300,7 +308,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
   public void close() {
     alignment.resumeUnalignedCheckpoints();
     try (client) {
-      if (isScanning && !isCheckpointed) {
+      if (isPinned && !isCheckpointed) {
         table.unpinSnapshot(initialState.pinName());
       }
     } catch (FoldlakeException e) {
