@@ -1,5 +1,19 @@
 package io.foldlake.gateway;
 
+import io.foldlake.gateway.actions.TableRename;
+import io.foldlake.gateway.call.CallAdmission;
+import io.foldlake.gateway.call.CallDispatcher;
+import io.foldlake.gateway.call.GatewayContext;
+import io.foldlake.gateway.call.GatewayCounters;
+import io.foldlake.gateway.call.NodeDescriber;
+import io.foldlake.gateway.call.StallMonitor;
+import io.foldlake.gateway.changes.ChangelogCache;
+import io.foldlake.gateway.changes.SqlChangelogs;
+import io.foldlake.gateway.eventloop.PackedEventLoopGroup;
+import io.foldlake.gateway.memory.DirectMemory;
+import io.foldlake.gateway.memory.InboundMemory;
+import io.foldlake.gateway.memory.MemoryHandlerInstaller;
+import io.foldlake.gateway.sql.FlightSqlService;
 import io.foldlake.rpc.ConnectionLimiter;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.PeriodicTask;
@@ -65,6 +79,7 @@ public final class FlightGateway implements AutoCloseable {
   }
 
   private final GatewayContext context;
+  private final ChangelogCache changelogCache;
   private final EventLoopGroup eventLoops;
   private final ConnectionLimiter connections;
   private final PeriodicTask stallCheck;
@@ -118,13 +133,13 @@ public final class FlightGateway implements AutoCloseable {
 
     GatewayCounters counters = new GatewayCounters();
     DirectMemory memory = new DirectMemory(memoryBytes, Math.min(EVENT_LOOP_COUNT, 2));
+    changelogCache = new ChangelogCache(scheduler, cacheBytes, counters);
     context =
         new GatewayContext(
             tables,
             scheduler,
             nodes,
             memory,
-            new ChangelogCache(scheduler, cacheBytes, counters),
             new Semaphore(2 * CORE_COUNT),
             new CallAdmission(
                 security == null ? null : security.tokens(),
@@ -132,7 +147,8 @@ public final class FlightGateway implements AutoCloseable {
                 Math.toIntExact(memoryBytes / BYTES_PER_CALL)),
             counters);
     InboundMemory inboundMemory =
-        new InboundMemory(memoryBytes * 3 / 4, memory, context.changelogCache(), counters);
+        new InboundMemory(
+            memoryBytes * 3 / 4, memory, changelogCache::clearEntries, counters.capacityRefusals);
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
         new PackedEventLoopGroup(
@@ -177,7 +193,8 @@ public final class FlightGateway implements AutoCloseable {
                 new CallDispatcher(scheduler, context.admission().findTokens(), connections))
             .addService(
                 ServerInterceptors.intercept(
-                    new FlightRouter(context, new FlightSqlService(tables, sqlEngine))
+                    new FlightRouter(
+                            context, changelogCache, new FlightSqlService(tables, sqlEngine))
                         .bindService(),
                     interceptors))
             .build();
@@ -234,7 +251,7 @@ public final class FlightGateway implements AutoCloseable {
     }
     sqlEngine.close();
     stopEventLoops();
-    context.changelogCache().clearEntries();
+    changelogCache.clearEntries();
   }
 
   private void stopEventLoops() {

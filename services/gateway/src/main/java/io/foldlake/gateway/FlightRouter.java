@@ -7,6 +7,30 @@ import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.changelog.arrow.ByteRange;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
+import io.foldlake.gateway.actions.AlterAction;
+import io.foldlake.gateway.actions.ClusterActions;
+import io.foldlake.gateway.actions.LocateAction;
+import io.foldlake.gateway.actions.PinActions;
+import io.foldlake.gateway.actions.TableActions;
+import io.foldlake.gateway.actions.TableCreator;
+import io.foldlake.gateway.actions.TableRename;
+import io.foldlake.gateway.actions.TagActions;
+import io.foldlake.gateway.actions.TokenActions;
+import io.foldlake.gateway.actions.WriterActions;
+import io.foldlake.gateway.call.CallAdmission;
+import io.foldlake.gateway.call.CallListener;
+import io.foldlake.gateway.call.FlightCall;
+import io.foldlake.gateway.call.FlightData;
+import io.foldlake.gateway.call.GatewayContext;
+import io.foldlake.gateway.call.JsonRequest;
+import io.foldlake.gateway.call.StreamPump;
+import io.foldlake.gateway.changes.ChangeSource;
+import io.foldlake.gateway.changes.ChangelogCache;
+import io.foldlake.gateway.commit.CommitReceiver;
+import io.foldlake.gateway.filter.ColumnBinding;
+import io.foldlake.gateway.lookup.LookupExchange;
+import io.foldlake.gateway.scan.ScanSource;
+import io.foldlake.gateway.sql.FlightSqlService;
 import io.foldlake.runtime.WorkClass;
 import io.foldlake.security.Caller;
 import io.foldlake.server.api.TableHandle;
@@ -55,14 +79,16 @@ final class FlightRouter {
           256);
 
   private final GatewayContext context;
+  private final ChangelogCache changelogCache;
   private final TaskQueue streamTasks;
   private final FlightSqlService sql;
   private final SortedMap<String, Function<JsonRequest, Object>> actions = new TreeMap<>();
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(FlightServiceGrpc.SERVICE_NAME);
 
-  FlightRouter(GatewayContext context, FlightSqlService sql) {
+  FlightRouter(GatewayContext context, ChangelogCache changelogCache, FlightSqlService sql) {
     this.context = context;
+    this.changelogCache = changelogCache;
     this.sql = sql;
     streamTasks = new TaskQueue(context.scheduler()::execute, STREAM_TASK_COUNT, Long.MAX_VALUE);
     addMethod(
@@ -147,7 +173,7 @@ final class FlightRouter {
             ? new StreamPump(call, new ScanSource(context, call, request))
             : new StreamPump(
                 call,
-                new ChangeSource(context, call, request),
+                new ChangeSource(context, changelogCache, call, request),
                 task -> streamTasks.addTask(task, 0));
     pump.wakeUp();
     return pump;

@@ -2,6 +2,7 @@ package io.foldlake.gateway;
 
 import static java.util.Map.entry;
 
+import io.foldlake.gateway.call.JsonRequest;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class OperationRights {
   /** For the state of nodes, which must stay visible while the coordinator is down. */
   private static final Requirement KNOWN_TOKEN = (caller, _) -> caller.checkKnownToken();
 
-  /** For operations that check each table that they touch, through {@link PermittedTables}. */
+  /** For operations that check each table that they touch, through {@code PermittedTables}. */
   private static final Requirement VALID_TOKEN = (caller, _) -> caller.checkToken();
 
   private static final Requirement TABLE_MONITOR = requireTableRight(Right.MONITOR);

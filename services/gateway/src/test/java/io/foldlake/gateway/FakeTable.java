@@ -45,7 +45,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A table of {@code id} and {@code value} whose commit outcomes and changelog a test controls. */
-@SuppressWarnings("FutureReturnValueIgnored") // Stubs return futures as objects.
+public @SuppressWarnings("FutureReturnValueIgnored") // Stubs return futures as objects.
 final class FakeTable {
   private static final TableState.ConsumerUpdate APPLIED = new TableState.ConsumerUpdate(true, 1);
   private final AtomicInteger openCount = new AtomicInteger();
@@ -71,7 +71,7 @@ final class FakeTable {
   private final List<ByteBuffer> changelogFiles = new CopyOnWriteArrayList<>();
 
   /** Returns rows with ascending ids and incompressible values. */
-  static RowBatch generateRows(int rowCount, int valueBytes) {
+  public static RowBatch generateRows(int rowCount, int valueBytes) {
     Random random = new Random(rowCount);
     RowBatchBuilder rows = new RowBatchBuilder(SCHEMA.columns());
     for (int row = 0; row < rowCount; row++) {
@@ -86,7 +86,7 @@ final class FakeTable {
    * Adds a snapshot that inserts {@code rows}, spread evenly over the buckets, and returns its
    * file's size.
    */
-  synchronized int publishSnapshot(RowBatch rows) {
+  public synchronized int publishSnapshot(RowBatch rows) {
     return publishFile(rows, changelogFiles.size() + 1L);
   }
 
@@ -120,7 +120,7 @@ final class FakeTable {
     return openCount.get();
   }
 
-  TableService createService() {
+  public TableService createService() {
 
     TableHandle handle =
         createStub(

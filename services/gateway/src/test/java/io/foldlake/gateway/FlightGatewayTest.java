@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.foldlake.changelog.arrow.ArrowTypes;
 import io.foldlake.format.RowBatch;
+import io.foldlake.gateway.call.NodeDescriber;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.sql.ProcessMemory;

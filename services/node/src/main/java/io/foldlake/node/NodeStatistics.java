@@ -1,7 +1,7 @@
 package io.foldlake.node;
 
 import io.foldlake.coordinator.ClusterMembership;
-import io.foldlake.gateway.NodeDescriber;
+import io.foldlake.gateway.call.NodeDescriber;
 import io.foldlake.monitoring.NodeSample;
 import io.foldlake.rpc.Empty;
 import io.foldlake.rpc.RpcMethod;

@@ -1,0 +1,222 @@
+package io.foldlake.gateway.changes;
+
+import io.foldlake.gateway.call.GatewayCounters;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares what is loaded from changelog files among the readers of a gateway, and bounds their
+ * read-ahead. Live and lagging readers find each other's entries, but add to separate regions, so
+ * that a lagging reader never evicts what live readers need. An entry counts against its region
+ * until it is freed. Thread-safe.
+ */
+public final class ChangelogCache {
+  private static final int MAX_READ_AHEAD_BYTES = 32 << 20;
+
+  /**
+   * How a missing entry is loaded.
+   *
+   * @param estimatedBytes the entry's size until {@code weigher} can measure it
+   * @param disposer frees the value after its last use
+   */
+  record Loader<T>(
+      WorkClass workClass,
+      long estimatedBytes,
+      Supplier<T> supplier,
+      ToLongFunction<T> weigher,
+      Consumer<T> disposer) {}
+
+  private final Scheduler scheduler;
+  private final GatewayCounters counters;
+  private final Map<Object, Entry<?>> entries = new HashMap<>();
+  private final Region liveRegion = new Region();
+  private final Region laggingRegion = new Region();
+  private final long maxRegionBytes;
+  private final DecodedColumnCache decodedColumns;
+
+  public ChangelogCache(Scheduler scheduler, long maxBytes, GatewayCounters counters) {
+    this.scheduler = scheduler;
+    this.counters = counters;
+    this.decodedColumns = new DecodedColumnCache(maxBytes / 4);
+    this.maxRegionBytes = maxBytes / 2;
+  }
+
+  /**
+   * Returns the entry of {@code key}, which the caller must release, and starts {@code loader} if
+   * there is none or its load has failed.
+   */
+  @SuppressWarnings("unchecked") // Equal keys have the same type of value.
+  synchronized <T> Entry<T> acquireEntry(Object key, boolean isLive, Loader<T> loader) {
+    Entry<T> existing = (Entry<T>) entries.get(key);
+    if (existing != null && !existing.value.isCompletedExceptionally()) {
+      existing.addReader();
+      return existing;
+    }
+    Entry<T> entry =
+        new Entry<>(
+            this,
+            key,
+            isLive ? liveRegion : laggingRegion,
+            scheduler.submit(loader.workClass(), loader.supplier()),
+            loader.disposer());
+    entries.put(key, entry);
+    entry.setValueBytes(loader.estimatedBytes());
+    var _ =
+        entry.value.thenAccept(value -> entry.setValueBytes(loader.weigher().applyAsLong(value)));
+    return entry;
+  }
+
+  DecodedColumnCache getDecodedColumns() {
+    return decodedColumns;
+  }
+
+  /**
+   * Returns how much one reader may hold if it reads ahead: as much as no reader holds. That gives
+   * each of n readers with different entries 1/(n + 1) of the region.
+   */
+  synchronized long getReadAheadBytes(boolean isLive) {
+    Region region = isLive ? liveRegion : laggingRegion;
+    return Math.min(MAX_READ_AHEAD_BYTES, maxRegionBytes - region.heldBytes);
+  }
+
+  /** Drops all entries; those in use are freed after their last use. */
+  public synchronized void clearEntries() {
+    entries.clear();
+    liveRegion.evictEntries(0);
+    laggingRegion.evictEntries(0);
+  }
+
+  /** The live region also uses what the lagging one leaves free. */
+  private void evictExcessEntries() {
+    laggingRegion.evictEntries(maxRegionBytes);
+    liveRegion.evictEntries(Math.max(maxRegionBytes, 2 * maxRegionBytes - laggingRegion.sizeBytes));
+  }
+
+  /** A value that is loaded or loading. The cache's monitor guards its state. */
+  static final class Entry<T> {
+    private final ChangelogCache cache;
+    private final Object key;
+    private final Region region;
+    private final CompletableFuture<T> value;
+    private final Consumer<T> disposer;
+    private @Nullable PackedColumns packedColumns;
+
+    /** The size of the value and of the packed columns. */
+    private volatile long sizeBytes;
+
+    private long valueBytes;
+    private int readerCount = 1;
+    private boolean isFreed;
+
+    private Entry(
+        ChangelogCache cache,
+        Object key,
+        Region region,
+        CompletableFuture<T> value,
+        Consumer<T> disposer) {
+      this.cache = cache;
+      this.key = key;
+      this.region = region;
+      this.value = value;
+      this.disposer = disposer;
+    }
+
+    CompletableFuture<T> getValue() {
+      return value;
+    }
+
+    long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    /** Returns the packed columns of a segment, which count towards the entry and end with it. */
+    PackedColumns getPackedColumns() {
+      synchronized (cache) {
+        if (packedColumns == null) {
+          packedColumns = new PackedColumns(this::addBytes);
+        }
+        return packedColumns;
+      }
+    }
+
+    void releaseEntry() {
+      synchronized (cache) {
+        if (--readerCount > 0) {
+          return;
+        }
+        region.heldBytes -= sizeBytes;
+        if (equals(cache.entries.get(key))) {
+          region.idleEntries.addLast(this);
+          cache.evictExcessEntries();
+        } else {
+          freeEntry();
+        }
+      }
+    }
+
+    private void addReader() {
+      if (readerCount++ == 0) {
+        region.idleEntries.remove(this);
+        region.heldBytes += sizeBytes;
+      }
+    }
+
+    private void setValueBytes(long newValueBytes) {
+      synchronized (cache) {
+        addBytes(newValueBytes - valueBytes);
+        valueBytes = newValueBytes;
+      }
+    }
+
+    private void addBytes(long addedBytes) {
+      synchronized (cache) {
+        if (!isFreed) {
+          sizeBytes = Math.addExact(sizeBytes, addedBytes);
+          region.heldBytes += readerCount > 0 ? addedBytes : 0;
+          region.addBytes(addedBytes);
+          cache.evictExcessEntries();
+        }
+      }
+    }
+
+    private void freeEntry() {
+      isFreed = true;
+      cache.entries.remove(key, this);
+      region.addBytes(-sizeBytes);
+      var _ = value.thenAccept(disposer);
+      if (packedColumns != null) {
+        packedColumns.releaseMemory();
+      }
+    }
+  }
+
+  private final class Region {
+    /** The entries without a reader, the least recently used first. */
+    private final SequencedSet<Entry<?>> idleEntries = new LinkedHashSet<>();
+
+    private long sizeBytes;
+
+    /** The part of {@code sizeBytes} in entries that have a reader. */
+    private long heldBytes;
+
+    void evictEntries(long keptBytes) {
+      while (sizeBytes > keptBytes && !idleEntries.isEmpty()) {
+        idleEntries.removeFirst().freeEntry();
+      }
+    }
+
+    void addBytes(long count) {
+      sizeBytes += count;
+      counters.cachedChangelogBytes.add(count);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.foldlake.gateway.changes;
+
+import io.foldlake.changelog.ChangelogBatch;
+import io.foldlake.format.ColumnDefinition;
+import io.foldlake.format.ColumnFilter;
+import io.foldlake.format.RowBatch;
+import io.foldlake.runtime.Futures;
+import io.foldlake.runtime.Scheduler;
+import io.foldlake.runtime.WorkClass;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.sql.ChangelogAccess;
+import io.foldlake.table.metadata.TableDefinition;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads changelogs for queries, without the cache that live readers depend on. */
+public record SqlChangelogs(Scheduler scheduler) implements ChangelogAccess {
+  /** A key's bucket is a small part of a snapshot, so round trips would set the pace. */
+  private static final int KEY_READ_AHEAD_COUNT = 8;
+
+  @Override
+  public LongFunction<Iterator<RowBatch>> openChanges(
+      TableHandle table,
+      TableDefinition definition,
+      List<ColumnDefinition> columns,
+      List<ColumnFilter> filters,
+      long endSnapshotId) {
+    FileSelection files = FileSelection.selectAllFiles(columns).restrictToKeys(definition, filters);
+    int readAheadCount = files.isByKey() ? KEY_READ_AHEAD_COUNT : 0;
+    Map<Long, CompletableFuture<Stream<ChangelogBatch>>> startedReads = new HashMap<>();
+    return snapshotId -> {
+      for (long laterId = snapshotId + 1;
+          laterId <= Math.min(endSnapshotId, snapshotId + readAheadCount);
+          laterId++) {
+        startedReads.computeIfAbsent(
+            laterId,
+            id ->
+                CompletableFuture.supplyAsync(
+                    () -> startRead(table, id, files), scheduler.getExecutor(WorkClass.BULK)));
+      }
+      CompletableFuture<Stream<ChangelogBatch>> started = startedReads.remove(snapshotId);
+      return (started == null ? startRead(table, snapshotId, files) : Futures.join(started))
+          .map(batch -> batch.decodeRows(columns))
+          .iterator();
+    };
+  }
+
+  /** Reads the first segment at once, and each later one when it is reached. */
+  private static Stream<ChangelogBatch> startRead(
+      TableHandle table, long snapshotId, FileSelection files) {
+    List<ChangelogSegment> segments = ChangelogSegment.listSegments(table, snapshotId, files);
+    List<ChangelogBatch> firstBatches =
+        segments.isEmpty() ? List.of() : segments.getFirst().readBatches();
+    return IntStream.range(0, segments.size())
+        .boxed()
+        .flatMap(index -> (index == 0 ? firstBatches : segments.get(index).readBatches()).stream());
+  }
+}

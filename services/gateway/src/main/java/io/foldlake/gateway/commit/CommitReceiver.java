@@ -1,0 +1,400 @@
+package io.foldlake.gateway.commit;
+
+import com.google.protobuf.ByteString;
+import io.foldlake.changelog.arrow.ByteRange;
+import io.foldlake.common.ErrorCode;
+import io.foldlake.common.FoldlakeException;
+import io.foldlake.format.ChangeBatch;
+import io.foldlake.gateway.arrow.RowDecoder;
+import io.foldlake.gateway.call.CallListener;
+import io.foldlake.gateway.call.FlightCall;
+import io.foldlake.gateway.call.FlightData;
+import io.foldlake.gateway.call.GatewayContext;
+import io.foldlake.gateway.call.JsonRequest;
+import io.foldlake.gateway.filter.ColumnBinding;
+import io.foldlake.runtime.Futures;
+import io.foldlake.server.api.CommitBuilder;
+import io.foldlake.server.api.CommitResult;
+import io.foldlake.server.api.TableHandle;
+import io.foldlake.table.metadata.Snapshot;
+import io.foldlake.table.metadata.TableDefinition;
+import io.foldlake.table.metadata.WriterCommit;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.apache.arrow.flight.impl.Flight;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code commit} and {@code commit_stream}.
+ *
+ * <p>Invariant: an error that ends the call is true of the first unanswered commit. So the failure
+ * of a later commit waits for the earlier replies, and no commit is submitted after a failure.
+ */
+public final class CommitReceiver implements CallListener {
+  private static final int MAX_IN_FLIGHT_COUNT = 64;
+
+  /** Staging a larger message would delay the other calls of its event loop noticeably. */
+  private static final int MAX_INLINE_BYTES = 256 << 10;
+
+  private static final int MAX_INLINE_DECODED_BYTES = 2 << 20;
+  private static final int COPY_OVERHEAD_BYTES = 256;
+
+  /**
+   * A call with columns that the table no longer has can repeat the commits up to {@code
+   * lastSequence}. A later one gets {@code refusal}.
+   */
+  private record FormerSchema(long lastSequence, FoldlakeException refusal) {}
+
+  private final FlightCall call;
+  private final boolean isStream;
+  private final boolean isOrdered;
+  private final TableHandle table;
+  private final String tableName;
+  private final @Nullable String writerId;
+  private final @Nullable Long writerEpoch;
+  private RowDecoder decoder;
+  private CommitBuilder builder;
+
+  /** The sequence of {@link #builder}. */
+  private long sequence;
+
+  private @Nullable FormerSchema formerSchema;
+
+  /**
+   * Copies of the schema and dictionaries that precede the first rows, if a column has the former
+   * name of another. Only those rows can then show that the call has the former columns.
+   */
+  private @Nullable List<ByteRange> initialMessages;
+
+  private boolean isSubmitted;
+  private volatile boolean hasRecordBatch;
+  private byte[] lastCommitMetadata = new byte[0];
+  private @Nullable String sourcePosition;
+
+  // Guarded by this.
+  private final Deque<CompletableFuture<CommitResult>> unanswered = new ArrayDeque<>();
+  private long nextReplySequence;
+  private boolean isInputEnded;
+  private @Nullable Throwable inputFailure;
+
+  public CommitReceiver(
+      GatewayContext context, FlightCall call, JsonRequest request, boolean isStream) {
+    request.allowFields(
+        "writer_id", "sequence", "writer_epoch", "ordered", ColumnBinding.SCHEMA_SNAPSHOT_ID);
+    this.writerId = request.findName("writer_id");
+    this.writerEpoch = request.findLong("writer_epoch", 0, Long.MAX_VALUE);
+    Long firstSequence = request.findLong("sequence", 1, Long.MAX_VALUE / 2);
+    if (isStream || writerId != null || firstSequence != null || writerEpoch != null) {
+      JsonRequest.requireField("writer_id", writerId);
+      sequence = JsonRequest.requireField("sequence", firstSequence);
+      nextReplySequence = sequence;
+    }
+    this.table = context.openTable(call, request);
+    this.tableName = request.getName("table");
+    this.call = call;
+    this.isStream = isStream;
+    this.isOrdered = request.getFlag("ordered") || isStream;
+    TableDefinition definition =
+        TableHandle.readCommitDefinition(
+            () -> ColumnBinding.findNamingDefinition(table, table.getDefinition(), request, null));
+    this.decoder = createDecoder(definition);
+    if (writerId != null && !definition.collectColumnsWithReusedNames().isEmpty()) {
+      initialMessages = new ArrayList<>();
+    }
+    this.builder = beginCommit(definition);
+    if (isStream) {
+      call.allowInlineEvents(MAX_INLINE_BYTES);
+    }
+  }
+
+  private RowDecoder createDecoder(TableDefinition definition) {
+    var created =
+        new RowDecoder(definition.schema(), definition.options().merge(), true, call::reserveBytes);
+    created.chargeDictionariesTo(call::retainBytes);
+    created.allowMissingColumns(definition.history().collectAddedFieldIds());
+    return created;
+  }
+
+  private CommitBuilder beginCommit(TableDefinition definition) {
+    CommitBuilder commit = table.beginCommit(definition, writerId, sequence);
+    commit.requireTableName(tableName);
+    if (!isOrdered) {
+      commit.markUnordered();
+    }
+    if (writerEpoch != null) {
+      commit.setWriterEpoch(writerEpoch);
+    }
+    return commit;
+  }
+
+  @Override
+  public boolean canHandleInline(ByteRange message) {
+    if (message.getLength() > MAX_INLINE_BYTES
+        || initialMessages != null
+        || findBlockingCommit() != null) {
+      return false;
+    }
+    try {
+      long maxDecodedBytes = decoder.getMaxDecodedBytes(FlightData.parseMessage(message));
+      return maxDecodedBytes <= MAX_INLINE_DECODED_BYTES
+          && builder.canAppendWithoutBlocking(maxDecodedBytes);
+    } catch (RuntimeException _) {
+      return false; // The message is parsed again, and refused with the cause.
+    }
+  }
+
+  @Override
+  public void onMessage(ByteRange message) {
+    if (isInputEnded()) {
+      return;
+    }
+    try {
+      FlightData data = FlightData.parseMessage(message);
+      if (decodeMessage(data)) {
+        hasRecordBatch = true;
+      }
+      updateInitialMessages(message);
+      call.reserveBytes(JsonRequest.estimateParsedBytes(data.metadata().getLength()));
+      if (data.metadata().getLength() > 0
+          && requestsCommit(FlightData.copyControlBytes(data.metadata()))) {
+        submitCommit(getOpenBuilder());
+      }
+    } catch (RuntimeException e) {
+      // A single commit that is already submitted must not be reported as refused.
+      endInput(
+          isSubmitted && !isStream
+              ? new FoldlakeException(
+                  ErrorCode.COMMIT_UNKNOWN,
+                  "messages follow {\"commit\": true} and were not applied; use op=commit_stream for several commits")
+              : e);
+    }
+  }
+
+  @Override
+  public void onHalfClose() {
+    boolean isComplete = isStream ? !hasRecordBatch : isSubmitted;
+    endInput(
+        isComplete
+            ? null
+            : FoldlakeException.invalidArgument(
+                "the stream ended without the metadata {\"commit\": true}; its rows were discarded"));
+  }
+
+  @Override
+  public boolean isAcceptingInput() {
+    return call.isReady() && !isInputEnded();
+  }
+
+  @Override
+  public boolean hasUncommittedRows() {
+    return hasRecordBatch;
+  }
+
+  @Override
+  public synchronized Throwable abortCall(Throwable cause) {
+    isInputEnded = true;
+    inputFailure =
+        unanswered.isEmpty() && (isStream || !isSubmitted)
+            ? cause
+            : new FoldlakeException(
+                ErrorCode.COMMIT_UNKNOWN,
+                "the stream ended while a commit was in flight, because of: " + cause.getMessage());
+    return inputFailure;
+  }
+
+  @Override
+  public void onClose() {
+    builder.close();
+  }
+
+  private boolean decodeMessage(FlightData data) {
+    try {
+      return decoder.decodeMessage(data, this::appendChanges);
+    } catch (FoldlakeException e) {
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT
+          || (decoder.hasFields() && initialMessages == null)
+          || isSubmitted
+          || formerSchema != null) {
+        throw e;
+      }
+      adoptSchemaOfOriginal(e);
+      if (initialMessages != null) {
+        initialMessages.forEach(message -> decodeMessage(FlightData.parseMessage(message)));
+      }
+      return decodeMessage(data);
+    }
+  }
+
+  private void updateInitialMessages(ByteRange message) {
+    if (initialMessages == null) {
+      return;
+    }
+    if (hasRecordBatch || isSubmitted) {
+      call.retainBytes(-initialMessages.stream().mapToLong(CommitReceiver::getCopyBytes).sum());
+      initialMessages = null;
+    } else {
+      call.retainBytes(getCopyBytes(message));
+      initialMessages.add(ByteRange.wrapBuffer(ByteBuffer.wrap(message.copyToArray())));
+    }
+  }
+
+  private static long getCopyBytes(ByteRange message) {
+    return message.getLength() + COPY_OVERHEAD_BYTES;
+  }
+
+  /**
+   * Lets a restarted writer repeat a published commit with the columns that it had. Throws {@code
+   * refusal}, the error of the call's Arrow schema, unless the sequence is published.
+   */
+  private void adoptSchemaOfOriginal(FoldlakeException refusal) {
+    if (writerId == null || table.getDefinition().history().revisions().isEmpty()) {
+      throw refusal;
+    }
+    Snapshot head = table.readHead().snapshot();
+    List<WriterCommit> history = head.getWriterCommits(writerId);
+    WriterCommit original =
+        history.stream()
+            .filter(commit -> commit.sequence() == sequence)
+            .findFirst()
+            .orElseThrow(() -> refusal);
+    TableDefinition definition =
+        head.getDefinition().revertColumnsTo(original.getSchemaSnapshotId());
+    formerSchema = new FormerSchema(history.getLast().sequence(), refusal);
+    decoder = createDecoder(definition);
+    builder.close();
+    builder = beginCommit(definition);
+  }
+
+  private void appendChanges(ChangeBatch changes) {
+    CommitBuilder commit = getOpenBuilder();
+    commit.setWriteMode(decoder.getWriteMode());
+    commit.appendChanges(changes);
+  }
+
+  private CommitBuilder getOpenBuilder() {
+    if (isSubmitted) {
+      if (!isStream) {
+        throw new IllegalStateException("the commit is already submitted");
+      }
+      if (formerSchema != null && sequence >= formerSchema.lastSequence()) {
+        throw formerSchema.refusal();
+      }
+      awaitFreeSlot();
+      sequence++;
+      CommitBuilder previous = builder;
+      builder = previous.beginNextCommit();
+      previous.close();
+      isSubmitted = false;
+    }
+    return builder;
+  }
+
+  private boolean requestsCommit(byte[] metadata) {
+    if (!Arrays.equals(metadata, lastCommitMetadata)) {
+      JsonRequest marker =
+          JsonRequest.parseRequest(metadata).allowFields("commit", "source_position");
+      String position = marker.findString("source_position");
+      if (!marker.getFlag("commit")) {
+        if (position != null) {
+          throw FoldlakeException.invalidArgument(
+              "source_position needs \"commit\": true in the same metadata");
+        }
+        return false;
+      }
+      sourcePosition = position;
+      lastCommitMetadata = metadata;
+    }
+    return true;
+  }
+
+  /** Returns the commit whose answer must precede the next commit, if any. */
+  private synchronized @Nullable CompletableFuture<CommitResult> findBlockingCommit() {
+    return unanswered.size() >= MAX_IN_FLIGHT_COUNT ? unanswered.peekFirst() : null;
+  }
+
+  private void awaitFreeSlot() {
+    CompletableFuture<CommitResult> oldest = findBlockingCommit();
+    if (oldest != null) {
+      Futures.join(oldest);
+      sendReplies();
+    }
+  }
+
+  private void submitCommit(CommitBuilder commit) {
+    if (sourcePosition != null) {
+      commit.setSourcePosition(sourcePosition);
+    }
+    // The placeholder is queued first, so that an abort sees the commit before it can take effect.
+    CompletableFuture<CommitResult> result = new CompletableFuture<>();
+    synchronized (this) {
+      if (isInputEnded || call.isClosed()) {
+        return;
+      }
+      unanswered.addLast(result);
+      isSubmitted = true;
+    }
+    hasRecordBatch = false;
+    decoder.endCommit();
+    BiConsumer<CommitResult, Throwable> complete =
+        (value, failure) -> {
+          var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+          sendReplies();
+        };
+    try {
+      var _ = commit.submitCommit().whenComplete(complete);
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+      sendReplies();
+    }
+  }
+
+  private synchronized boolean isInputEnded() {
+    return isInputEnded;
+  }
+
+  private synchronized void endInput(@Nullable Throwable failure) {
+    if (!isInputEnded) {
+      isInputEnded = true;
+      inputFailure = failure;
+      sendReplies();
+    }
+  }
+
+  private synchronized void sendReplies() {
+    while (!unanswered.isEmpty() && unanswered.getFirst().isDone()) {
+      CompletableFuture<CommitResult> result = unanswered.removeFirst();
+      try {
+        call.sendProtobuf(encodeReply(result.join()));
+      } catch (RuntimeException e) {
+        isInputEnded = true;
+        call.failCall(e);
+      }
+    }
+    if (unanswered.isEmpty() && isInputEnded) {
+      if (inputFailure == null) {
+        call.finishCall();
+      } else {
+        call.failCall(inputFailure);
+      }
+    }
+  }
+
+  private Flight.PutResult encodeReply(CommitResult result) {
+    String json =
+        (isStream ? "{\"sequence\":" + nextReplySequence++ + "," : "{")
+            + "\"snapshot_id\":"
+            + result.snapshotId()
+            + ",\"commit_index\":"
+            + result.commitIndex()
+            + ",\"duplicate\":"
+            + result.isDuplicate()
+            + "}";
+    return Flight.PutResult.newBuilder().setAppMetadata(ByteString.copyFromUtf8(json)).build();
+  }
+}
