@@ -287,7 +287,12 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
     reportStep("Starting a local cluster: nodes=%d replicas=%d".formatted(nodes, replicas));
     try (LocalCluster cluster =
         LocalCluster.startCluster(
-            new LocalCluster.Options(nodes, replicas, memory, basePort, parentDirectory))) {
+            new LocalCluster.Options(
+                nodes,
+                replicas,
+                memory == null ? profile.getDefaultNodeMemory() : memory,
+                basePort,
+                parentDirectory))) {
       try {
         return runOnCluster(cluster.listEndpoints(), workload, runDirectory, cluster);
       } finally {

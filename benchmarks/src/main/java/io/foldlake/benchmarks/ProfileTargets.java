@@ -43,21 +43,25 @@ final class ProfileTargets {
       case HOST ->
           List.of(
               rate,
-              requireAtLeast("changes_per_cpu_second", 60_000),
-              requireAtLeast("changes_per_cpu_second_without_analysts", 100_000),
-              requireAtMost("delivery_p99_ms", 500),
+              requireAtLeast("changes_per_cpu_second", 70_000),
+              requireAtLeast("changes_per_cpu_second_without_analysts", 150_000),
+              requireAtMost("delivery_p99_ms", 250),
               requireRate("lookups_per_second", profile.getDefaultSizes().lookupsPerSecond()),
               requireAtMost("lookup_p99_ms", 10),
               SORTED_RUN_COUNT);
+      case REHEARSAL ->
+          List.of(rate, requireAtLeast("changes_per_cpu_second", 46_500), SORTED_RUN_COUNT);
       case DUNMORE ->
           List.of(
               rate,
-              requireAtLeast("changes_per_cpu_second", 25_000),
-              requireAtMost("delivery_p99_ms", 1000),
-              requireAtMost("delivery_p999_ms", 2000),
+              requireAtLeast("changes_per_cpu_second", 33_000),
+              requireAtLeast("changes_per_cpu_second_without_analysts", 52_000),
+              requireAtMost("written_bytes_per_change", 700),
+              requireAtMost("delivery_p99_ms", 500),
+              requireAtMost("delivery_max_ms", 2000),
               requireRate("lookups_per_second", profile.getDefaultSizes().lookupsPerSecond()),
               requireAtMost("lookup_p99_ms", 50),
-              requireAtMost("scan_max_ms", 5000),
+              requireAtMost("scan_max_ms", 3000),
               requireAtLeast("catch_up_rate_ratio", 3),
               requireAtMost("preload_seconds", 900),
               SORTED_RUN_COUNT);

@@ -20,7 +20,7 @@ final class WorkloadOptions {
 
   @Option(
       names = "--profile",
-      paramLabel = "peer|host|dunmore|reads|shapes",
+      paramLabel = "peer|host|rehearsal|dunmore|reads|shapes",
       converter = ProfileConverter.class,
       description = "The workload. Default: peer.")
   private Profile profile = Profile.PEER;
@@ -42,7 +42,8 @@ final class WorkloadOptions {
       names = "--warmup",
       paramLabel = "TIME",
       converter = SecondsConverter.class,
-      description = "Traffic before the measured period. Default: twice as long, at most 30s.")
+      description =
+          "Traffic before the measured period. Default: twice as long, at most 30s (rehearsal: 90s).")
   private @Nullable Long warmupSeconds;
 
   @Option(names = "--buckets", paramLabel = "N", description = "Buckets of the table.")
@@ -94,7 +95,7 @@ final class WorkloadOptions {
     if (mergeRule != MergeRule.LAST_WRITE
         && (isComparison || profile == Profile.READS || profile == Profile.SHAPES)) {
       throw FoldlakeException.invalidArgument(
-          "--merge-rule needs --profile peer, host or dunmore, without --compare");
+          "--merge-rule needs --profile peer, host, rehearsal or dunmore, without --compare");
     }
   }
 
@@ -127,7 +128,7 @@ final class WorkloadOptions {
             selectValue(
                 "--warmup",
                 warmupSeconds,
-                Math.min(30, 2 * sizes.durationSeconds()),
+                Math.min(profile.getMaxDefaultWarmupSeconds(), 2 * sizes.durationSeconds()),
                 0,
                 MAX_SECONDS);
     Workload workload =
@@ -179,7 +180,7 @@ final class WorkloadOptions {
           .findFirst()
           .orElseThrow(() ->
               new TypeConversionException(
-                  "'%s' is not peer, host, dunmore, reads or shapes".formatted(text)));
+                  "'%s' is not peer, host, rehearsal, dunmore, reads or shapes".formatted(text)));
     }
   }
 

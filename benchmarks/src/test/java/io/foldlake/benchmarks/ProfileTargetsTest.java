@@ -19,7 +19,7 @@ class ProfileTargetsTest {
     assertThat(report.formatText())
         .contains(
             "missed: changes_per_second=196000, minimum 396000",
-            "missed: delivery_p99_ms=268000, maximum 1000",
+            "missed: delivery_p99_ms=268000, maximum 500",
             "not_measured: lookup_p99_ms=-, maximum 50",
             "met: max_sorted_run_count=32, maximum 32")
         .containsPattern("targets_met +false");
@@ -41,10 +41,25 @@ class ProfileTargetsTest {
     assertThat(isStandardWorkload("--profile peer --merge-rule version")).isFalse();
   }
 
-  private static boolean isStandardWorkload(String arguments) {
+  @Test
+  void definesRehearsalAsAVariantOfHost() {
+    assertThat(parseOptions("--profile rehearsal --seed 3").createWorkload())
+        .usingRecursiveComparison()
+        .ignoringFields("profile")
+        .isEqualTo(
+            parseOptions(
+                    "--profile host --rows 40000000 --rate 100000 --lookup-rate 0 --warmup 90 --duration 45 --seed 3")
+                .createWorkload());
+  }
+
+  private static WorkloadOptions parseOptions(String arguments) {
     CommandLine command = new CommandLine(new WorkloadOptions());
     command.setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments.split(" "));
-    WorkloadOptions options = command.getCommand();
+    return command.getCommand();
+  }
+
+  private static boolean isStandardWorkload(String arguments) {
+    WorkloadOptions options = parseOptions(arguments);
     return options.isStandardWorkload(options.createWorkload());
   }
 

@@ -3,6 +3,7 @@ package io.foldlake.benchmarks.driver;
 import io.foldlake.benchmarks.metrics.ProcessCounters;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.metrics.SampleSeries;
+import io.foldlake.benchmarks.metrics.ServerCounters;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
@@ -12,6 +13,7 @@ import io.foldlake.client.TableDescription;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.DoubleConsumer;
@@ -41,8 +43,9 @@ final class ClusterMonitor {
   final SampleSeries deletedFraction = new SampleSeries();
   final SampleSeries rowCount = new SampleSeries();
   final SampleSeries dataBytes = new SampleSeries();
-  final Map<String, SampleSeries> counters = new ConcurrentSkipListMap<>();
+  final SampleSeries snapshotId = new SampleSeries();
 
+  private final Map<String, SampleSeries> counters = new ConcurrentSkipListMap<>();
   private final ProcessCounters processCounters = new ProcessCounters();
   private final FoldlakeClient client;
   private final Table table;
@@ -59,6 +62,13 @@ final class ClusterMonitor {
     return List.of(
         tasks.startTask("node-monitor", () -> repeatSampling(clock, schedule, this::sampleNodes)),
         tasks.startTask("table-monitor", () -> repeatSampling(clock, schedule, this::sampleTable)));
+  }
+
+  ServerCounters getCounters(double startSecond, double endSecond) {
+    Map<String, Double> increases = new TreeMap<>();
+    counters.forEach(
+        (name, series) -> increases.put(name, series.getIncrease(startSecond, endSecond)));
+    return new ServerCounters(increases);
   }
 
   private void repeatSampling(RunClock clock, Schedule schedule, DoubleConsumer takeSample)
@@ -113,6 +123,7 @@ final class ClusterMonitor {
     deletedFraction.addSample(
         second,
         1 - (double) description.rowCount() / (double) Math.max(1, description.storedRowCount()));
+    snapshotId.addSample(second, (double) description.snapshotId());
     rowCount.addSample(second, (double) description.rowCount());
     dataBytes.addSample(second, (double) description.dataBytes());
     usedDiskBytes.addSample(

@@ -2,7 +2,7 @@ package io.foldlake.benchmarks.driver;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.Report;
-import io.foldlake.benchmarks.metrics.SampleSeries;
+import io.foldlake.benchmarks.metrics.ServerCounters;
 import io.foldlake.benchmarks.verification.CompactionDebt;
 import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.Projection;
@@ -21,14 +21,13 @@ import org.HdrHistogram.Histogram;
 
 /** Turns the observations of a run into its report and its time series. */
 final class RunAnalysis {
-  private static final String WRITTEN_BYTES_COUNTER = "disk_written_bytes";
-
   private final Workload workload;
   private final Schedule schedule;
   private final DriverResult result;
   private final ClusterMonitor monitor;
   private final int start;
   private final int end;
+  private final ServerCounters counters;
 
   RunAnalysis(Workload workload, DriverResult result, ClusterMonitor monitor) {
     this.workload = workload;
@@ -37,6 +36,7 @@ final class RunAnalysis {
     schedule = workload.schedule();
     start = schedule.warmupSeconds();
     end = schedule.getEndSecond();
+    counters = monitor.getCounters(start, end);
   }
 
   Report createReport(
@@ -79,10 +79,9 @@ final class RunAnalysis {
     report.putNumber(
         "clock_drift_ms",
         driverCount == 1 ? Double.NaN : (double) result.clockDriftMicros() / 1000);
-    Map<String, Long> counters = new TreeMap<>();
-    monitor.counters.forEach(
-        (name, series) -> counters.put(name, Math.round(series.getIncrease(start, end))));
-    report.putValue("server_counters", counters);
+    Map<String, Long> increases = new TreeMap<>();
+    counters.increases().forEach((name, increase) -> increases.put(name, Math.round(increase)));
+    report.putValue("server_counters", increases);
     addVerification(report, wrongAnswers);
     return report;
   }
@@ -95,6 +94,11 @@ final class RunAnalysis {
     report.putNumber("changes_per_cpu_second", changeCount / cpuSeconds);
     report.putNumber("server_cores", cpuSeconds / schedule.durationSeconds());
     report.putNumber("driver_cores", result.cpuSeconds() / schedule.durationSeconds());
+    report.putNumber("driver_cpu_us_per_change", result.cpuSeconds() * 1e6 / changeCount);
+    report.putNumber(
+        "snapshots_per_second",
+        monitor.snapshotId.getIncrease(start, end) / schedule.durationSeconds());
+    counters.addSnapshotCosts(report, cpuSeconds);
     if (schedule.phaseSeconds() == 0) {
       return;
     }
@@ -139,12 +143,7 @@ final class RunAnalysis {
   }
 
   private void addStorage(Report report) {
-    double writtenBytesPerChange =
-        monitor
-                .counters
-                .getOrDefault(WRITTEN_BYTES_COUNTER, new SampleSeries())
-                .getIncrease(start, end)
-            / countChanges(start, end);
+    double writtenBytesPerChange = counters.getWrittenBytes() / countChanges(start, end);
     double rowCount = monitor.rowCount.getValue(end);
     report.putNumber("max_sorted_run_count", monitor.maxSortedRunCount.getMax(0, Double.MAX_VALUE));
     report.putNumber("mean_sorted_run_count", monitor.meanSortedRunCount.getMean(start, end));

@@ -48,12 +48,14 @@ public record Report(ObjectNode fields) {
     return fields.path("verified").asBoolean();
   }
 
-  /** Returns one line for each figure that has a value. */
+  /** Returns one line for each figure that has a value. A breakdown, {@code *_by_*}, is JSON. */
   public String formatText() {
     StringBuilder text = new StringBuilder();
     for (Map.Entry<String, JsonNode> field : fields.properties()) {
       JsonNode value = field.getValue();
-      if (value.isArray()) {
+      if (field.getKey().contains("_by_")) {
+        text.append("%-44s %s%n".formatted(field.getKey(), value));
+      } else if (value.isArray()) {
         for (JsonNode element : value) {
           String line = element.isObject() ? Target.formatResult(element) : element.asText();
           text.append("%-44s %s%n".formatted(field.getKey(), line));

@@ -8,6 +8,7 @@ import io.foldlake.benchmarks.driver.TaskGroup;
 import io.foldlake.benchmarks.metrics.ProcessCounters;
 import io.foldlake.benchmarks.metrics.Report;
 import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.metrics.ServerCounters;
 import io.foldlake.benchmarks.verification.Violations;
 import io.foldlake.benchmarks.workload.Workload;
 import io.foldlake.client.FoldlakeClient;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.apache.arrow.vector.VectorSchemaRoot;
@@ -198,11 +198,9 @@ public final class ShapeBenchmark {
   private Map<String, Double> sampleCounters() {
     for (NodeStatistics node : client.describeNodes()) {
       counters.setCounter(node.id(), node.pid(), "cpu_ms", (double) node.cpuMillis());
-      counters.setCounter(
-          node.id(),
-          node.pid(),
-          "written_bytes",
-          node.counters().getOrDefault("disk_written_bytes", 0L).doubleValue());
+      node.counters()
+          .forEach((name, value) ->
+              counters.setCounter(node.id(), node.pid(), name, value.doubleValue()));
     }
     return Map.copyOf(counters.getTotals());
   }
@@ -241,17 +239,18 @@ public final class ShapeBenchmark {
       lastLateMicros =
           sample.getLatencyMicros() > LATE_COMMIT_MICROS ? acknowledgedMicros : lastLateMicros;
     }
-    ToDoubleFunction<String> increase =
-        name -> endCounters.getOrDefault(name, 0.0) - startCounters.getOrDefault(name, 0.0);
+    Map<String, Double> increases = new HashMap<>(endCounters);
+    increases.replaceAll((name, total) -> total - startCounters.getOrDefault(name, 0.0));
     String prefix = shape.getName();
     double seconds = (double) (endMicros - startMicros) / MICROS_PER_SECOND;
     report.putNumber(prefix + "_commits_per_second", commitCount / seconds);
     report.putNumber(prefix + "_changes_per_second", changeCount / seconds);
     report.putNumber(
-        prefix + "_changes_per_cpu_second", changeCount * 1000 / increase.applyAsDouble("cpu_ms"));
+        prefix + "_changes_per_cpu_second",
+        changeCount * 1000 / increases.getOrDefault("cpu_ms", 0.0));
     report.putNumber(
         prefix + "_written_bytes_per_change",
-        increase.applyAsDouble("written_bytes") / changeCount);
+        new ServerCounters(increases).getWrittenBytes() / changeCount);
     report.putPercentile(prefix + "_commit_p50_ms", latencies, 50);
     report.putPercentile(prefix + "_commit_p99_ms", latencies, 99);
     report.putNumber(prefix + "_max_commit_gap_ms", (double) maxGapMicros / 1000);

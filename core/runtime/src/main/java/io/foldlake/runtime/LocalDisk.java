@@ -18,12 +18,15 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 
 /** A {@link Disk} on the local file system. */
 public final class LocalDisk implements Disk {
   /** The JDK copies a heap buffer through a cached direct buffer of the size of the transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final LongAdder SYNC_COUNT = new LongAdder();
 
   /** Throws if the root must not be changed. */
   public interface WriteGuard {
@@ -63,6 +66,11 @@ public final class LocalDisk implements Disk {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open data directory " + root, e);
     }
+  }
+
+  /** Returns the file and directory syncs of all instances in this process. */
+  public static long getSyncCount() {
+    return SYNC_COUNT.sum();
   }
 
   @Override
@@ -232,6 +240,7 @@ public final class LocalDisk implements Disk {
 
   private static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
+      SYNC_COUNT.increment();
       channel.force(true);
     }
   }
@@ -279,6 +288,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
+      SYNC_COUNT.increment();
       channel.force(false);
     }
 

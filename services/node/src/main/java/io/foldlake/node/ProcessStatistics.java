@@ -1,5 +1,6 @@
 package io.foldlake.node;
 
+import io.foldlake.runtime.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -55,6 +56,7 @@ final class ProcessStatistics {
     Map<String, Long> counters = new HashMap<>(measureJvmThreads());
     counters.put("disk_written_bytes", readProcField("io", "write_bytes"));
     counters.put("disk_read_bytes", readProcField("io", "read_bytes"));
+    counters.put("disk_sync_count", LocalDisk.getSyncCount());
     counters.put("gc_pause_ms", pauseMillis);
     counters.put("gc_pause_count", pauseCount);
     return counters;

@@ -47,7 +47,11 @@ class BenchCommandTest {
                     "checked_write_count",
                     "checked_lookup_count",
                     "checked_scan_count",
-                    "server_cores"))
+                    "server_cores",
+                    "snapshots_per_second",
+                    "messages_per_snapshot",
+                    "syncs_per_snapshot",
+                    "written_bytes_per_change"))
             .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
         assertThat(report.get("targets").findValuesAsText("field"))
             .isNotEmpty()
