@@ -13,16 +13,23 @@ Only changelog positions were [checked](../recreated-tables.md).
 
 Python, the command line and the gateway apply the same check to scans, lookups, tags, pins and restores.
 
+## Java
+
+These calls took a `long`, which does not name its table. The stored 1 of a dropped table and the 1 that the new table's writer has just returned are the same call.
+
+| Option | Result |
+|---|---|
+| Accept the numbers that a handle has returned | Wrong whenever the stored id equals one of them, as in the test. Not built |
+| Start a new table's ids after `max_dropped_snapshot_id` | Ends dense ids from 0 in manifests and readers, and covers neither renames nor restored backups. Not built |
+| Remove the `long` overloads | Right, but no program that names a snapshot compiles, although the call is safe on every table whose name was never reused |
+| Add `ChangelogPosition` overloads, and check a `long` as the other interfaces do | Chosen. Only programs that pass a number to a recreated, swapped or restored table break, with an error that names the remedy |
+
+The risk of the choice is a caller of ours that keeps the `long`: it would work in most tests and fail on a restored table. `ArchitectureTest` forbids those calls.
+
 ## Still open
 
-- **Java.** These calls take a `long`, which does not name its table. Refusing every number up to `max_dropped_snapshot_id` would break
-  `createTag(tag, describeTable().snapshotId())` on every restored table. Accepting the numbers that a handle has returned is wrong whenever the
-  stored id equals the head. Neither was built. `Table.resolvePosition` checks a stored position.
-  No change of the client alone can be right: in the test, the stored 1 and the 1 that the new table's writer has just returned are the same call.
-  Either a new table's ids start after `max_dropped_snapshot_id`, which ends dense ids from 0 in the manifests and readers and does not cover renames
-  or restored backups, or these calls take a `ChangelogPosition` and refuse a `long`, which breaks released programs on such tables.
 - **Drops by d315750** that a coordinator snapshot covers left no record, so a number alone is accepted there. One with its table id is refused.
 
 ## Test
 
-`python/tests/test_recreated_table.py`. `ClientSchemaTest.refusesTheSnapshotIdOfADroppedTable` is expected to fail.
+`python/tests/test_recreated_table.py` and `RecreatedTableTest`.

@@ -17,6 +17,7 @@ import foldlake
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 PORT_COUNT = 30
+FIRST_PORT = int(os.environ.get("FOLDLAKE_TEST_BASE_PORT", "18000"))
 
 
 def reserve_ports():
@@ -24,7 +25,7 @@ def reserve_ports():
 
     They are below the ephemeral range, so that no outgoing connection takes one. No node binds the last one.
     """
-    for base_port in range(18000, 19000, PORT_COUNT):
+    for base_port in range(FIRST_PORT, FIRST_PORT + 1000, PORT_COUNT):
         with ExitStack() as stack:
             try:
                 for port in range(base_port, base_port + PORT_COUNT):
@@ -32,7 +33,7 @@ def reserve_ports():
             except OSError:
                 continue
             return base_port, server.dup()
-    raise RuntimeError("no free ports from 18000 to 19000")
+    raise RuntimeError(f"no free ports from {FIRST_PORT} to {FIRST_PORT + 1000}")
 
 
 class Cluster:

@@ -181,7 +181,7 @@ public final class ChangelogReader implements AutoCloseable {
    * processed durably.
    */
   public void savePosition(String consumer) {
-    table.setConsumer(consumer, position);
+    table.setConsumer(consumer, table.createPosition(position));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.foldlake.client;
 
 import io.foldlake.common.ChangelogPosition;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public record ChangelogRequest(
    * table of the same name can have issued that id.
    */
   public static ChangelogRequest startAfter(long snapshotId) {
-    return startAfter(new ChangelogPosition(null, snapshotId));
+    return startAfter(ChangelogPosition.ofUnknownTable(snapshotId));
   }
 
   /** Returns a request that follows every change after the position. */
@@ -44,86 +45,55 @@ public record ChangelogRequest(
   }
 
   public ChangelogRequest withEndSnapshotId(@Nullable Long endSnapshotId) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.endSnapshotId = endSnapshotId);
   }
 
   public ChangelogRequest withColumns(@Nullable List<String> columns) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.columns = columns);
   }
 
   public ChangelogRequest withBuckets(@Nullable List<Integer> buckets) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.buckets = buckets);
   }
 
   public ChangelogRequest withFilters(List<Filter> filters) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.filters = filters);
   }
 
   public ChangelogRequest withSkipUnchangedUpdates(boolean skipsUnchangedUpdates) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.skipsUnchangedUpdates = skipsUnchangedUpdates);
   }
 
   public ChangelogRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
-    return new ChangelogRequest(
-        start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+    return copyRequest(copy -> copy.schemaSnapshotId = schemaSnapshotId);
   }
 
   public ChangelogRequest withCommitTime(boolean includesCommitTime) {
+    return copyRequest(copy -> copy.includesCommitTime = includesCommitTime);
+  }
+
+  private ChangelogRequest copyRequest(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy();
+    change.accept(copy);
     return new ChangelogRequest(
         start,
-        endSnapshotId,
-        columns,
-        buckets,
-        filters,
-        skipsUnchangedUpdates,
-        schemaSnapshotId,
-        includesCommitTime);
+        copy.endSnapshotId,
+        copy.columns,
+        copy.buckets,
+        copy.filters,
+        copy.skipsUnchangedUpdates,
+        copy.schemaSnapshotId,
+        copy.includesCommitTime);
+  }
+
+  /** The components that the copy methods can replace, initialized from the enclosing request. */
+  private final class MutableCopy {
+    @Nullable Long endSnapshotId = endSnapshotId();
+    @Nullable List<String> columns = columns();
+    @Nullable List<Integer> buckets = buckets();
+    List<Filter> filters = filters();
+    boolean skipsUnchangedUpdates = skipsUnchangedUpdates();
+    @Nullable Long schemaSnapshotId = schemaSnapshotId();
+    boolean includesCommitTime = includesCommitTime();
   }
 }

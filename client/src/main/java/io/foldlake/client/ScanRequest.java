@@ -1,5 +1,6 @@
 package io.foldlake.client;
 
+import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     rows are converted if it is later; null for the scanned one
  */
 public record ScanRequest(
-    @Nullable Long snapshotId,
+    @Nullable ChangelogPosition snapshot,
     @Nullable List<String> columns,
     List<Filter> filters,
     @Nullable List<Integer> buckets,
@@ -31,27 +32,36 @@ public record ScanRequest(
     }
   }
 
+  public @Nullable Long snapshotId() {
+    return snapshot == null ? null : snapshot.snapshotId();
+  }
+
+  /** The scan is refused if a former table of the same name can have issued {@code snapshotId}. */
   public ScanRequest withSnapshotId(@Nullable Long snapshotId) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return withSnapshot(snapshotId == null ? null : ChangelogPosition.ofUnknownTable(snapshotId));
+  }
+
+  public ScanRequest withSnapshot(@Nullable ChangelogPosition snapshot) {
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withColumns(@Nullable List<String> columns) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withFilters(List<Filter> filters) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withBuckets(@Nullable List<Integer> buckets) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withParallelism(int parallelism) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 
   public ScanRequest withSchemaSnapshotId(@Nullable Long schemaSnapshotId) {
-    return new ScanRequest(snapshotId, columns, filters, buckets, parallelism, schemaSnapshotId);
+    return new ScanRequest(snapshot, columns, filters, buckets, parallelism, schemaSnapshotId);
   }
 }

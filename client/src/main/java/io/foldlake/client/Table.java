@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A handle keeps the schema that it was opened with until {@link #alterTable} or {@link
  * #refreshSchema}. Writers, lookup sessions and changelog readers name columns as the handle did
  * when they were opened.
+ *
+ * <p>A call that reads, keeps or restores a snapshot takes a {@link ChangelogPosition}, and throws
+ * TABLE_NOT_FOUND if another table issued it. Its overload for a snapshot id alone throws that
+ * error if a former table of this name can have issued the id.
  */
 public final class Table {
   private static final long MAX_OWNERS_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -244,6 +248,11 @@ public final class Table {
 
   /** Passes the state of every writer in a snapshot to {@code visitor}, a page at a time. */
   public void visitWriters(long snapshotId, Consumer<List<WriterState>> visitor) {
+    visitWriters(ChangelogPosition.ofUnknownTable(snapshotId), visitor);
+  }
+
+  public void visitWriters(ChangelogPosition snapshot, Consumer<List<WriterState>> visitor) {
+    long snapshotId = resolvePosition(snapshot);
     String afterWriterId = null;
     do {
       JsonNode reply =
@@ -274,14 +283,26 @@ public final class Table {
   }
 
   public LookupSession openLookupSession(long snapshotId) {
-    return new LookupSession(this, snapshotId, null);
+    return openLookupSessionAt(ChangelogPosition.ofUnknownTable(snapshotId));
   }
 
   /**
    * Opens a session that returns only {@code columns}, of the latest snapshot if its id is null.
    */
   public LookupSession openLookupSession(@Nullable Long snapshotId, List<String> columns) {
-    return new LookupSession(this, snapshotId, List.copyOf(columns));
+    return openLookupSessionAt(
+        snapshotId == null ? null : ChangelogPosition.ofUnknownTable(snapshotId), columns);
+  }
+
+  /** Opens a session whose lookups read {@code snapshot}, or the latest one if it is null. */
+  public LookupSession openLookupSessionAt(@Nullable ChangelogPosition snapshot) {
+    return new LookupSession(this, resolveOptionalPosition(snapshot), null);
+  }
+
+  /** As {@link #openLookupSessionAt(ChangelogPosition)}, returning only {@code columns}. */
+  public LookupSession openLookupSessionAt(
+      @Nullable ChangelogPosition snapshot, List<String> columns) {
+    return new LookupSession(this, resolveOptionalPosition(snapshot), List.copyOf(columns));
   }
 
   /**
@@ -311,6 +332,10 @@ public final class Table {
     return position.snapshotId();
   }
 
+  @Nullable Long resolveOptionalPosition(@Nullable ChangelogPosition position) {
+    return position == null ? null : resolvePosition(position);
+  }
+
   /** Opens a reader, or throws SNAPSHOT_EXPIRED if its start is before retention. */
   public ChangelogReader openChangelogReader(ChangelogRequest request) {
     checkPosition(request.start());
@@ -327,7 +352,11 @@ public final class Table {
 
   /** Stores the position of a consumer. The table keeps the changelog after it. */
   public void setConsumer(String consumer, long snapshotId) {
-    setConsumer(consumer, snapshotId, false);
+    setConsumer(consumer, ChangelogPosition.ofUnknownTable(snapshotId));
+  }
+
+  public void setConsumer(String consumer, ChangelogPosition position) {
+    setConsumer(consumer, resolvePosition(position), false);
   }
 
   /** With {@code keepsSnapshot}, the consumer also keeps its snapshot readable. */
@@ -366,6 +395,11 @@ public final class Table {
    * the call renews the pin.
    */
   public void pinSnapshot(String pin, long snapshotId) {
+    pinSnapshot(pin, ChangelogPosition.ofUnknownTable(snapshotId));
+  }
+
+  public void pinSnapshot(String pin, ChangelogPosition snapshot) {
+    long snapshotId = resolvePosition(snapshot);
     pinVersions.put(
         pin,
         runConditionalAction(
@@ -378,7 +412,11 @@ public final class Table {
 
   /** Keeps a retained snapshot readable until the tag is deleted. A tag cannot be moved. */
   public void createTag(String tag, long snapshotId) {
-    runConditionalAction("create_tag", null, "tag", tag, "snapshot_id", snapshotId);
+    createTag(tag, ChangelogPosition.ofUnknownTable(snapshotId));
+  }
+
+  public void createTag(String tag, ChangelogPosition snapshot) {
+    runConditionalAction("create_tag", null, "tag", tag, "snapshot_id", resolvePosition(snapshot));
   }
 
   public List<TagDescription> listTags() {
@@ -396,6 +434,11 @@ public final class Table {
         .snapshotId();
   }
 
+  /** As {@link #getTaggedSnapshotId}, with the id of this table. */
+  public ChangelogPosition getTaggedPosition(String tag) {
+    return createPosition(getTaggedSnapshotId(tag));
+  }
+
   public void deleteTag(String tag) {
     // Naming the snapshot keeps an abandoned attempt from deleting a later tag of the same name.
     for (TagDescription description : listTags()) {
@@ -408,6 +451,11 @@ public final class Table {
 
   /** Publishes a snapshot that has exactly the rows of a retained or tagged one. */
   public RestoreResult restoreTable(long snapshotId) {
+    return restoreTable(ChangelogPosition.ofUnknownTable(snapshotId));
+  }
+
+  public RestoreResult restoreTable(ChangelogPosition snapshot) {
+    long snapshotId = resolvePosition(snapshot);
     byte[] reply =
         UnaryCall.executeCall(
             getPool(),

@@ -1,6 +1,7 @@
 package io.foldlake.client;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.foldlake.common.ChangelogPosition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public record TableDescription(
     long schemaSnapshotId,
     long maxDroppedSnapshotId,
     long renameCount) {
+
+  /** Returns the position of {@code snapshotId}, the latest snapshot. */
+  public ChangelogPosition toPosition() {
+    return new ChangelogPosition(tableId, snapshotId);
+  }
 
   /** One column of a table. */
   public record ColumnDescription(

@@ -85,7 +85,13 @@ public final class TableFollower implements AutoCloseable {
 
   private TableScanner openScanner(@Nullable Long snapshotId, List<Integer> buckets) {
     return table.openScanner(
-        new ScanRequest(snapshotId, request.columns(), request.filters(), buckets, 1, null));
+        new ScanRequest(
+            snapshotId == null ? null : table.createPosition(snapshotId),
+            request.columns(),
+            request.filters(),
+            buckets,
+            1,
+            null));
   }
 
   /** Waits for the next batch. */

@@ -68,7 +68,7 @@ public final class TableScanner implements AutoCloseable {
   }
 
   private void openSplits() {
-    snapshotId = request.snapshotId();
+    snapshotId = table.resolveOptionalPosition(request.snapshot());
     List<Integer> buckets =
         request.buckets() != null
             ? request.buckets().stream().distinct().sorted().toList()

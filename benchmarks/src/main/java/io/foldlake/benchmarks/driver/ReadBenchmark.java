@@ -100,7 +100,7 @@ public final class ReadBenchmark {
             .preloadRows(false, listener::reportStep);
     TrafficContext context =
         new TrafficContext(workload, table.describeTable().snapshotId(), base, violations);
-    table.setConsumer(CONSUMER, context.baseSnapshotId());
+    table.setConsumer(CONSUMER, table.createPosition(context.baseSnapshotId()));
     report.putValue("profile", workload.profile());
     report.putValue("seed", workload.traffic().seed());
     report.putValue("rows", workload.traffic().rowCount());

@@ -101,7 +101,9 @@ final class TrafficRun implements AutoCloseable {
     consumers.put(LIVE_CONSUMER_PREFIX + driverId.index(), liveReaders);
     consumers.put(PAUSED_CONSUMER, pausedReaders);
     consumers.values().removeIf(List::isEmpty);
-    consumers.keySet().forEach(name -> table.setConsumer(name, context.baseSnapshotId()));
+    consumers
+        .keySet()
+        .forEach(name -> table.setConsumer(name, table.createPosition(context.baseSnapshotId())));
     writerClient = connections.openTrafficClient(Connections.Traffic.WRITERS);
     readerClients = connections.openReaderClients(readerIndexes);
     pausedReaderClient = connections.openTrafficClient(Connections.Traffic.PAUSED_READER);
@@ -293,8 +295,8 @@ final class TrafficRun implements AutoCloseable {
   private void advanceConsumers(RunClock clock) throws InterruptedException {
     for (long second = CONSUMER_INTERVAL_SECONDS; ; second += CONSUMER_INTERVAL_SECONDS) {
       clock.waitUntil(second * 1_000_000);
-      consumers.forEach(
-          (name, readers) -> table.setConsumer(name, findSlowest(readers).snapshotId()));
+      consumers.forEach((name, readers) ->
+          table.setConsumer(name, table.createPosition(findSlowest(readers).snapshotId())));
     }
   }
 

@@ -60,7 +60,7 @@ final class ShapeTable {
             rowShape.getPrimaryKey(),
             bucketCount,
             Map.of("snapshot_retention", "5s"));
-    table.setConsumer(CONSUMER, 0);
+    table.setConsumer(CONSUMER, table.createPosition(0));
   }
 
   Table getTable() {

@@ -17,6 +17,11 @@ public record ChangelogPosition(@Nullable String tableId, long snapshotId) {
 
   private static final Pattern TEXT = Pattern.compile("(?:([0-9a-f]+):)?([0-9]{1,18})");
 
+  /** Returns the position of a snapshot id whose table id is not known. */
+  public static ChangelogPosition ofUnknownTable(long snapshotId) {
+    return new ChangelogPosition(null, snapshotId);
+  }
+
   /** Parses {@code TABLE_ID:SNAPSHOT_ID}, or a snapshot id alone. */
   public static ChangelogPosition parsePosition(String text) {
     Matcher matcher = TEXT.matcher(text);

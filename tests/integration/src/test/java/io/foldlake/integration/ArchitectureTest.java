@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.foldlake.client.ScanRequest;
+import io.foldlake.client.Table;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -124,6 +127,27 @@ class ArchitectureTest {
           .resideInAnyPackage(forbidden)
           .check(CLASSES);
     });
+  }
+
+  /** Such a call works on most tables, but is refused on a recreated or restored one. */
+  @Test
+  void toolsPassNoSnapshotIdWithoutItsTableId() {
+    noClasses()
+        .should()
+        .callMethod(ScanRequest.class, "withSnapshotId", Long.class)
+        .orShould()
+        .callMethod(Table.class, "openLookupSession", long.class)
+        .orShould()
+        .callMethod(Table.class, "setConsumer", String.class, long.class)
+        .orShould()
+        .callMethod(Table.class, "pinSnapshot", String.class, long.class)
+        .orShould()
+        .callMethod(Table.class, "createTag", String.class, long.class)
+        .orShould()
+        .callMethod(Table.class, "restoreTable", long.class)
+        .orShould()
+        .callMethod(Table.class, "visitWriters", long.class, Consumer.class)
+        .check(CLASSES);
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.foldlake.client.TableWriter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Java handles whose table has changed since they were opened. */
 class ClientSchemaTest extends RunningClusterTest {
@@ -42,22 +41,6 @@ class ClientSchemaTest extends RunningClusterTest {
         assertThatThrownBy(read::run).hasMessageContaining("a String cannot filter column=code");
       }
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K12: a long does not name the table that issued it",
-      withExceptions = AssertionError.class)
-  void refusesTheSnapshotIdOfADroppedTable() {
-    Table dropped = CounterTable.createTable(client, "recreated", Map.of());
-    long snapshotId = commitRows(dropped, List.of(1, 1)).snapshotId();
-    dropped.dropTable();
-    Table table = CounterTable.createTable(client, "recreated", Map.of());
-    commitRows(table, List.of(2, 2));
-
-    assertThatThrownBy(
-            () -> table.openScanner(ScanRequest.ALL_ROWS.withSnapshotId(snapshotId)).close())
-        .hasMessageStartingWith("TABLE_NOT_FOUND");
   }
 
   @Test

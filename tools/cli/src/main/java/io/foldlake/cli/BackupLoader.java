@@ -94,12 +94,13 @@ final class BackupLoader {
       RowDigest deletedKeys = digests.get(PartKind.DELETED_KEYS);
       if (deletedKeys != null) {
         try (TableScanner keys =
-            table.openDeletedKeyScanner(ScanRequest.ALL_ROWS.withSnapshotId(snapshotId))) {
+            table.openDeletedKeyScanner(
+                ScanRequest.ALL_ROWS.withSnapshot(table.createPosition(snapshotId)))) {
           verifyScan(tableName, PartKind.DELETED_KEYS, keys, deletedKeys);
         }
       }
       if (table.listTags().stream().noneMatch(tag -> tag.tag().equals(manifest.tag()))) {
-        table.createTag(manifest.tag(), snapshotId);
+        table.createTag(manifest.tag(), table.createPosition(snapshotId));
       }
       return snapshotId;
     }

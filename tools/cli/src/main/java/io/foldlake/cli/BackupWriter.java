@@ -100,7 +100,7 @@ final class BackupWriter {
                         kind,
                         partIndex,
                         ScanRequest.ALL_ROWS
-                            .withSnapshotId(snapshotId)
+                            .withSnapshot(table.createPosition(snapshotId))
                             .withParallelism(1)
                             .withBuckets(
                                 IntStream.iterate(
@@ -119,7 +119,7 @@ final class BackupWriter {
     var writerCount = new AtomicLong();
     try (Writer output = Files.newBufferedWriter(path)) {
       table.visitWriters(
-          snapshotId,
+          table.createPosition(snapshotId),
           page -> {
             try {
               output.write(Printer.MAPPER.writeValueAsString(page) + "\n");

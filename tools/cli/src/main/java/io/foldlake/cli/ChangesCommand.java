@@ -138,7 +138,7 @@ final class ChangesCommand extends SingleTableCommand {
 
   private long savePosition(Table table, long position) {
     if (consumer != null) {
-      table.setConsumer(consumer, position);
+      table.setConsumer(consumer, table.createPosition(position));
     }
     return position;
   }

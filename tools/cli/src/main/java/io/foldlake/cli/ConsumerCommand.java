@@ -54,7 +54,7 @@ final class ConsumerCommand {
           positionText != null
               ? resolvePosition(table, positionText)
               : table.describeTable().snapshotId();
-      table.setConsumer(consumer, position);
+      table.setConsumer(consumer, table.createPosition(position));
       printer.printResult(
           Map.of("consumer", consumer, "snapshot_id", position),
           "Consumer %s is at snapshot %d".formatted(consumer, position));

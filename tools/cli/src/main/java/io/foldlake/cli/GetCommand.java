@@ -27,7 +27,9 @@ final class GetCommand extends SingleTableCommand {
   int runCommand(Table table, BufferAllocator allocator) throws IOException {
     Long snapshotId = snapshot.findSnapshotId(table);
     try (LookupSession session =
-        snapshotId == null ? table.openLookupSession() : table.openLookupSession(snapshotId)) {
+        snapshotId == null
+            ? table.openLookupSession()
+            : table.openLookupSessionAt(table.createPosition(snapshotId))) {
       var row = session.lookUpRow(keyValues.toArray());
       Printer.RowPrinter rows =
           row.isPresent()

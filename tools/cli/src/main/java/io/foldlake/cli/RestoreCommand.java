@@ -19,7 +19,8 @@ final class RestoreCommand extends SingleTableCommand {
     if (snapshotId == null) {
       throw FoldlakeException.invalidArgument("restore needs --snapshot-id or --tag");
     }
-    RestoreResult result = ShutdownGuard.runRequest(() -> table.restoreTable(snapshotId));
+    RestoreResult result =
+        ShutdownGuard.runRequest(() -> table.restoreTable(table.createPosition(snapshotId)));
     printer.printResult(
         result,
         "Restored snapshot %d as snapshot %d".formatted(snapshotId, result.snapshotId())

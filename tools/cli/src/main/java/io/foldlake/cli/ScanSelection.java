@@ -16,7 +16,7 @@ final class ScanSelection {
     // Formatting rows is slower than one gateway, so more splits would only use more memory.
     return ScanRequest.ALL_ROWS
         .withParallelism(1)
-        .withSnapshotId(snapshotId)
+        .withSnapshot(snapshotId == null ? null : table.createPosition(snapshotId))
         .withFilters(filters.parseFilters(table, snapshotId, allocator));
   }
 }

@@ -94,7 +94,8 @@ final class TableVerifier {
     try (TableScanner base =
             table.openScanner(
                 ScanRequest.ALL_ROWS
-                    .withSnapshotId(baseSnapshotId)
+                    .withSnapshot(
+                        baseSnapshotId == null ? null : table.createPosition(baseSnapshotId))
                     .withSchemaSnapshotId(schemaSnapshotId));
         TableScanner latest = table.openScanner(ScanRequest.ALL_ROWS);
         ChangelogReader changes =

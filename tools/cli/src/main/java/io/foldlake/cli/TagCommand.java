@@ -31,7 +31,7 @@ final class TagCommand {
     int runCommand(Table table, BufferAllocator allocator) throws IOException {
       Long snapshotId = SnapshotSelection.parseSnapshotId(table, position);
       long taggedId = snapshotId != null ? snapshotId : table.describeTable().snapshotId();
-      table.createTag(tag, taggedId);
+      table.createTag(tag, table.createPosition(taggedId));
       printer.printResult(
           new TagDescription(tag, taggedId), "Tag %s keeps snapshot %d".formatted(tag, taggedId));
       return 0;

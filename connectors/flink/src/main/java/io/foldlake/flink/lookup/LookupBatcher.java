@@ -52,7 +52,9 @@ final class LookupBatcher {
     columns = rowType.getFieldNames();
     try {
       Table table = reference.openTable(client);
-      session = table.openLookupSession(snapshotId, columns);
+      session =
+          table.openLookupSessionAt(
+              snapshotId == null ? null : table.createPosition(snapshotId), columns);
     } catch (RuntimeException e) {
       client.close();
       throw e;

@@ -167,7 +167,8 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       return;
     }
     try {
-      table.pinSnapshot(initialState.pinName(), initialState.startSnapshotId());
+      table.pinSnapshot(
+          initialState.pinName(), table.createPosition(initialState.startSnapshotId()));
     } catch (FoldlakeException e) {
       // A tag can keep the snapshot, or the scans are finished. Otherwise the readers fail.
       if (e.getCode() != ErrorCode.SNAPSHOT_EXPIRED) {
@@ -273,7 +274,7 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
     long snapshotId = checkpointedSnapshotId;
     String consumer = source.settings().consumer();
     if (consumer != null && snapshotId != storedSnapshotId) {
-      table.setConsumer(consumer, snapshotId);
+      table.setConsumer(consumer, table.createPosition(snapshotId));
       storedSnapshotId = snapshotId;
     }
     if (isPinned) {

@@ -100,7 +100,7 @@ final class BucketFetcher implements Runnable {
   private void scanBucket(Table table, BucketSplit split) throws InterruptedException {
     ScanRequest request =
         ScanRequest.ALL_ROWS
-            .withSnapshotId(split.snapshotId())
+            .withSnapshot(table.createPosition(split.snapshotId()))
             .withSchemaSnapshotId(source.table().schemaSnapshotId())
             .withColumns(source.rowType().getFieldNames())
             .withFilters(filters)

@@ -79,7 +79,7 @@ final class SubmissionSnapshot implements Serializable {
         Table opened = table.openTable(client);
         snapshotId = choice.resolveSnapshotId(opened);
         if (isScanned) {
-          opened.pinSnapshot(pinName, snapshotId);
+          opened.pinSnapshot(pinName, opened.createPosition(snapshotId));
         }
       }
       choice = null;

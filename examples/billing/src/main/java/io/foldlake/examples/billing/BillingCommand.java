@@ -102,7 +102,7 @@ public final class BillingCommand implements Callable<Integer> {
     try (FileLock unusedPause = state.requestPause();
         FileLock unusedJob = state.lockJob()) {
       sourceSnapshotId = source.describeTable().snapshotId();
-      source.pinSnapshot(pin, sourceSnapshotId);
+      source.pinSnapshot(pin, source.createPosition(sourceSnapshotId));
       JobClient running = startJob(job, state, source, target, sourceSnapshotId);
       CompletableFuture<?> outcome = running.getJobExecutionResult();
       // The consumer shows that a checkpoint has the snapshot. Stopping waits for its commits.
