@@ -410,25 +410,6 @@ def test_filters_widened_column_in_its_new_type(cluster, client, values, wide_ty
     assert scan_table(cluster, table, condition)["id"].to_pylist() == expected_ids
 
 
-@pytest.mark.xfail(
-    reason="WRONG-23, K14: PyIceberg 0.11 misreads null collections of structs, and fails on nested UUIDs",
-    raises=(AssertionError, pa.ArrowNotImplementedError),
-    strict=True,
-)
-@pytest.mark.parametrize(
-    ("data_type", "condition", "expected"),
-    [
-        (pa.list_(pa.struct({"count": pa.int32()})), "id = 1", [None]),
-        (pa.map_(pa.string(), pa.struct({"count": pa.int32()})), "id = 1", [None]),
-        (pa.list_(pa.uuid()), "id = 2", []),
-    ],
-)
-def test_reads_null_collections(cluster, client, data_type, condition, expected):
-    table = create_table(client, pa.schema({"id": pa.int64(), "value": data_type}), bucket_count=1)
-    table.upsert_rows([{"id": 1, "value": None}])
-    assert scan_table(cluster, table, condition)["value"].to_pylist() == expected
-
-
 def test_refuses_column_that_is_named_like_a_field(cluster, client):
     rows = pa.table({"id": [1], "route": [{"stops": 1}], "route.stops": [2]})
     table = create_table(client, rows.schema, bucket_count=1)

@@ -17,8 +17,10 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The read operations of Iceberg's REST catalog protocol, with all tables in one namespace. */
 final class RestCatalog {
@@ -39,6 +41,7 @@ final class RestCatalog {
   private final Scheduler scheduler;
   private final SnapshotLeases leases;
   private final OutdatedFiles outdatedFiles;
+  private final NullCollectionCheck nullCollections;
   private final String url;
 
   RestCatalog(TableService tables, Scheduler scheduler, String url) {
@@ -46,6 +49,7 @@ final class RestCatalog {
     this.scheduler = scheduler;
     this.url = url;
     outdatedFiles = new OutdatedFiles(scheduler);
+    nullCollections = new NullCollectionCheck(scheduler);
     leases = new SnapshotLeases(tables.getCoordinator()::setPin, scheduler::getNanoTime);
   }
 
@@ -77,9 +81,7 @@ final class RestCatalog {
       if (Responses.isHeadRequest(exchange)) {
         exchange.sendResponseHeaders(204, -1);
       } else if (table != null) {
-        String userAgent =
-            Objects.toString(exchange.getRequestHeaders().getFirst("User-Agent"), "");
-        Responses.sendJson(exchange, 200, loadTable(table, userAgent.startsWith("PyIceberg/")));
+        Responses.sendJson(exchange, 200, loadTable(table, exchange.getRequestHeaders()::getFirst));
       } else {
         Responses.sendJson(
             exchange, 200, matcher.group(2) == null ? describeNamespace() : listTables());
@@ -150,12 +152,18 @@ final class RestCatalog {
     return response;
   }
 
-  private ObjectNode loadTable(TableHandle table, boolean needsAddedColumns) {
-    try (SnapshotReader reader = outdatedFiles.openLatestSnapshot(table, needsAddedColumns)) {
+  private ObjectNode loadTable(TableHandle table, Function<String, @Nullable String> findHeader) {
+    boolean isPyIceberg =
+        Objects.toString(findHeader.apply("User-Agent"), "").startsWith("PyIceberg/");
+    try (SnapshotReader reader = outdatedFiles.openLatestSnapshot(table, isPyIceberg)) {
       Snapshot snapshot = reader.getSnapshot();
       var location = new SnapshotLocation(table.getTableId(), snapshot.getSnapshotId());
       var exported = ExportedSnapshot.collectFiles(location, reader, table.getClockSteps());
       SchemaMapping.checkTimestamps(exported, scheduler);
+      if (isPyIceberg
+          && !Boolean.parseBoolean(findHeader.apply(NullCollectionCheck.WAIVER_HEADER))) {
+        nullCollections.checkSnapshot(exported);
+      }
       leases.extendLease(location);
       ObjectNode response =
           createObject().put("metadata-location", location.getUri(SnapshotLocation.METADATA));
