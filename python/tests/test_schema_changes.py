@@ -41,6 +41,24 @@ def test_writers_and_streams_follow_columns_by_field_id(
     assert table.describe_table()["options"]["max_sorted_runs"] == "16"
 
 
+@pytest.mark.parametrize(("merge_rule", "expected_note"), [("last_write", None), ("partial_update", "kept")])
+def test_omitted_added_column_does_not_depend_on_the_age_of_the_writer(
+    client: foldlake.Client, merge_rule: str, expected_note: str | None
+) -> None:
+    rows = {"id": [1, 2], "value": ["a", "a"]}
+    earlier = client.create_table(f"notes_{merge_rule}", rows, "id", options={"merge_rule": merge_rule})
+    later = client.open_table(earlier.name)
+    later.alter_table(foldlake.add_column("note", pa.string()))
+    later.upsert_rows({**rows, "note": ["kept", "kept"]})
+
+    earlier.upsert_rows({"id": [1], "value": ["b"]})
+    later.upsert_rows({"id": [2], "value": ["b"]})
+
+    assert later.get_rows([1, 2]).select(["value", "note"]).to_pylist() == 2 * [
+        {"value": "b", "note": expected_note}
+    ]
+
+
 def test_stream_of_a_dropped_column_ends_after_the_change(table: foldlake.Table) -> None:
     stream = iter(table.read_changes(0, columns=["value"]))
     table.alter_table(foldlake.drop_column("value"))
