@@ -17,6 +17,7 @@
   <modules>
     <module>core/common</module>
     <module>core/runtime</module>
+    <module>core/store</module>
     <module>services/rpc</module>
     <module>services/cluster</module>
     <module>core/format</module>

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.foldlake</groupId>
-      <artifactId>foldlake-storage</artifactId>
+      <artifactId>foldlake-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.foldlake</groupId>
+      <artifactId>foldlake-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.foldlake</groupId>
       <artifactId>foldlake-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -6,7 +6,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.format.parquet.DataFile;
 import io.foldlake.runtime.ByteSemaphore;
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.compaction.CompactionBatch;
 import io.foldlake.table.compaction.CompactionManager;
 import io.foldlake.table.files.BucketPreloader;

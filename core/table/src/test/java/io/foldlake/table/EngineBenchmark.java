@@ -9,7 +9,7 @@ import io.foldlake.format.RowBatch;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SystemScheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.TableEngine.CompactionTask;
 import io.foldlake.table.files.BucketPreloader;
 import io.foldlake.table.metadata.BucketState;

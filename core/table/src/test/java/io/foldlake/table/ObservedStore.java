@@ -1,6 +1,6 @@
 package io.foldlake.table;
 
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;

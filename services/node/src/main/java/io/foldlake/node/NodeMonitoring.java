@@ -10,7 +10,7 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.security.Caller;
 import io.foldlake.security.Right;
 import io.foldlake.server.TableServer;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

@@ -25,7 +25,7 @@ import io.foldlake.server.TableServer;
 import io.foldlake.server.api.CommitBuilder;
 import io.foldlake.server.api.CommitResult;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.storage.MemoryObjectStore;
+import io.foldlake.store.MemoryObjectStore;
 import io.foldlake.table.metadata.TableDefinition;
 import io.foldlake.table.metadata.TableOptions;
 import java.nio.file.Path;

@@ -13,7 +13,7 @@ import io.foldlake.coordinator.state.Command;
 import io.foldlake.coordinator.state.Command.CheckCoverage;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
 import java.util.ArrayList;
 import java.util.Comparator;

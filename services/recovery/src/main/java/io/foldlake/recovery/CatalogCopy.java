@@ -13,7 +13,7 @@ import io.foldlake.coordinator.state.DroppedNames;
 import io.foldlake.coordinator.state.RecordEnvelope;
 import io.foldlake.runtime.ClockSteps;
 import io.foldlake.server.api.RecoveryReport;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.Coordinator;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.PeriodicTask;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.time.Duration;

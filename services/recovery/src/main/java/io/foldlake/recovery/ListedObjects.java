@@ -3,7 +3,7 @@ package io.foldlake.recovery;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Futures;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.util.Collection;

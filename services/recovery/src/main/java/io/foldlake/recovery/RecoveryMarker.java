@@ -2,7 +2,7 @@ package io.foldlake.recovery;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.regex.Matcher;

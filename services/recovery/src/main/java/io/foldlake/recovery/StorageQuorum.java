@@ -6,7 +6,7 @@ import io.foldlake.cluster.PlacementMap;
 import io.foldlake.cluster.PlacementMap.Member;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -12,7 +12,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.foldlake.runtime.ClockSteps;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.files.ParallelLoop;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.manifest.SnapshotSummary;

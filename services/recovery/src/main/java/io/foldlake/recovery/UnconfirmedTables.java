@@ -6,7 +6,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -8,7 +8,7 @@ import io.foldlake.rpc.RpcException;
 import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -9,6 +9,7 @@ import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.StorageProtocol.FetchRequest;
 import io.foldlake.storage.StorageProtocol.OfferRequest;
 import io.foldlake.storage.StorageProtocol.OfferResponse;
+import io.foldlake.store.ObjectName;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -135,7 +136,7 @@ final class CopyFetcher {
     if (!space.isBelowReserve()) {
       Map<Integer, Boolean> isMovingByGroupIndex = new HashMap<>();
       for (FetchQueue.Fetch fetch : request.fetches()) {
-        int groupIndex = ObjectName.parseName(fetch.name()).computeGroupIndex();
+        int groupIndex = StorageCluster.computeGroupIndex(fetch.name());
         // The count of a replica omits the copies on former replicas.
         enqueueFetch(
             isMovingByGroupIndex.computeIfAbsent(groupIndex, cluster::isGroupMovingHere)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.foldlake.cluster.Placement;
 import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.StorageProtocol.Names;
+import io.foldlake.store.ObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,8 +59,7 @@ final class CopyVerifier {
     failuresByName.clear();
     Placement placement = cluster.getPlacement();
     for (String name : names) {
-      for (String nodeId :
-          placement.getGroup(ObjectName.parseName(name).computeGroupIndex()).holderIds()) {
+      for (String nodeId : placement.getGroup(StorageCluster.computeGroupIndex(name)).holderIds()) {
         namesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(name);
       }
     }

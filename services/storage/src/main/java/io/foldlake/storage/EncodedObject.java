@@ -1,6 +1,7 @@
 package io.foldlake.storage;
 
 import io.foldlake.storage.StorageProtocol.WriteRequest;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,6 +7,8 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.CopyState;
 import io.foldlake.storage.segment.BodyState;
 import io.foldlake.storage.segment.PackedStore;
+import io.foldlake.store.ObjectName;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

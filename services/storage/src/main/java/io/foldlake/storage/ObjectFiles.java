@@ -1,6 +1,7 @@
 package io.foldlake.storage;
 
 import io.foldlake.runtime.Disk;
+import io.foldlake.store.ObjectName;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.foldlake.storage;
 
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

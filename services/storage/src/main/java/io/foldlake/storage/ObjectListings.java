@@ -2,6 +2,7 @@ package io.foldlake.storage;
 
 import io.foldlake.runtime.Disk;
 import io.foldlake.storage.segment.PackedStore;
+import io.foldlake.store.ObjectName;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashMap;

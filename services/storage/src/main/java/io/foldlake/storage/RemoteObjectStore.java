@@ -5,6 +5,8 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.store.ObjectName;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -203,7 +203,7 @@ final class RepairPass {
     Map<String, List<Copy>> copiesByNodeId = new TreeMap<>();
     for (String name : names) {
       List<String> replicaIds =
-          placement.getGroup(ObjectName.parseName(name).computeGroupIndex()).getReplicaIds();
+          placement.getGroup(StorageCluster.computeGroupIndex(name)).getReplicaIds();
       Copy copy = new Copy(name, replicaIds, new ConcurrentHashMap<>());
       copies.add(copy);
       for (String nodeId : replicaIds) {

@@ -91,7 +91,7 @@ final class ReplicaReader {
 
   private ObjectRange readObject(ReadRequest request, @Nullable String extraHolderId) {
     String name = request.name();
-    int groupIndex = ObjectName.parseName(name).computeGroupIndex();
+    int groupIndex = StorageCluster.computeGroupIndex(name);
     Map<String, Throwable> failures = new TreeMap<>();
     // A second round covers a stale map, and a copy that moved between two requests of the first.
     for (int round = 0; round < 2; round++) {

@@ -16,6 +16,9 @@ import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.ListRequest;
 import io.foldlake.storage.StorageProtocol.ListResponse;
 import io.foldlake.storage.StorageProtocol.Names;
+import io.foldlake.store.ObjectName;
+import io.foldlake.store.ObjectProjector;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,7 +102,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
   }
 
   private void putObject(EncodedObject object) {
-    int groupIndex = ObjectName.parseName(object.getName()).computeGroupIndex();
+    int groupIndex = StorageCluster.computeGroupIndex(object.getName());
     try {
       Placement placement = waitForPlacement(0);
       while (!new ReplicatedPut(scheduler, cluster, health, object, placement, groupIndex)
@@ -144,8 +147,7 @@ public final class ReplicatedObjectStore implements ObjectStore {
     Placement placement = cluster.getPlacement();
     Map<String, List<String>> namesByNodeId = new TreeMap<>();
     for (String name : names) {
-      for (String nodeId :
-          placement.getGroup(ObjectName.parseName(name).computeGroupIndex()).holderIds()) {
+      for (String nodeId : placement.getGroup(StorageCluster.computeGroupIndex(name)).holderIds()) {
         namesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(name);
       }
     }

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

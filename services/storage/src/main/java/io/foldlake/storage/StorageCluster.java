@@ -13,6 +13,7 @@ import io.foldlake.rpc.RpcMethod;
 import io.foldlake.rpc.Transport;
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
+import io.foldlake.store.ObjectName;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -198,6 +199,12 @@ final class StorageCluster {
           ErrorCode.TEMPORARILY_REFUSED,
           "the request for nodeId=%s reached nodeId=%s".formatted(nodeId, localNodeId));
     }
+  }
+
+  /** Throws INVALID_ARGUMENT for a malformed object name. */
+  static int computeGroupIndex(String name) {
+    ObjectName parsed = ObjectName.parseName(name);
+    return Placement.computeGroupIndex(parsed.namespace(), parsed.placementKey());
   }
 
   /** Returns the cause of a failed call without its error code. */

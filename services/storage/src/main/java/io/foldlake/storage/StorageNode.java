@@ -19,6 +19,9 @@ import io.foldlake.storage.StorageProtocol.ProbeRequest;
 import io.foldlake.storage.StorageProtocol.ProbeResponse;
 import io.foldlake.storage.StorageProtocol.ReadRequest;
 import io.foldlake.storage.StorageProtocol.ReadResponse;
+import io.foldlake.store.ObjectName;
+import io.foldlake.store.ObjectProjector;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -310,8 +313,7 @@ public final class StorageNode implements AutoCloseable {
 
   /** Schedules the transfer and trimming of a new copy that belongs elsewhere. */
   private void handleStoredCopy(String name) {
-    PlacementGroup group =
-        cluster.getPlacement().getGroup(ObjectName.parseName(name).computeGroupIndex());
+    PlacementGroup group = cluster.getPlacement().getGroup(StorageCluster.computeGroupIndex(name));
     if (!group.getReplicaIds().contains(cluster.getLocalNodeId())) {
       repairLoop.requestRepair(name);
     }

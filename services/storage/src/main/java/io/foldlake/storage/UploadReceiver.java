@@ -5,6 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.storage.StorageProtocol.WriteRequest;
 import io.foldlake.storage.StorageProtocol.WriteResponse;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

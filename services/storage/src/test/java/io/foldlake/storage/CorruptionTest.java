@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.runtime.Disk;
 import io.foldlake.runtime.LocalDisk;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

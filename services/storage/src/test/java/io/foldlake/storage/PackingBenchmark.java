@@ -3,6 +3,7 @@ package io.foldlake.storage;
 import com.sun.management.OperatingSystemMXBean;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SystemScheduler;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

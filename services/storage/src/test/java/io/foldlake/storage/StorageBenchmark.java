@@ -1,6 +1,7 @@
 package io.foldlake.storage;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.foldlake.store.ObjectStore;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -80,7 +80,7 @@ final class StorageTestCluster implements AutoCloseable {
   }
 
   List<TestNode> getReplicas(String name) {
-    int groupIndex = ObjectName.parseName(name).computeGroupIndex();
+    int groupIndex = StorageCluster.computeGroupIndex(name);
     return new Placement(view.placement())
         .getGroup(groupIndex).getReplicaIds().stream().map(nodes::get).toList();
   }

@@ -9,6 +9,8 @@ import io.foldlake.rpc.NettyTransport;
 import io.foldlake.runtime.LocalDisk;
 import io.foldlake.runtime.SystemScheduler;
 import io.foldlake.storage.StoredCopies.CopyRange;
+import io.foldlake.store.ObjectProjector;
+import io.foldlake.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

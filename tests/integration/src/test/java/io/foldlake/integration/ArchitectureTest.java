@@ -26,15 +26,16 @@ class ArchitectureTest {
       Map.ofEntries(
           entry("common", Set.of()),
           entry("runtime", Set.of()),
+          entry("store", Set.of()),
           entry("format", Set.of("runtime")),
           entry("changelog", Set.of("runtime", "format")),
           entry("rpc", Set.of("runtime")),
           entry("cluster", Set.of("runtime", "rpc")),
-          entry("storage", Set.of("runtime", "rpc", "cluster")),
+          entry("storage", Set.of("runtime", "store", "rpc", "cluster")),
           entry("coordinator", Set.of("runtime", "rpc", "cluster")),
           entry("security", Set.of("runtime", "rpc", "coordinator")),
           entry("s3", Set.of("runtime", "storage")),
-          entry("table", Set.of("runtime", "format", "changelog", "storage")),
+          entry("table", Set.of("runtime", "format", "changelog", "store")),
           entry(
               "server",
               Set.of(
@@ -43,12 +44,20 @@ class ArchitectureTest {
                   "cluster",
                   "format",
                   "changelog",
-                  "storage",
+                  "store",
                   "coordinator",
                   "table")),
           entry(
               "recovery",
-              Set.of("runtime", "rpc", "cluster", "storage", "coordinator", "table", "server")),
+              Set.of(
+                  "runtime",
+                  "rpc",
+                  "cluster",
+                  "store",
+                  "storage",
+                  "coordinator",
+                  "table",
+                  "server")),
           entry(
               "gateway",
               Set.of(
@@ -87,6 +96,7 @@ class ArchitectureTest {
                   "format",
                   "rpc",
                   "cluster",
+                  "store",
                   "storage",
                   "coordinator",
                   "table",

@@ -2,7 +2,7 @@ package io.foldlake.table.files;
 
 import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.util.List;

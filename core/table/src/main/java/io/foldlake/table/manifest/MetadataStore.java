@@ -1,7 +1,7 @@
 package io.foldlake.table.manifest;
 
 import io.foldlake.runtime.Scheduler;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.foldlake.table.retention;
 
 import io.foldlake.common.KeyHash;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.manifest.SnapshotLog;
 import io.foldlake.table.metadata.ChangelogFile;
 import io.foldlake.table.metadata.ObjectRef;

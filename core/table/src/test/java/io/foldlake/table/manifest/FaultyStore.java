@@ -2,8 +2,8 @@ package io.foldlake.table.manifest;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
-import io.foldlake.storage.MemoryObjectStore;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.MemoryObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.foldlake.common.FoldlakeException;
 import io.foldlake.coordinator.TableState;
 import io.foldlake.server.LocalTable;
 import io.foldlake.server.api.TableHandle;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import io.foldlake.table.metadata.ObjectRef;
 import io.foldlake.table.retention.GarbageCollector;
 import io.foldlake.table.retention.GarbageCollector.Retention;

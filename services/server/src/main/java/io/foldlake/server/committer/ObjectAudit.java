@@ -6,7 +6,7 @@ import io.foldlake.runtime.Futures;
 import io.foldlake.runtime.Scheduler;
 import io.foldlake.server.api.MissingObjects;
 import io.foldlake.server.api.TableAudit;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;

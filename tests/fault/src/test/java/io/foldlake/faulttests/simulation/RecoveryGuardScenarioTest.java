@@ -21,7 +21,7 @@ import io.foldlake.server.ServerContext;
 import io.foldlake.server.api.RecoveryReport;
 import io.foldlake.server.api.TableHandle;
 import io.foldlake.server.api.TableService;
-import io.foldlake.storage.ObjectStore;
+import io.foldlake.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.foldlake.storage;
+package io.foldlake.store;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;

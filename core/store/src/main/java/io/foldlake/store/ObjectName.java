@@ -1,24 +1,23 @@
-package io.foldlake.storage;
+package io.foldlake.store;
 
-import io.foldlake.cluster.Placement;
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A validated object name, {@code namespace/placementKey/suffix}. */
-record ObjectName(String namespace, int placementKey, String suffix) {
+public record ObjectName(String namespace, int placementKey, String suffix) {
   private static final String SEGMENT = "[\\w-](?:[\\w.-]{0,98}[\\w-])?";
   private static final Pattern NAMESPACE = Pattern.compile(SEGMENT);
   private static final Pattern NAME =
       Pattern.compile("(" + SEGMENT + ")/(0|[1-9][0-9]{0,9})/(" + SEGMENT + ")");
 
-  static boolean isValidName(String name) {
+  public static boolean isValidName(String name) {
     return matchesName(NAME.matcher(name));
   }
 
   /** Throws INVALID_ARGUMENT for a malformed name. */
-  static ObjectName parseName(String name) {
+  public static ObjectName parseName(String name) {
     Matcher matcher = NAME.matcher(name);
     if (!matchesName(matcher)) {
       throw new FoldlakeException(
@@ -31,17 +30,13 @@ record ObjectName(String namespace, int placementKey, String suffix) {
   }
 
   /** Throws INVALID_ARGUMENT for a malformed namespace. */
-  static void checkNamespace(String namespace) {
+  public static void checkNamespace(String namespace) {
     if (!NAMESPACE.matcher(namespace).matches()) {
       throw new FoldlakeException(
           ErrorCode.INVALID_ARGUMENT,
           "namespace='%s' is not 1 to 100 letters, digits, '-', '_' and inner '.'"
               .formatted(namespace));
     }
-  }
-
-  int computeGroupIndex() {
-    return Placement.computeGroupIndex(namespace, placementKey);
   }
 
   private static boolean matchesName(Matcher matcher) {

@@ -1,4 +1,4 @@
-package io.foldlake.storage;
+package io.foldlake.store;
 
 import io.foldlake.common.ErrorCode;
 import io.foldlake.common.FoldlakeException;
@@ -71,7 +71,7 @@ public interface ObjectStore {
    */
   record Listing(
       List<String> names, @Nullable Set<String> nodeIds, Map<String, Integer> damagedCopyCounts) {
-    boolean hasOnlyDamagedNames() {
+    public boolean hasOnlyDamagedNames() {
       return damagedNames().containsAll(names);
     }
 

@@ -1,4 +1,4 @@
-package io.foldlake.storage;
+package io.foldlake.store;
 
 import java.nio.ByteBuffer;
 import java.util.List;
