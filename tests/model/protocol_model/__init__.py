@@ -1,0 +1,1 @@
+"""Exhaustively searched models of the commit protocol. See docs/internals/protocol-model.md."""
