@@ -123,12 +123,6 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private boolean preloadByBucket;
 
   @Option(
-      names = "--side-tables",
-      paramLabel = "N",
-      description = "Other tables that each take a commit of 100 rows a second.")
-  private int sideTableCount;
-
-  @Option(
       names = "--compare",
       description = "Alternate runs of Foldlake, Paimon and Fluss with the peer profile.")
   private boolean compare;
@@ -204,7 +198,6 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
   private void checkOptions() {
     WorkloadOptions.checkRange("--driver-count", driverCount, 1, 1000);
     WorkloadOptions.checkRange("--driver-index", driverIndex, 0, driverCount - 1L);
-    WorkloadOptions.checkRange("--side-tables", sideTableCount, 0, 1000);
     WorkloadOptions.checkRange("--runs", runCount, 1, 100);
     if (!List.of("text", "json").contains(format.toLowerCase(Locale.ROOT))) {
       throw FoldlakeException.invalidArgument("--format=%s must be text or json", format);
@@ -225,10 +218,11 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       throw FoldlakeException.invalidArgument("--keep-table needs --endpoint");
     }
     if (endpoints == null
-        && workloadOptions.getProfile() == Profile.DUNMORE
+        && workloadOptions.getProfile().needsCluster()
         && !workloadOptions.hasRowCount()) {
       throw FoldlakeException.invalidArgument(
-          "--profile=dunmore stores about 1 TB; give --endpoint, or a smaller --rows");
+          "--profile=%s stores 1 TB or more; give --endpoint, or a smaller --rows",
+          workloadOptions.getProfile().name().toLowerCase(Locale.ROOT));
     }
     if (workloadOptions.getProfile() == Profile.SHAPES
         ? driverCount > 1 || keepTable
@@ -309,8 +303,7 @@ public final class BenchCommand implements Callable<Integer>, RunListener {
       @Nullable Path runDirectory,
       @Nullable NodeControl nodeControl)
       throws IOException, InterruptedException {
-    Driver.Options options =
-        new Driver.Options(keepTable, preloadByBucket, sideTableCount, runDirectory);
+    Driver.Options options = new Driver.Options(keepTable, preloadByBucket, runDirectory);
     Map<Connections.Traffic, List<String>> pinnedEndpoints =
         new EnumMap<>(Connections.Traffic.class);
     pins.forEach((traffic, uris) -> pinnedEndpoints.put(traffic, List.of(uris.split(","))));

@@ -7,12 +7,14 @@ import io.foldlake.benchmarks.driver.Connections;
 import io.foldlake.benchmarks.driver.Driver;
 import io.foldlake.benchmarks.driver.LocalExchange;
 import io.foldlake.benchmarks.driver.RunListener;
+import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.benchmarks.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -56,8 +58,10 @@ public final class DemoCommand implements Callable<Integer> {
             8,
             false,
             4,
-            new Workload.Readers(0, 1, 0),
+            new Workload.Readers(
+                List.of(new Workload.Job(Projection.BILLING.columns(), 1)), null, 0),
             null,
+            0,
             Schedule.createSchedule(0, DURATION_SECONDS, false));
     printLine("Starting %d node processes with %d replicas", DEMO_NODE_COUNT, DEMO_NODE_COUNT);
     JsonNode report;
@@ -70,7 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
           new Driver(
                   connections,
                   new LocalExchange(),
-                  new Driver.Options(true, false, 0, null),
+                  new Driver.Options(true, false, null),
                   new Narrator(cluster))
               .runWorkload(workload)
               .fields();

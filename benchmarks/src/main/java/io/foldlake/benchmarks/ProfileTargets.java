@@ -58,12 +58,27 @@ final class ProfileTargets {
               requireAtLeast("changes_per_cpu_second_without_analysts", 52_000),
               requireAtMost("written_bytes_per_change", 700),
               requireAtMost("delivery_p99_ms", 500),
-              requireAtMost("delivery_max_ms", 2000),
+              requireAtMost("delivery_max_ms_with_warmup", 2000),
               requireRate("lookups_per_second", profile.getDefaultSizes().lookupsPerSecond()),
               requireAtMost("lookup_p99_ms", 50),
               requireAtMost("scan_max_ms", 3000),
               requireAtLeast("catch_up_rate_ratio", 3),
               requireAtMost("preload_seconds", 900),
+              SORTED_RUN_COUNT);
+      case PEAK ->
+          List.of(
+              rate,
+              requireAtLeast("changes_per_cpu_second", 25_000),
+              requireAtMost("delivery_p99_ms", 1000),
+              requireAtMost("side_delivery_p99_ms", 1000),
+              requireRate("lookups_per_second", profile.getDefaultSizes().lookupsPerSecond()),
+              requireAtMost("lookup_p99_ms", 50),
+              requireRate(
+                  "batched_lookup_keys_per_second",
+                  profile.getDefaultSizes().batchedKeysPerSecond()),
+              requireAtMost("batched_lookup_p99_ms", 100),
+              requireAtMost("scan_max_ms", 10_000),
+              requireAtLeast("catch_up_rate_ratio", 3),
               SORTED_RUN_COUNT);
       case READS ->
           List.of(

@@ -20,7 +20,7 @@ final class WorkloadOptions {
 
   @Option(
       names = "--profile",
-      paramLabel = "peer|host|rehearsal|dunmore|reads|shapes",
+      paramLabel = "peer|host|rehearsal|dunmore|peak|reads|shapes",
       converter = ProfileConverter.class,
       description = "The workload. Default: peer.")
   private Profile profile = Profile.PEER;
@@ -60,9 +60,27 @@ final class WorkloadOptions {
   private @Nullable Long readerCount;
 
   @Option(
+      names = "--reader-parallelism",
+      paramLabel = "N",
+      description = "Subtasks of each reader, which divide the buckets as the Flink source does.")
+  private @Nullable Long readerParallelism;
+
+  @Option(
+      names = "--side-tables",
+      paramLabel = "N",
+      description = "Other tables, each with a commit of 100 rows a second and a reader.")
+  private @Nullable Long sideTableCount;
+
+  @Option(
+      names = "--batched-lookup-rate",
+      paramLabel = "N",
+      description = "Keys a second that are looked up in batches of 1,000.")
+  private @Nullable Long batchedKeysPerSecond;
+
+  @Option(
       names = "--lookup-rate",
       paramLabel = "N",
-      description = "Lookups a second. With 0 there are no scans either.")
+      description = "Lookups of one key a second. With 0 there are no batches or scans either.")
   private @Nullable Long lookupsPerSecond;
 
   @Option(
@@ -95,7 +113,7 @@ final class WorkloadOptions {
     if (mergeRule != MergeRule.LAST_WRITE
         && (isComparison || profile == Profile.READS || profile == Profile.SHAPES)) {
       throw FoldlakeException.invalidArgument(
-          "--merge-rule needs --profile peer, host, rehearsal or dunmore, without --compare");
+          "--merge-rule needs --profile peer, host, rehearsal, dunmore or peak, without --compare");
     }
   }
 
@@ -122,7 +140,19 @@ final class WorkloadOptions {
             (int) selectValue("--readers", readerCount, defaults.readerCount(), 0, 10_000),
             (int)
                 selectValue(
-                    "--lookup-rate", lookupsPerSecond, defaults.lookupsPerSecond(), 0, 10_000_000));
+                    "--lookup-rate", lookupsPerSecond, defaults.lookupsPerSecond(), 0, 10_000_000),
+            readerParallelism == null
+                ? defaults.readerParallelism()
+                : (int) selectValue("--reader-parallelism", readerParallelism, 1, 1, 1024),
+            (int)
+                selectValue(
+                    "--batched-lookup-rate",
+                    batchedKeysPerSecond,
+                    defaults.batchedKeysPerSecond(),
+                    0,
+                    10_000_000),
+            (int) selectValue("--side-tables", sideTableCount, defaults.sideTableCount(), 0, 1000));
+    checkTrafficOptions(sizes);
     int warmup =
         (int)
             selectValue(
@@ -144,6 +174,19 @@ final class WorkloadOptions {
                     workload.schedule().scanIntervalSeconds(),
                     1,
                     sizes.durationSeconds()));
+  }
+
+  /** Throws INVALID_ARGUMENT for an option that the run would ignore. */
+  private void checkTrafficOptions(Profile.Sizes sizes) {
+    if ((profile == Profile.READS || profile == Profile.SHAPES)
+        && (sizes.readerParallelism() > 1 || sizes.batchedKeysPerSecond() > 0)) {
+      throw FoldlakeException.invalidArgument(
+          "--reader-parallelism and --batched-lookup-rate need --profile peer, host, rehearsal, dunmore or peak");
+    }
+    if (batchedKeysPerSecond != null && batchedKeysPerSecond > 0 && sizes.lookupsPerSecond() == 0) {
+      throw FoldlakeException.invalidArgument(
+          "--batched-lookup-rate=%d needs a --lookup-rate above 0", batchedKeysPerSecond);
+    }
   }
 
   /** Returns whether {@code workload} is one for which the profile's targets are defined. */
@@ -180,7 +223,8 @@ final class WorkloadOptions {
           .findFirst()
           .orElseThrow(() ->
               new TypeConversionException(
-                  "'%s' is not peer, host, rehearsal, dunmore, reads or shapes".formatted(text)));
+                  "'%s' is not peer, host, rehearsal, dunmore, peak, reads or shapes"
+                      .formatted(text)));
     }
   }
 

@@ -6,12 +6,12 @@ import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.verification.LookupChecker;
 import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowChecker;
 import io.foldlake.benchmarks.verification.RowHasher;
 import io.foldlake.benchmarks.workload.ChangeGenerator;
 import io.foldlake.benchmarks.workload.KeySample;
-import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.Schedule;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import io.foldlake.benchmarks.workload.Workload;
@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The open-loop lookups and the periodic scans of one driver. Thread-safe. */
 final class Analysts {
-  /** One lookup in this many, and every lookup of a sampled key, has all its columns recomputed. */
+  /**
+   * One lookup in this many, and every single lookup of a sampled key, has all its columns
+   * recomputed.
+   */
   private static final int ROW_CHECK_INTERVAL = 16;
 
   /**
@@ -52,46 +55,58 @@ final class Analysts {
   private final Schedule schedule;
   private final KeySample sample;
   private final LatencySeries lookupLatencies = new LatencySeries();
-  private final Queue<KeyEvent> sampledLookups = new ConcurrentLinkedQueue<>();
+  private final LatencySeries batchLatencies = new LatencySeries();
+  private final LookupChecker lookupChecker;
   private final Queue<Scan> scans = new ConcurrentLinkedQueue<>();
 
   Analysts(TrafficContext context) {
     this.context = context;
     schedule = context.workload().schedule();
     sample = context.workload().createKeySample();
+    lookupChecker = new LookupChecker(sample, context.violations());
   }
 
   LatencySeries getLookupLatencies() {
     return lookupLatencies;
   }
 
+  LatencySeries getBatchLatencies() {
+    return batchLatencies;
+  }
+
   List<KeyEvent> getSampledLookups() {
-    return List.copyOf(sampledLookups);
+    return lookupChecker.getSampledLookups();
   }
 
   List<Scan> getScans() {
     return List.copyOf(scans);
   }
 
-  /** Sends one connection's lookups, one key each, from the distribution of the updates. */
-  void runLookups(FoldlakeClient client, Table table, int connectionIndex, RunClock clock)
+  /** Sends one connection's lookups, from the distribution of the updates. */
+  void runLookups(
+      FoldlakeClient client,
+      Table table,
+      Workload.Lookups load,
+      int connectionIndex,
+      RunClock clock)
       throws InterruptedException, ExecutionException {
-    Workload.Analysts load = requireNonNull(context.workload().analysts());
+    boolean isSingle = load.batchKeyCount() == 1;
+    LatencySeries latencies = isSingle ? lookupLatencies : batchLatencies;
     ChangeGenerator generator =
-        context.createGenerator(context.workload().writerCount() + connectionIndex);
+        context.createGenerator(
+            isSingle ? context.workload().writerCount() + connectionIndex : -1 - connectionIndex);
     RowChecker checker =
         new RowChecker(client.getAllocator(), context.workload().traffic(), context.violations());
     Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
     try (LookupSession session = table.openLookupSession();
-        VectorSchemaRoot keys =
+        VectorSchemaRoot request =
             VectorSchemaRoot.create(ShipmentSchema.KEYS, client.getAllocator())) {
-      keys.allocateNew();
-      keys.setRowCount(1);
       for (long requestIndex = 0; ; requestIndex++) {
         long sendMicros =
             (requestIndex * load.connectionCount() + connectionIndex)
                 * 1_000_000
-                / load.lookupsPerSecond();
+                * load.batchKeyCount()
+                / load.keysPerSecond();
         if (Math.max(sendMicros, clock.getElapsedMicros()) >= schedule.getTotalMicros()) {
           break;
         }
@@ -103,18 +118,19 @@ final class Analysts {
         }
         clock.waitUntil(sendMicros);
         generator.setElapsedMicros(sendMicros);
-        long key = generator.drawKey();
-        ((BigIntVector) keys.getVector(0)).set(0, key);
+        long[] keys = drawKeys(generator, load.batchKeyCount(), request);
         long minSnapshotId = context.acknowledgedSnapshotId().get();
         RowChecker rowChecker =
-            requestIndex % ROW_CHECK_INTERVAL == 0 || sample.containsKey(key) ? checker : null;
+            requestIndex % ROW_CHECK_INTERVAL == 0 || (isSingle && sample.containsKey(keys[0]))
+                ? checker
+                : null;
         inFlight.addLast(
             session
-                .lookUpRowsAsync(keys)
+                .lookUpRowsAsync(request)
                 .thenAccept(result -> {
-                  lookupLatencies.recordLatency(sendMicros, clock.getElapsedMicros() - sendMicros);
+                  latencies.recordLatency(sendMicros, clock.getElapsedMicros() - sendMicros);
                   try (result) {
-                    checkLookup(key, minSnapshotId, result, rowChecker);
+                    checkLookup(keys, minSnapshotId, result, rowChecker);
                   }
                 }));
         while (!inFlight.isEmpty() && inFlight.getFirst().isDone()) {
@@ -127,29 +143,27 @@ final class Analysts {
     }
   }
 
-  private void checkLookup(
-      long key, long minSnapshotId, LookupResult result, @Nullable RowChecker checker) {
-    VectorSchemaRoot rows = result.rows();
-    boolean found = rows.getRowCount() > 0;
-    checkFreshness("A lookup", minSnapshotId, result.snapshotId());
-    if (rows.getRowCount() > 1
-        || (found && ((BigIntVector) rows.getVector(ShipmentSchema.KEY)).get(0) != key)) {
-      context
-          .violations()
-          .addViolation(
-              "A lookup returned another row: key=%d snapshot_id=%d row_count=%d"
-                  .formatted(key, result.snapshotId(), rows.getRowCount()));
+  /** Draws {@code keyCount} keys, and also stores them in {@code request}. */
+  static long[] drawKeys(ChangeGenerator generator, int keyCount, VectorSchemaRoot request) {
+    long[] keys = new long[keyCount];
+    BigIntVector vector = (BigIntVector) request.getVector(0);
+    for (int index = 0; index < keyCount; index++) {
+      keys[index] = generator.drawKey();
+      vector.setSafe(index, keys[index]);
     }
+    request.setRowCount(keyCount);
+    return keys;
+  }
+
+  private void checkLookup(
+      long[] keys, long minSnapshotId, LookupResult result, @Nullable RowChecker checker) {
+    checkFreshness("A lookup", minSnapshotId, result.snapshotId());
+    lookupChecker.checkResult(keys, result.snapshotId(), result.rows());
     if (checker != null) {
       // Callbacks of one session can run on two threads at once.
       synchronized (checker) {
-        checker.checkRows("A lookup", rows);
+        checker.checkRows("A lookup", result.rows());
       }
-    }
-    if (sample.containsKey(key)) {
-      long version =
-          found ? MergeRuleBatches.readState(sample.mergeRule(), rows, 0) : KeyEvent.ABSENT;
-      sampledLookups.add(new KeyEvent(key, result.snapshotId(), KeyEvent.END_OF_SNAPSHOT, version));
     }
   }
 
@@ -180,7 +194,7 @@ final class Analysts {
     long minSnapshotId = context.acknowledgedSnapshotId().get();
     long snapshotId;
     Digest digest;
-    if (context.workload().getScanProjection() == Projection.FILTERED_CHARGES) {
+    if (context.workload().getScanProjection().isFiltered()) {
       // A query reads one snapshot, so the last column is that of the aggregate.
       long[] row =
           sql.readRow(
@@ -195,7 +209,7 @@ final class Analysts {
       try (TableScanner scanner =
           table.openScanner(
               ScanRequest.ALL_ROWS
-                  .withColumns(Projection.CHARGES.getColumns())
+                  .withColumns(Projection.CHARGES.columns())
                   .withParallelism(SCAN_PARALLELISM))) {
         digest = computeDigest(scanner, Projection.CHARGES);
         snapshotId = scanner.getSnapshotId();

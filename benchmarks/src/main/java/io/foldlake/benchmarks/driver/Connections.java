@@ -3,11 +3,11 @@ package io.foldlake.benchmarks.driver;
 import io.foldlake.client.ClientOptions;
 import io.foldlake.client.ClusterDescription;
 import io.foldlake.client.FoldlakeClient;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +29,7 @@ public final class Connections implements AutoCloseable {
   private final List<String> endpoints;
   private final Map<Traffic, List<String>> pinnedEndpoints;
   private final List<FoldlakeClient> clients = new CopyOnWriteArrayList<>();
+  private @Nullable FoldlakeClient sharedReaderClient;
 
   /** Traffic that {@code pinnedEndpoints} lacks uses all gateways of the cluster. */
   public Connections(List<String> endpoints, Map<Traffic, List<String>> pinnedEndpoints) {
@@ -43,16 +44,24 @@ public final class Connections implements AutoCloseable {
         : openClient(ClientOptions.forEndpoints(pinned).withDiscovery(false));
   }
 
-  /** Returns the client of each live reader. Pinned readers are divided evenly, by their index. */
-  List<FoldlakeClient> openReaderClients(List<Integer> readerIndexes) {
+  /**
+   * Returns the client of a live stream. Readers of the whole table share one, and each subtask has
+   * its own. Pinned streams are divided evenly, by their index.
+   */
+  FoldlakeClient openReaderClient(int streamIndex, boolean isSubtask) {
     List<String> pinned = pinnedEndpoints.get(Traffic.READERS);
-    if (pinned == null) {
-      return Collections.nCopies(readerIndexes.size(), openClient());
+    if (pinned != null) {
+      FoldlakeClient client = connectToGateway(pinned, streamIndex);
+      clients.add(client);
+      return client;
     }
-    List<FoldlakeClient> readerClients =
-        readerIndexes.stream().map(index -> connectToGateway(pinned, index)).toList();
-    clients.addAll(readerClients);
-    return readerClients;
+    if (isSubtask) {
+      return openClient();
+    }
+    if (sharedReaderClient == null) {
+      sharedReaderClient = openClient();
+    }
+    return sharedReaderClient;
   }
 
   /** Opens a client that spreads its streams over the cluster's gateways. */

@@ -38,21 +38,16 @@ public final class Driver {
    *
    * @param keepTable whether the table stays, for a later run with the same seed
    * @param preloadByBucket whether each commit of the preload has the keys of one bucket
-   * @param sideTableCount the small tables that take commits during the traffic
    * @param outputDirectory where the time series is written, or null
    */
   public record Options(
-      boolean keepTable,
-      boolean preloadByBucket,
-      int sideTableCount,
-      @Nullable Path outputDirectory) {}
+      boolean keepTable, boolean preloadByBucket, @Nullable Path outputDirectory) {}
 
   private record Setup(
       Workload workload,
       boolean tableExisted,
       boolean isPreloadIncomplete,
-      boolean isPreloadByBucket,
-      int sideTableCount) {}
+      boolean isPreloadByBucket) {}
 
   private final Connections connections;
   private final FoldlakeClient client;
@@ -114,7 +109,7 @@ public final class Driver {
           .map(ConsumerDescription::consumer)
           .filter(name ->
               name.startsWith(TrafficRun.LIVE_CONSUMER_PREFIX)
-                  || name.equals(TrafficRun.PAUSED_CONSUMER))
+                  || name.startsWith(TrafficRun.PAUSED_CONSUMER_PREFIX))
           .forEach(table::deleteConsumer);
     }
     return new Setup(
@@ -123,8 +118,7 @@ public final class Driver {
         exists
             && client.openTable(workload.getTableName()).describeTable().rowCount()
                 < workload.traffic().rowCount(),
-        options.preloadByBucket(),
-        options.sideTableCount());
+        options.preloadByBucket());
   }
 
   private void dropTable(Table table) {
@@ -185,7 +179,7 @@ public final class Driver {
             connections);
     try (SideTables sideTables =
         new SideTables(
-            client, workload, driverId.selectIndexes(setup.sideTableCount()), violations)) {
+            client, workload, driverId.selectIndexes(workload.sideTableCount()), violations)) {
       exchange.publishValue("result", runTraffic(traffic, sideTables, table, loader, monitor));
     }
     if (monitor != null) {
@@ -197,8 +191,8 @@ public final class Driver {
               cluster,
               driverId.count(),
               preloadSeconds,
-              traffic.getCatchUpSecond(),
-              result.findWrongAnswers(base, traffic.getAudit()));
+              result.findWrongAnswers(
+                  base, workload.getScanProjection(), workload.traffic().mergeRule()));
       if (options.outputDirectory() != null) {
         Files.writeString(
             options.outputDirectory().resolve("time-series.csv"), analysis.formatTimeSeries());
@@ -236,9 +230,9 @@ public final class Driver {
     try (traffic) {
       listener.reportStep("Starting the traffic");
       traffic.startTraffic(clock, monitor, listener);
-      sideTables.startWriters(clock);
+      sideTables.startTraffic(clock);
       isComplete = runStep(traffic::awaitRequests);
-      runStep(() -> sideTables.finishWriters(listener::reportStep));
+      runStep(() -> sideTables.finishTraffic(clock, listener::reportStep));
       if (!isComplete) {
         traffic.close();
       }
@@ -259,6 +253,7 @@ public final class Driver {
     runStep(() -> finalRows.add(loader.scanRows(violations, listener::reportStep)));
     return traffic.createResult(
         deliveredMicros,
+        sideTables.getDeliveryLatencies(),
         isComplete,
         finalRows.isEmpty() ? null : finalRows.getFirst(),
         clockDriftMicros);

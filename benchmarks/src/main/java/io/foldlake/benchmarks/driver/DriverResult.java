@@ -2,10 +2,13 @@ package io.foldlake.benchmarks.driver;
 
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.verification.ChangelogAudit;
+import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.KeyEvent;
 import io.foldlake.benchmarks.verification.KeyHistory;
+import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowSummary;
 import io.foldlake.benchmarks.verification.Violations;
+import io.foldlake.benchmarks.workload.MergeRule;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param changeCounts acknowledged changes by second; the last element is the time after the run
  * @param gapMicros by second, the longest time between two acknowledgements of one writer
  * @param lastKnownSnapshotIds see {@link ChangeWriter.Statistics#getLastKnownSnapshotIds}
+ * @param readers the position of every subtask
+ * @param audits the findings of the subtasks of reader 0
+ * @param catchUpSeconds for each driver with paused subtasks, the second at which all of them had
+ *     reached the latest commit, or NaN
  * @param isComplete whether every request was answered and every reader reached the last snapshot
  * @param finalRows the summary of the table after the last change, or null if its scan failed
  * @param cpuSeconds the driver's own CPU time during the measurement
@@ -31,12 +38,16 @@ record DriverResult(
     long[] gapMicros,
     LatencySeries commitLatencies,
     LatencySeries deliveryLatencies,
+    LatencySeries sideDeliveryLatencies,
     LatencySeries lookupLatencies,
+    LatencySeries batchLatencies,
     List<Analysts.Scan> scans,
     List<KeyEvent> sampledWrites,
     Map<Long, Long> lastKnownSnapshotIds,
     List<KeyEvent> sampledLookups,
     List<StreamReader.Position> readers,
+    List<ChangelogAudit.Findings> audits,
+    List<Double> catchUpSeconds,
     boolean isComplete,
     @Nullable RowSummary finalRows,
     double cpuSeconds,
@@ -56,9 +67,11 @@ record DriverResult(
     return new DriverResult(
         changeCounts,
         gapMicros,
-        LatencySeries.mergeSeries(parts.stream().map(DriverResult::commitLatencies).toList()),
-        LatencySeries.mergeSeries(parts.stream().map(DriverResult::deliveryLatencies).toList()),
-        LatencySeries.mergeSeries(parts.stream().map(DriverResult::lookupLatencies).toList()),
+        mergeLatencies(parts, DriverResult::commitLatencies),
+        mergeLatencies(parts, DriverResult::deliveryLatencies),
+        mergeLatencies(parts, DriverResult::sideDeliveryLatencies),
+        mergeLatencies(parts, DriverResult::lookupLatencies),
+        mergeLatencies(parts, DriverResult::batchLatencies),
         concatenateLists(parts, DriverResult::scans),
         concatenateLists(parts, DriverResult::sampledWrites),
         parts.stream()
@@ -66,6 +79,8 @@ record DriverResult(
             .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)),
         concatenateLists(parts, DriverResult::sampledLookups),
         concatenateLists(parts, DriverResult::readers),
+        concatenateLists(parts, DriverResult::audits),
+        concatenateLists(parts, DriverResult::catchUpSeconds),
         parts.stream().allMatch(DriverResult::isComplete),
         finalRows.size() == parts.size() ? RowSummary.mergeSummaries(finalRows) : null,
         parts.stream().mapToDouble(DriverResult::cpuSeconds).sum(),
@@ -77,39 +92,45 @@ record DriverResult(
    * Compares what readers, lookups and scans returned with each other and with the acknowledged
    * writes. An incomplete run is checked as far as its readers came.
    */
-  List<String> findWrongAnswers(RowSummary base, ChangelogAudit audit) {
+  List<String> findWrongAnswers(RowSummary base, Projection scanProjection, MergeRule mergeRule) {
+    ChangelogAudit.Findings audit = ChangelogAudit.Findings.mergeFindings(audits);
     Violations found = new Violations();
     long endSnapshotId = isComplete ? Long.MAX_VALUE : audit.getFinishedSnapshotId();
     if (isComplete && finalRows != null) {
-      for (StreamReader.Position reader : readers) {
-        found.checkEqual(
-            "The fold of reader_index=%d differs from the final snapshot"
-                .formatted(reader.readerIndex()),
-            finalRows.getDigest(reader.projection()),
-            reader.fold());
-      }
+      readers.stream()
+          .collect(Collectors.groupingBy(StreamReader.Position::readerIndex))
+          .forEach((readerIndex, subtasks) ->
+              found.checkEqual(
+                  "The fold of reader_index=%d differs from the final snapshot"
+                      .formatted(readerIndex),
+                  finalRows.getDigest(subtasks.getFirst().projection()),
+                  subtasks.stream()
+                      .map(StreamReader.Position::fold)
+                      .reduce(Digest.EMPTY, Digest::addDigest)));
     }
     for (Analysts.Scan scan : scans) {
       if (scan.snapshotId() <= endSnapshotId) {
+        Digest changes = audit.scanChanges().get(scan.snapshotId());
         found.checkEqual(
             "A scan of snapshot_id=%d differs from the fold".formatted(scan.snapshotId()),
-            audit.getScanDigest(scan.snapshotId()),
+            changes == null ? null : base.getDigest(scanProjection).addDigest(changes),
             scan.digest());
       }
     }
     KeyHistory history =
         new KeyHistory(
-            base.sampledVersions(),
-            sampledWrites,
-            lastKnownSnapshotIds,
-            audit.getMergeRule(),
-            found);
-    history.checkChangelog(audit.getEvents(), endSnapshotId);
+            base.sampledVersions(), sampledWrites, lastKnownSnapshotIds, mergeRule, found);
+    history.checkChangelog(audit.events(), endSnapshotId);
     history.checkLookups(sampledLookups);
     if (finalRows != null) {
       history.checkFinalVersions(finalRows.sampledVersions());
     }
     return Stream.concat(violations.stream(), found.getMessages().stream()).toList();
+  }
+
+  private static LatencySeries mergeLatencies(
+      List<DriverResult> parts, Function<DriverResult, LatencySeries> getSeries) {
+    return LatencySeries.mergeSeries(parts.stream().map(getSeries).toList());
   }
 
   private static <T> List<T> concatenateLists(

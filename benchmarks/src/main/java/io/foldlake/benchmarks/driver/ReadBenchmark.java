@@ -208,8 +208,9 @@ public final class ReadBenchmark {
   private ReadMeter.Usage measureSingleLookups(Table table, TrafficContext context)
       throws InterruptedException {
     Analysts analysts = new Analysts(context);
+    Workload.Lookups load = requireNonNull(workload.analysts()).singleLookups();
     List<FoldlakeClient> clients =
-        IntStream.range(0, requireNonNull(workload.analysts()).connectionCount())
+        IntStream.range(0, load.connectionCount())
             .mapToObj(_ -> connections.openTrafficClient(Connections.Traffic.LOOKUPS))
             .toList();
     List<Table> tables = clients.stream().map(each -> each.openTable(table.getName())).toList();
@@ -223,7 +224,8 @@ public final class ReadBenchmark {
                   tasks.startTask(
                       "lookups",
                       () ->
-                          analysts.runLookups(clients.get(index), tables.get(index), index, clock)))
+                          analysts.runLookups(
+                              clients.get(index), tables.get(index), load, index, clock)))
               .toList();
       ReadMeter.Usage usage =
           meter.measureInterval(
@@ -256,7 +258,7 @@ public final class ReadBenchmark {
 
   private ReadMeter.Usage measureScans(Table table, Projection projection) {
     ScanRequest request =
-        ScanRequest.ALL_ROWS.withColumns(projection.getColumns()).withParallelism(SCAN_PARALLELISM);
+        ScanRequest.ALL_ROWS.withColumns(projection.columns()).withParallelism(SCAN_PARALLELISM);
     return meter.measureRepetitions(() -> {
       try (TableScanner scanner = table.openScanner(request)) {
         Digest digest = Analysts.computeDigest(scanner, projection);
@@ -272,15 +274,9 @@ public final class ReadBenchmark {
     TrafficContext context =
         new TrafficContext(
             workload, firstSnapshotId, RowSummary.mergeSummaries(List.of()), violations);
-    Workload.Readers counts = workload.readers();
     List<StreamReader> readers =
-        IntStream.range(0, counts.fullRowCount() + counts.billingCount())
-            .mapToObj(index ->
-                new StreamReader(
-                    context,
-                    index,
-                    index < counts.fullRowCount() ? Projection.FULL_ROW : Projection.BILLING,
-                    null))
+        Subtask.listSubtasks(workload.readers().liveJobs(), 0, workload.bucketCount()).stream()
+            .map(subtask -> new StreamReader(context, subtask, null))
             .toList();
     try (TaskGroup tasks = new TaskGroup()) {
       RunClock clock = startClock();
@@ -324,7 +320,7 @@ public final class ReadBenchmark {
   /** Compares every scan and stream with the generated preload plus one fold of the changelog. */
   private void verifyObservations(Table table, TrafficContext context) {
     Map<Long, Map<Projection, Digest>> folds = new HashMap<>();
-    Map<Projection, Digest> fold = new EnumMap<>(context.base().digests());
+    Map<Projection, Digest> fold = new HashMap<>(context.base().digests());
     folds.put(0L, Map.of());
     folds.put(context.baseSnapshotId(), Map.copyOf(fold));
     try (ChangelogReader reader = openReader(table, context.baseSnapshotId())) {

@@ -43,7 +43,6 @@ final class RunAnalysis {
       ClusterDescription cluster,
       int driverCount,
       double preloadSeconds,
-      double catchUpSecond,
       List<String> wrongAnswers) {
     Report report = Report.createReport();
     report.putValue("profile", workload.profile());
@@ -55,13 +54,20 @@ final class RunAnalysis {
     report.putValue("replicas", cluster.replicaCount());
     report.putValue("drivers", driverCount);
     report.putValue("writers", workload.writerCount());
-    report.putValue("readers", result.readers().size());
+    report.putValue(
+        "readers",
+        result.readers().stream().map(StreamReader.Position::readerIndex).distinct().count());
+    report.putValue("reader_subtasks", result.readers().size());
+    report.putValue("side_tables", workload.sideTableCount());
     report.putValue("duration_seconds", schedule.durationSeconds());
     report.putNumber("preload_seconds", preloadSeconds);
     report.putNumber(
         "preload_rows_per_second", (double) workload.traffic().rowCount() / preloadSeconds);
     addThroughput(report);
-    report.putLatencies("delivery", result.deliveryLatencies().sumSeconds(start, end));
+    addDelivery(report, "delivery", result.deliveryLatencies());
+    if (workload.sideTableCount() > 0) {
+      addDelivery(report, "side_delivery", result.sideDeliveryLatencies());
+    }
     report.putLatencies("commit", result.commitLatencies().sumSeconds(start, end));
     report.putNumber(
         "max_commit_gap_ms",
@@ -72,6 +78,7 @@ final class RunAnalysis {
             / 1000);
     addAnalysts(report);
     // By that second the reader has read every change since the start.
+    double catchUpSecond = result.catchUpSeconds().stream().reduce(Math::max).orElse(Double.NaN);
     double catchUpSeconds = catchUpSecond - workload.readers().pauseSeconds();
     report.putNumber("catch_up_seconds", catchUpSeconds);
     report.putNumber("catch_up_rate_ratio", catchUpSecond / catchUpSeconds);
@@ -84,6 +91,22 @@ final class RunAnalysis {
     report.putValue("server_counters", increases);
     addVerification(report, wrongAnswers);
     return report;
+  }
+
+  /** Minutes count from the first commit, so they include the warm-up. */
+  private void addDelivery(Report report, String prefix, LatencySeries latencies) {
+    report.putLatencies(prefix, latencies.sumSeconds(start, end));
+    report.putPercentile(prefix + "_max_ms_with_warmup", latencies.sumSeconds(0, end), 100);
+    Report percentiles = Report.createReport();
+    Report maxima = Report.createReport();
+    for (int second = 0; second < end; second += 60) {
+      Histogram histogram = latencies.sumSeconds(second, Math.min(second + 60, end));
+      String minute = Integer.toString(second / 60 + 1);
+      percentiles.putPercentile(minute, histogram, 99);
+      maxima.putPercentile(minute, histogram, 100);
+    }
+    report.putValue(prefix + "_p99_ms_by_minute", percentiles.fields());
+    report.putValue(prefix + "_max_ms_by_minute", maxima.fields());
   }
 
   private void addThroughput(Report report) {
@@ -131,6 +154,16 @@ final class RunAnalysis {
     report.putNumber(
         "lookups_per_second", (double) lookups.getTotalCount() / schedule.durationSeconds());
     report.putLatencies("lookup", lookups);
+    Workload.Lookups batchedLoad = workload.analysts().batchedLookups();
+    if (batchedLoad.keysPerSecond() > 0) {
+      Histogram batches = result.batchLatencies().sumSeconds(start, end);
+      report.putNumber(
+          "batched_lookup_keys_per_second",
+          (double) batches.getTotalCount()
+              * batchedLoad.batchKeyCount()
+              / schedule.durationSeconds());
+      report.putLatencies("batched_lookup", batches);
+    }
     LatencySeries scanLatencies = new LatencySeries();
     result
         .scans()

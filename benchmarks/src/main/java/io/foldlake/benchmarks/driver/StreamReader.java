@@ -1,6 +1,7 @@
 package io.foldlake.benchmarks.driver;
 
 import io.foldlake.benchmarks.metrics.RunClock;
+import io.foldlake.benchmarks.verification.BucketChecker;
 import io.foldlake.benchmarks.verification.ChangelogAudit;
 import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.Projection;
@@ -11,52 +12,59 @@ import io.foldlake.client.ChangelogRequest;
 import io.foldlake.client.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds the changelog of one projection into a digest, and notes when it has decoded each snapshot.
+ * Folds the changelog of one subtask into a digest, and notes when it has decoded each snapshot.
  */
 final class StreamReader {
   private static final Duration END_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /**
-   * The state of a reader.
+   * The state of a subtask. The folds of the subtasks of one reader add up to the table.
    *
    * @param snapshotId the last snapshot that it has finished
-   * @param fold the digest of the base snapshot and all changes up to that one
+   * @param fold the digest of its changes up to that one. With bucket 0, it includes the whole base
+   *     snapshot
    */
   record Position(int readerIndex, Projection projection, long snapshotId, Digest fold) {}
 
   private final TrafficContext context;
+  private final @Nullable List<Integer> buckets;
   private final @Nullable ChangelogAudit audit;
   private final LongArrayList decodedMicros = new LongArrayList();
   private volatile Position position;
   private volatile long endSnapshotId = Long.MAX_VALUE;
 
-  StreamReader(
-      TrafficContext context,
-      int readerIndex,
-      Projection projection,
-      @Nullable ChangelogAudit audit) {
+  StreamReader(TrafficContext context, Subtask subtask, @Nullable ChangelogAudit audit) {
     this.context = context;
     this.audit = audit;
+    buckets = subtask.buckets();
     position =
         new Position(
-            readerIndex,
-            projection,
+            subtask.readerIndex(),
+            subtask.projection(),
             context.baseSnapshotId(),
-            context.base().getDigest(projection));
+            buckets == null || buckets.contains(0)
+                ? context.base().getDigest(subtask.projection())
+                : Digest.EMPTY);
   }
 
   /** Returns once the snapshot given to {@link #setEndSnapshotId} is finished. */
   void readChanges(Table table, RunClock clock) {
     Projection projection = position.projection();
     RowHasher hasher = new RowHasher(projection);
+    BucketChecker bucketChecker =
+        buckets == null
+            ? null
+            : new BucketChecker(buckets, table.getBucketCount(), context.violations());
     Digest fold = position.fold();
     try (ChangelogReader reader =
         table.openChangelogReader(
             ChangelogRequest.startAfter(table.createPosition(context.baseSnapshotId()))
-                .withColumns(projection.getColumns()))) {
+                .withColumns(projection.columns())
+                .withBuckets(buckets))) {
       while (reader.getPosition() < endSnapshotId) {
         ChangelogBatch batch = reader.readBatch(END_CHECK_INTERVAL);
         if (batch == null) {
@@ -66,6 +74,9 @@ final class StreamReader {
           recordDecoding(clock.getElapsedMicros());
         }
         fold = fold.addDigest(hasher.computeDigest(batch.rows()));
+        if (bucketChecker != null) {
+          bucketChecker.checkKeys(batch.rows());
+        }
         if (audit != null) {
           audit.applyChanges(batch.rows());
         }

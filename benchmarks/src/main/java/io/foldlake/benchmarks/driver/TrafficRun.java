@@ -1,5 +1,7 @@
 package io.foldlake.benchmarks.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.foldlake.benchmarks.metrics.LatencySeries;
 import io.foldlake.benchmarks.metrics.RunClock;
 import io.foldlake.benchmarks.metrics.SampleSeries;
@@ -33,26 +35,27 @@ final class TrafficRun implements AutoCloseable {
   private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
   static final String LIVE_CONSUMER_PREFIX = "live_readers_";
-  static final String PAUSED_CONSUMER = "paused_reader";
+  static final String PAUSED_CONSUMER_PREFIX = "paused_reader";
 
   private static final int MIN_READER_CHANGES_PER_SECOND = 500_000;
   private static final int CONSUMER_INTERVAL_SECONDS = 5;
+
+  private record LookupConnection(Workload.Lookups load, int index, FoldlakeClient client) {}
 
   private final TrafficContext context;
   private final Workload workload;
   private final DriverId driverId;
   private final Table table;
-  private final ChangelogAudit audit;
+  private final List<ChangelogAudit> audits = new ArrayList<>();
   private final ChangeWriter.Statistics writeStatistics;
   private final List<ChangeWriter> writers;
   private final Analysts analysts;
   private final List<StreamReader> liveReaders = new ArrayList<>();
   private final List<StreamReader> pausedReaders = new ArrayList<>();
   private final Map<String, List<StreamReader>> consumers = new LinkedHashMap<>();
-  private final Map<Integer, FoldlakeClient> analystClients = new HashMap<>();
+  private final Map<StreamReader, Table> readerTables = new HashMap<>();
+  private final List<LookupConnection> lookupConnections = new ArrayList<>();
   private final FoldlakeClient writerClient;
-  private final List<FoldlakeClient> readerClients;
-  private final FoldlakeClient pausedReaderClient;
   private final FoldlakeClient scanClient;
   private final SqlGateway sqlGateway;
   private final TaskGroup tasks = new TaskGroup();
@@ -68,13 +71,6 @@ final class TrafficRun implements AutoCloseable {
     this.driverId = driverId;
     this.table = table;
     workload = context.workload();
-    audit =
-        new ChangelogAudit(
-            workload.createKeySample(),
-            context.base(),
-            context.baseSnapshotId(),
-            workload.getScanProjection(),
-            context.violations());
     ChangeWriter.Statistics statistics =
         new ChangeWriter.Statistics(workload.schedule().getTotalSeconds());
     writeStatistics = statistics;
@@ -83,45 +79,78 @@ final class TrafficRun implements AutoCloseable {
             .map(index -> new ChangeWriter(context, statistics, index))
             .toList();
     analysts = new Analysts(context);
-    Workload.Readers readers = workload.readers();
-    int liveCount = readers.fullRowCount() + readers.billingCount();
-    List<Integer> readerIndexes = selectStreams(liveCount);
-    for (int index : readerIndexes) {
-      liveReaders.add(
-          new StreamReader(
-              context,
-              index,
-              index < readers.fullRowCount() ? Projection.FULL_ROW : Projection.BILLING,
-              index == 0 ? audit : null));
-    }
-    if (readers.pauseSeconds() > 0 && driverId.isLeader()) {
-      pausedReaders.add(
-          new StreamReader(context, liveCount, Projection.FULL_ROW, liveCount == 0 ? audit : null));
-    }
+    createReaders(connections);
     consumers.put(LIVE_CONSUMER_PREFIX + driverId.index(), liveReaders);
-    consumers.put(PAUSED_CONSUMER, pausedReaders);
+    consumers.put(PAUSED_CONSUMER_PREFIX + "_" + driverId.index(), pausedReaders);
     consumers.values().removeIf(List::isEmpty);
     consumers
         .keySet()
         .forEach(name -> table.setConsumer(name, table.createPosition(context.baseSnapshotId())));
     writerClient = connections.openTrafficClient(Connections.Traffic.WRITERS);
-    readerClients = connections.openReaderClients(readerIndexes);
-    pausedReaderClient = connections.openTrafficClient(Connections.Traffic.PAUSED_READER);
     scanClient = connections.openClient();
     sqlGateway = connections.openSqlGateway(scanClient);
-    if (workload.getScanProjection() == Projection.FILTERED_CHARGES) {
+    if (workload.getScanProjection().isFiltered()) {
       // The first query starts the gateway's SQL process.
       sqlGateway.readRow("SELECT 1::BIGINT");
     }
-    for (int index :
-        selectStreams(workload.analysts() == null ? 0 : workload.analysts().connectionCount())) {
-      analystClients.put(index, connections.openTrafficClient(Connections.Traffic.LOOKUPS));
+    Workload.Analysts load = workload.analysts();
+    if (load != null) {
+      for (Workload.Lookups lookups : List.of(load.singleLookups(), load.batchedLookups())) {
+        for (int index : selectStreams(lookups.connectionCount())) {
+          lookupConnections.add(
+              new LookupConnection(
+                  lookups, index, connections.openTrafficClient(Connections.Traffic.LOOKUPS)));
+        }
+      }
     }
   }
 
-  /** Selects readers or lookup connections. Beside a paused reader, driver 0 has only the first. */
+  private void createReaders(Connections connections) {
+    Workload.Readers readers = workload.readers();
+    List<Subtask> liveSubtasks =
+        Subtask.listSubtasks(readers.liveJobs(), 0, table.getBucketCount());
+    for (int index : selectStreams(liveSubtasks.size())) {
+      Subtask subtask = liveSubtasks.get(index);
+      liveReaders.add(
+          createReader(subtask, connections.openReaderClient(index, subtask.buckets() != null)));
+    }
+    List<Subtask> pausedSubtasks =
+        Subtask.listSubtasks(
+            Stream.ofNullable(readers.pausedJob()).toList(),
+            readers.liveJobs().size(),
+            table.getBucketCount());
+    for (int index : driverId.selectIndexes(pausedSubtasks.size())) {
+      pausedReaders.add(
+          createReader(
+              pausedSubtasks.get(index),
+              connections.openTrafficClient(Connections.Traffic.PAUSED_READER)));
+    }
+  }
+
+  private StreamReader createReader(Subtask subtask, FoldlakeClient client) {
+    ChangelogAudit audit = null;
+    if (subtask.readerIndex() == 0) {
+      audit =
+          new ChangelogAudit(
+              workload.createKeySample(),
+              context.base(),
+              context.baseSnapshotId(),
+              workload.getScanProjection(),
+              context.violations());
+      audits.add(audit);
+    }
+    StreamReader reader = new StreamReader(context, subtask, audit);
+    readerTables.put(reader, client.openTable(table.getName()));
+    return reader;
+  }
+
+  /**
+   * Selects live subtasks or lookup connections. If driver 0 has the whole paused reader, it gets
+   * only the first.
+   */
   private List<Integer> selectStreams(int streamCount) {
-    if (workload.readers().pauseSeconds() == 0 || driverId.count() == 1) {
+    Workload.Job pausedJob = workload.readers().pausedJob();
+    if (pausedJob == null || pausedJob.parallelism() > 1 || driverId.count() == 1) {
       return driverId.selectIndexes(streamCount);
     }
     return IntStream.range(0, streamCount)
@@ -133,9 +162,8 @@ final class TrafficRun implements AutoCloseable {
   /** Starts every thread. {@code monitor} is null except in driver 0. */
   void startTraffic(RunClock clock, @Nullable ClusterMonitor monitor, RunListener listener) {
     Table writerTable = writerClient.openTable(table.getName());
-    for (int index = 0; index < liveReaders.size(); index++) {
-      StreamReader reader = liveReaders.get(index);
-      Table readerTable = readerClients.get(index).openTable(table.getName());
+    for (StreamReader reader : liveReaders) {
+      Table readerTable = requireNonNull(readerTables.get(reader));
       readerTasks.add(tasks.startTask("reader", () -> reader.readChanges(readerTable, clock)));
     }
     for (StreamReader reader : pausedReaders) {
@@ -144,7 +172,7 @@ final class TrafficRun implements AutoCloseable {
               "paused-reader",
               () -> {
                 clock.waitUntil(workload.readers().pauseSeconds() * 1_000_000L);
-                reader.readChanges(pausedReaderClient.openTable(table.getName()), clock);
+                reader.readChanges(requireNonNull(readerTables.get(reader)), clock);
               }));
     }
     for (ChangeWriter writer : writers) {
@@ -153,12 +181,18 @@ final class TrafficRun implements AutoCloseable {
               "writer",
               () -> writer.writeChanges(writerTable, writerClient.getAllocator(), clock)));
     }
-    analystClients.forEach((index, client) ->
-        requestTasks.add(
-            tasks.startTask(
-                "lookups",
-                () ->
-                    analysts.runLookups(client, client.openTable(table.getName()), index, clock))));
+    for (LookupConnection connection : lookupConnections) {
+      requestTasks.add(
+          tasks.startTask(
+              "lookups",
+              () ->
+                  analysts.runLookups(
+                      connection.client(),
+                      connection.client().openTable(table.getName()),
+                      connection.load(),
+                      connection.index(),
+                      clock)));
+    }
     if (workload.analysts() != null) {
       requestTasks.add(
           tasks.startTask(
@@ -207,17 +241,8 @@ final class TrafficRun implements AutoCloseable {
     consumers.keySet().forEach(table::deleteConsumer);
   }
 
-  ChangelogAudit getAudit() {
-    return audit;
-  }
-
-  /** Returns the second at which the paused reader first reached the latest commit, or NaN. */
-  double getCatchUpSecond() {
-    return catchUpSecond;
-  }
-
   /**
-   * Returns by snapshot when the slowest live reader had decoded it, or {@code nowMicros} if it
+   * Returns by snapshot when the slowest live subtask had decoded it, or {@code nowMicros} if it
    * never did.
    */
   long[] getDeliveredMicros(long endSnapshotId, long nowMicros) {
@@ -234,6 +259,7 @@ final class TrafficRun implements AutoCloseable {
   /** {@code deliveredMicros} covers the live readers of all drivers. */
   DriverResult createResult(
       long[] deliveredMicros,
+      LatencySeries sideDeliveries,
       boolean isComplete,
       @Nullable RowSummary finalRows,
       long clockDriftMicros) {
@@ -248,12 +274,16 @@ final class TrafficRun implements AutoCloseable {
         writeStatistics.getGapMicros(),
         writeStatistics.latencies,
         deliveries,
+        sideDeliveries,
         analysts.getLookupLatencies(),
+        analysts.getBatchLatencies(),
         analysts.getScans(),
         writeStatistics.getSampledWrites(),
         lastKnownSnapshotIds,
         analysts.getSampledLookups(),
         listReaders().stream().map(StreamReader::getPosition).toList(),
+        audits.stream().map(ChangelogAudit::getFindings).toList(),
+        pausedReaders.isEmpty() ? List.of() : List.of(catchUpSecond),
         isComplete,
         finalRows,
         cpuSeconds.getIncrease(

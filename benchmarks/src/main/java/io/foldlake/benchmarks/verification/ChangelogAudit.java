@@ -1,7 +1,6 @@
 package io.foldlake.benchmarks.verification;
 
 import io.foldlake.benchmarks.workload.KeySample;
-import io.foldlake.benchmarks.workload.MergeRule;
 import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
 import java.util.ArrayList;
@@ -13,21 +12,44 @@ import org.apache.arrow.vector.BaseIntVector;
 import org.apache.arrow.vector.BigIntVector;
 import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The checks that one reader makes in addition to its digest: a keyed fold of the sampled keys,
- * which sees order and attribution to commits, and the digest that a scan must have at each
- * snapshot. Not thread-safe.
+ * The checks that each subtask of one reader makes in addition to its digest: a keyed fold of the
+ * sampled keys, which sees order and attribution to commits, and the digest that a scan must have
+ * at each snapshot. Not thread-safe.
  */
 public final class ChangelogAudit {
+  /**
+   * What one or more subtasks saw.
+   *
+   * @param events the state of a sampled key after each of its changes, in the order of arrival
+   * @param scanChanges for each finished snapshot, the digest of all changes up to it in the scan
+   *     projection
+   */
+  public record Findings(List<KeyEvent> events, Map<Long, Digest> scanChanges) {
+    /** Combines subtasks with disjoint buckets, up to the last snapshot that all have finished. */
+    public static Findings mergeFindings(List<Findings> parts) {
+      Map<Long, Digest> sums = new HashMap<>();
+      parts.forEach(part ->
+          part.scanChanges.forEach(
+              (snapshotId, digest) -> sums.merge(snapshotId, digest, Digest::addDigest)));
+      parts.forEach(part -> sums.keySet().retainAll(part.scanChanges.keySet()));
+      return new Findings(parts.stream().flatMap(part -> part.events.stream()).toList(), sums);
+    }
+
+    public long getFinishedSnapshotId() {
+      return Collections.max(scanChanges.keySet());
+    }
+  }
+
   private final KeySample sample;
   private final Violations violations;
   private final RowHasher scanHasher;
-  private final Map<Long, Long> versions;
+  private final Map<Long, Long> baseVersions;
+  private final Map<Long, Long> versions = new HashMap<>();
   private final List<KeyEvent> events = new ArrayList<>();
   private final Map<Long, Digest> scanDigests = new HashMap<>();
-  private Digest scanDigest;
+  private Digest scanDigest = Digest.EMPTY;
 
   /** Starts after {@code baseSnapshotId}, whose rows {@code base} summarizes. */
   public ChangelogAudit(
@@ -39,8 +61,7 @@ public final class ChangelogAudit {
     this.sample = sample;
     this.violations = violations;
     scanHasher = new RowHasher(scanProjection);
-    versions = new HashMap<>(base.sampledVersions());
-    scanDigest = base.getDigest(scanProjection);
+    baseVersions = base.sampledVersions();
     scanDigests.put(baseSnapshotId, scanDigest);
   }
 
@@ -55,26 +76,12 @@ public final class ChangelogAudit {
     }
   }
 
-  public MergeRule getMergeRule() {
-    return sample.mergeRule();
-  }
-
   public void finishSnapshot(long snapshotId) {
     scanDigests.put(snapshotId, scanDigest);
   }
 
-  public long getFinishedSnapshotId() {
-    return Collections.max(scanDigests.keySet());
-  }
-
-  /** Returns the digest of the scan projection at a snapshot that the reader has finished. */
-  public @Nullable Digest getScanDigest(long snapshotId) {
-    return scanDigests.get(snapshotId);
-  }
-
-  /** Returns the state of a sampled key after each of its changes, in the order of arrival. */
-  public List<KeyEvent> getEvents() {
-    return events;
+  public Findings getFindings() {
+    return new Findings(events, scanDigests);
   }
 
   private void applyChange(VectorSchemaRoot batch, int row, long key) {
@@ -82,7 +89,8 @@ public final class ChangelogAudit {
     long version = MergeRuleBatches.readState(sample.mergeRule(), batch, row);
     long snapshotId = ((BaseIntVector) batch.getVector("_snapshot_id")).getValueAsLong(row);
     int commitIndex = (int) ((BaseIntVector) batch.getVector("_commit_index")).getValueAsLong(row);
-    long foldedVersion = versions.getOrDefault(key, KeyEvent.ABSENT);
+    long foldedVersion =
+        versions.getOrDefault(key, baseVersions.getOrDefault(key, KeyEvent.ABSENT));
     long beforeVersion = retraction ? version : KeyEvent.ABSENT;
     if (beforeVersion != foldedVersion) {
       violations.addViolation(

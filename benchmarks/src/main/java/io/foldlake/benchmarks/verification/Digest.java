@@ -1,6 +1,6 @@
 package io.foldlake.benchmarks.verification;
 
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -9,7 +9,7 @@ import java.util.Map;
  * fold.
  *
  * @param hashSum the sum of the rows' 64-bit hashes, modulo 2^64
- * @param chargeCents the sum of the {@code charge} column
+ * @param chargeCents the sum of the {@code charge} column, or 0 in a projection without it
  */
 public record Digest(long rowCount, long hashSum, long chargeCents) {
   public static final Digest EMPTY = new Digest(0, 0, 0);
@@ -22,7 +22,7 @@ public record Digest(long rowCount, long hashSum, long chargeCents) {
   /** Adds digests projection by projection. */
   public static Map<Projection, Digest> addDigests(
       Map<Projection, Digest> left, Map<Projection, Digest> right) {
-    Map<Projection, Digest> sum = new EnumMap<>(Projection.class);
+    Map<Projection, Digest> sum = new HashMap<>();
     sum.putAll(left);
     right.forEach((projection, digest) -> sum.merge(projection, digest, Digest::addDigest));
     return sum;

@@ -25,7 +25,7 @@ public final class RowHasher {
 
   public RowHasher(Projection projection) {
     this.projection = projection;
-    columns = projection.getColumns();
+    columns = projection.columns();
   }
 
   /**
@@ -42,14 +42,19 @@ public final class RowHasher {
     ByteBuffer kindOffsets = kinds == null ? null : viewBuffer(kinds.getOffsetBuffer());
     ByteBuffer kindBytes = kinds == null ? null : viewBuffer(kinds.getDataBuffer());
     VarCharVector statuses = (VarCharVector) batch.getVector(ShipmentSchema.STATUS);
-    ByteBuffer statusOffsets = viewBuffer(statuses.getOffsetBuffer());
-    ByteBuffer statusBytes = viewBuffer(statuses.getDataBuffer());
-    ByteBuffer charges = viewBuffer(batch.getVector(ShipmentSchema.CHARGE).getDataBuffer());
+    ByteBuffer statusOffsets =
+        projection.isFiltered() ? viewBuffer(statuses.getOffsetBuffer()) : null;
+    ByteBuffer statusBytes = projection.isFiltered() ? viewBuffer(statuses.getDataBuffer()) : null;
+    ByteBuffer charges =
+        columns.contains(ShipmentSchema.CHARGE)
+            ? viewBuffer(batch.getVector(ShipmentSchema.CHARGE).getDataBuffer())
+            : null;
     long signedRowCount = 0;
     long hashSum = 0;
     long chargeCents = 0;
     for (int row = 0; row < rowCount; row++) {
-      if (projection == Projection.FILTERED_CHARGES
+      if (statusOffsets != null
+          && statusBytes != null
           && !matchesFilter(statusOffsets, statusBytes, row)) {
         continue;
       }
@@ -60,10 +65,9 @@ public final class RowHasher {
               : 44 - kindBytes.get(kindOffsets.getInt(row * 4));
       signedRowCount += sign;
       hashSum += sign * Hashing.mixBits(hashes[row]);
-      chargeCents += sign * charges.getLong(row * 16);
+      chargeCents += charges == null ? 0 : sign * charges.getLong(row * 16);
     }
-    return new Digest(
-        signedRowCount, projection == Projection.FILTERED_CHARGES ? 0 : hashSum, chargeCents);
+    return new Digest(signedRowCount, projection.isFiltered() ? 0 : hashSum, chargeCents);
   }
 
   private static boolean matchesFilter(ByteBuffer offsets, ByteBuffer bytes, int row) {

@@ -3,7 +3,6 @@ package io.foldlake.benchmarks.verification;
 import io.foldlake.benchmarks.workload.KeySample;
 import io.foldlake.benchmarks.workload.MergeRuleBatches;
 import io.foldlake.benchmarks.workload.ShipmentSchema;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,8 @@ public record RowSummary(
   /** Accumulates batches of full rows. Not thread-safe. */
   public static final class Builder {
     private final KeySample sample;
-    private final Map<Projection, RowHasher> hashers = new EnumMap<>(Projection.class);
-    private final Map<Projection, Digest> digests = new EnumMap<>(Projection.class);
+    private final Map<Projection, RowHasher> hashers = new HashMap<>();
+    private final Map<Projection, Digest> digests = new HashMap<>();
     private final Map<Long, Long> sampledVersions = new HashMap<>();
     private long maxKey = -1;
 

@@ -2,7 +2,8 @@ package io.foldlake.benchmarks.workload;
 
 import io.foldlake.benchmarks.verification.Projection;
 import java.time.Duration;
-import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param compactPreload whether the run starts from one sorted run per bucket
  * @param analysts null for a run without lookups and scans
+ * @param sideTableCount the small tables beside the main one, each with a writer and a reader
  */
 public record Workload(
     String profile,
@@ -20,17 +22,29 @@ public record Workload(
     int writerCount,
     Readers readers,
     @Nullable Analysts analysts,
+    int sideTableCount,
     Schedule schedule) {
+
+  /** A reader of the whole table, whose buckets are divided among {@code parallelism} subtasks. */
+  public record Job(List<String> columns, int parallelism) {
+    public Projection getProjection() {
+      return new Projection(columns, false);
+    }
+  }
 
   /**
    * The stream readers.
    *
-   * @param pauseSeconds how long one more full-row reader waits before it starts, or 0 for none
+   * @param pauseSeconds how long {@code pausedJob} waits before it starts
    */
-  public record Readers(int fullRowCount, int billingCount, int pauseSeconds) {}
+  public record Readers(List<Job> liveJobs, @Nullable Job pausedJob, int pauseSeconds) {}
 
-  /** The lookups, spread over connections, and the periodic scan. */
-  public record Analysts(int connectionCount, int lookupsPerSecond, Projection scanProjection) {}
+  /** Open-loop lookups of {@code batchKeyCount} keys each, spread over connections. */
+  public record Lookups(int connectionCount, int keysPerSecond, int batchKeyCount) {}
+
+  /** The lookups and the periodic scan. */
+  public record Analysts(
+      Lookups singleLookups, Lookups batchedLookups, Projection scanProjection) {}
 
   public Workload withTraffic(int hotBucketPercent, MergeRule mergeRule) {
     Traffic skewed =
@@ -42,7 +56,15 @@ public record Workload(
             hotBucketPercent == 0 ? null : new Traffic.HotBucket(hotBucketPercent, bucketCount),
             mergeRule);
     return new Workload(
-        profile, skewed, bucketCount, compactPreload, writerCount, readers, analysts, schedule);
+        profile,
+        skewed,
+        bucketCount,
+        compactPreload,
+        writerCount,
+        readers,
+        analysts,
+        sideTableCount,
+        schedule);
   }
 
   public Workload withScanInterval(int intervalSeconds) {
@@ -54,6 +76,7 @@ public record Workload(
         writerCount,
         readers,
         analysts,
+        sideTableCount,
         schedule.withScanInterval(intervalSeconds));
   }
 
@@ -78,7 +101,9 @@ public record Workload(
 
   /** Returns the projections whose digests the run compares. */
   public Set<Projection> listProjections() {
-    return EnumSet.of(Projection.FULL_ROW, Projection.BILLING, getScanProjection());
+    Set<Projection> projections = new HashSet<>(List.of(Projection.FULL_ROW, getScanProjection()));
+    readers.liveJobs().forEach(job -> projections.add(job.getProjection()));
+    return projections;
   }
 
   public Projection getScanProjection() {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.foldlake.benchmarks.metrics.Json;
 import io.foldlake.benchmarks.metrics.LatencySeries;
+import io.foldlake.benchmarks.verification.BucketChecker;
 import io.foldlake.benchmarks.verification.ChangelogAudit;
 import io.foldlake.benchmarks.verification.Digest;
 import io.foldlake.benchmarks.verification.KeyEvent;
+import io.foldlake.benchmarks.verification.LookupChecker;
 import io.foldlake.benchmarks.verification.Projection;
 import io.foldlake.benchmarks.verification.RowChecker;
 import io.foldlake.benchmarks.verification.RowHasher;
@@ -19,16 +21,17 @@ import io.foldlake.benchmarks.workload.Shipment;
 import io.foldlake.benchmarks.workload.ShipmentBatchBuilder;
 import io.foldlake.benchmarks.workload.Traffic;
 import io.foldlake.client.ArrowValues;
+import io.foldlake.common.KeyHash;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.arrow.memory.RootAllocator;
@@ -51,6 +54,7 @@ class VerificationTest {
   private static final KeySample SAMPLE =
       new KeySample(TRAFFIC.getHotKey(0), 7, MergeRule.LAST_WRITE);
   private static final int SNAPSHOT_COUNT = 20;
+  private static final int BUCKET_COUNT = 3;
   private static final Schema CHANGE_COLUMNS =
       new Schema(
           List.of(
@@ -198,6 +202,39 @@ class VerificationTest {
     }
   }
 
+  @Test
+  void rejectsTheChangesOfAnotherSubtask() {
+    Violations violations = new Violations();
+    try (VectorSchemaRoot changes = buildChanges(1, 1)) {
+      new BucketChecker(List.of(0, 2), BUCKET_COUNT, violations).checkKeys(changes);
+    }
+    assertThat(violations.getMessages()).singleElement().asString().endsWith("bucket=1");
+  }
+
+  @Test
+  void rejectsABatchedLookupWithAnotherKeyAndRecordsTheMissingKey() {
+    Violations violations = new Violations();
+    LookupChecker checker =
+        new LookupChecker(new KeySample(0, 0, MergeRule.LAST_WRITE), violations);
+    List<FieldVector> vectors =
+        new ArrayList<>(
+            buildRows(List.of(Map.entry(5L, 50L), Map.entry(7L, 70L))).getFieldVectors());
+    Schema indexColumn =
+        new Schema(List.of(Field.notNullable("_request_index", new ArrowType.Int(32, true))));
+    vectors.addAll(
+        ArrowValues.createBatch(indexColumn, List.of(List.of(0), List.of(2)), allocator)
+            .getFieldVectors());
+    try (VectorSchemaRoot rows = new VectorSchemaRoot(vectors)) {
+      checker.checkResult(new long[] {5, 6, 7}, 1, rows);
+      assertThat(violations.getMessages()).isEmpty();
+      assertThat(checker.getSampledLookups())
+          .map(KeyEvent::version)
+          .containsExactly(50L, KeyEvent.ABSENT, 70L);
+      checker.checkResult(new long[] {5, 6, 8}, 1, rows);
+      assertThat(violations.getMessages()).singleElement().asString().contains("key=7");
+    }
+  }
+
   private void dropAcknowledgementsAfter(long snapshotId) {
     List<KeyEvent> dropped =
         writes.stream().filter(write -> write.snapshotId() > snapshotId).toList();
@@ -242,26 +279,38 @@ class VerificationTest {
     }
   }
 
-  /** The result passes through JSON, as it does between drivers. */
+  /**
+   * Each reader has a subtask for each bucket. The result passes through JSON, as it does between
+   * drivers.
+   */
   private List<String> verifyRun() throws IOException {
     Violations violations = new Violations();
-    ChangelogAudit audit =
-        new ChangelogAudit(SAMPLE, base, 0, Projection.FILTERED_CHARGES, violations);
-    Map<Projection, Digest> folds = new HashMap<>(base.digests());
-    for (int snapshotId = 1; snapshotId <= readSnapshotId; snapshotId++) {
-      try (VectorSchemaRoot changes = buildChanges(snapshotId)) {
-        folds.replaceAll(
-            (projection, fold) -> fold.addDigest(new RowHasher(projection).computeDigest(changes)));
-        audit.applyChanges(changes);
-        audit.finishSnapshot(snapshotId);
+    List<StreamReader.Position> readers = new ArrayList<>();
+    List<ChangelogAudit.Findings> audits = new ArrayList<>();
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      ChangelogAudit audit =
+          new ChangelogAudit(SAMPLE, base, 0, Projection.FILTERED_CHARGES, violations);
+      Map<Projection, Digest> folds = new HashMap<>(base.digests());
+      if (bucket > 0) {
+        folds.replaceAll((_, _) -> Digest.EMPTY);
       }
+      for (int snapshotId = 1; snapshotId <= readSnapshotId; snapshotId++) {
+        try (VectorSchemaRoot changes = buildChanges(snapshotId, bucket)) {
+          folds.replaceAll((projection, fold) ->
+              fold.addDigest(new RowHasher(projection).computeDigest(changes)));
+          new BucketChecker(List.of(bucket), BUCKET_COUNT, violations).checkKeys(changes);
+          audit.applyChanges(changes);
+          audit.finishSnapshot(snapshotId);
+        }
+      }
+      audits.add(audit.getFindings());
+      readers.add(
+          new StreamReader.Position(
+              0, Projection.FULL_ROW, readSnapshotId, folds.get(Projection.FULL_ROW)));
+      readers.add(
+          new StreamReader.Position(
+              1, Projection.BILLING, readSnapshotId, folds.get(Projection.BILLING)));
     }
-    List<StreamReader.Position> readers =
-        List.of(
-            new StreamReader.Position(
-                0, Projection.FULL_ROW, readSnapshotId, folds.get(Projection.FULL_ROW)),
-            new StreamReader.Position(
-                1, Projection.BILLING, readSnapshotId, folds.get(Projection.BILLING)));
     LatencySeries none = new LatencySeries();
     DriverResult result =
         new DriverResult(
@@ -270,11 +319,15 @@ class VerificationTest {
             none,
             none,
             none,
+            none,
+            none,
             scans,
             writes,
             lastKnownSnapshotIds,
             lookups,
             readers,
+            audits,
+            List.of(Double.NaN),
             readSnapshotId == SNAPSHOT_COUNT && lastKnownSnapshotIds.isEmpty(),
             summarizeTable(),
             0,
@@ -282,12 +335,17 @@ class VerificationTest {
             violations.getMessages());
     DriverResult received =
         Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(result), DriverResult.class);
-    return DriverResult.mergeResults(List.of(received)).findWrongAnswers(base, audit);
+    return DriverResult.mergeResults(List.of(received))
+        .findWrongAnswers(base, Projection.FILTERED_CHARGES, MergeRule.LAST_WRITE);
   }
 
-  private VectorSchemaRoot buildChanges(long snapshotId) {
+  private VectorSchemaRoot buildChanges(long snapshotId, int bucket) {
     List<Change> changes =
-        changelog.stream().filter(change -> change.snapshotId == snapshotId).toList();
+        changelog.stream()
+            .filter(change ->
+                change.snapshotId == snapshotId
+                    && KeyHash.getBucket(KeyHash.hashLong(change.key), BUCKET_COUNT) == bucket)
+            .toList();
     List<FieldVector> vectors =
         new ArrayList<>(
             buildRows(
@@ -302,7 +360,9 @@ class VerificationTest {
   }
 
   private RowSummary summarizeTable() {
-    RowSummary.Builder summary = new RowSummary.Builder(SAMPLE, EnumSet.allOf(Projection.class));
+    RowSummary.Builder summary =
+        new RowSummary.Builder(
+            SAMPLE, Set.of(Projection.FULL_ROW, Projection.BILLING, Projection.FILTERED_CHARGES));
     try (VectorSchemaRoot rows = buildRows(table.entrySet())) {
       summary.addBatch(rows);
     }

@@ -25,13 +25,39 @@ class WorkloadTest {
               16,
               true,
               1,
-              new Workload.Readers(1, 0, 0),
+              new Workload.Readers(
+                  List.of(new Workload.Job(List.of(ShipmentSchema.KEY), 1)), null, 0),
               null,
+              0,
               Json.MAPPER.readValue("{}", Schedule.class));
       return Json.MAPPER
           .readValue(Json.MAPPER.writeValueAsString(workload), Workload.class)
           .equals(workload);
     }
+  }
+
+  @Test
+  void drawsTheJobsOfPeakFromTheSeed() throws IOException {
+    Workload workload = createPeak(5);
+    List<Workload.Job> jobs = workload.readers().liveJobs();
+    assertThat(jobs).hasSize(40).allMatch(job -> job.parallelism() >= 4 && job.parallelism() <= 32);
+    assertThat(jobs.subList(0, 10)).allMatch(job -> job.columns().size() == 14);
+    assertThat(jobs.subList(10, 40))
+        .allSatisfy(job ->
+            assertThat(job.columns())
+                .hasSize(4)
+                .doesNotHaveDuplicates()
+                .contains(ShipmentSchema.KEY));
+    assertThat(jobs.stream().map(Workload.Job::columns).distinct()).hasSizeGreaterThan(20);
+    assertThat(jobs.stream().map(Workload.Job::parallelism).distinct()).hasSizeGreaterThan(10);
+    assertThat(workload.readers().pauseSeconds()).isEqualTo(600);
+    assertThat(createPeak(6).readers()).isNotEqualTo(workload.readers());
+    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(createPeak(5)), Workload.class))
+        .isEqualTo(workload);
+  }
+
+  private static Workload createPeak(long seed) {
+    return Profile.PEAK.createWorkload(Profile.PEAK.getDefaultSizes(), seed, 30);
   }
 
   @Test

@@ -42,6 +42,7 @@ class BenchCommandTest {
         JsonNode report = ProcessCluster.parseJson(leader.get().output());
         assertThat(report.get("answers_verified").asBoolean()).as("%s", report).isTrue();
         assertThat(report.get("readers").asInt()).isEqualTo(6);
+        assertThat(report.get("reader_subtasks").asInt()).isEqualTo(24);
         assertThat(
                 List.of(
                     "checked_write_count",
@@ -61,6 +62,29 @@ class BenchCommandTest {
         assertThat(follower.get().output()).isEmpty();
         assertThat(client.listTables()).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void verifiesAFractionOfThePeakProfile() throws Exception {
+    try (ProcessCluster cluster = new ProcessCluster(directory)) {
+      cluster.startNodes(2);
+      CommandResult result =
+          startBench(
+                  cluster,
+                  "--profile peak --duration 6 --readers 3 --lookup-rate 200 --batched-lookup-rate 4000 --side-tables 3")
+              .get();
+      assertThat(result.exitCode()).as("%s", result).isZero();
+      JsonNode report = ProcessCluster.parseJson(result.output());
+      assertThat(
+              List.of(
+                  "/delivery_p99_ms_by_minute/1",
+                  "/side_delivery_p99_ms_by_minute/1",
+                  "/batched_lookup_p99_ms"))
+          .allSatisfy(field -> assertThat(report.at(field).asDouble()).as(field).isPositive());
+      assertThat(report.get("targets").findValuesAsText("field"))
+          .isNotEmpty()
+          .allMatch(report::has);
     }
   }
 

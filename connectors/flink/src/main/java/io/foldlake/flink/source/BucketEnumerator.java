@@ -3,6 +3,7 @@ package io.foldlake.flink.source;
 import static java.util.Objects.requireNonNull;
 
 import io.foldlake.client.FoldlakeClient;
+import io.foldlake.client.SubtaskAssignment;
 import io.foldlake.client.Table;
 import io.foldlake.common.ChangelogPosition;
 import io.foldlake.common.ErrorCode;
@@ -195,7 +196,9 @@ final class BucketEnumerator implements SplitEnumerator<BucketSplit, EnumeratorS
       assignSplits(
           subtaskId,
           unassignedSplits.stream()
-              .filter(split -> split.bucket() % context.currentParallelism() == subtaskId)
+              .filter(split ->
+                  SubtaskAssignment.selectSubtask(split.bucket(), context.currentParallelism())
+                      == subtaskId)
               .toList());
     }
   }
